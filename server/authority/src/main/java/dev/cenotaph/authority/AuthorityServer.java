@@ -24,6 +24,7 @@ import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.storage.Folders;
 import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.console.ConsoleFiles;
@@ -70,6 +71,7 @@ public final class AuthorityServer implements AutoCloseable {
     AuthorityNode logic =
         new AuthorityNode(
             config.cluster(),
+            Seals.founding(config),
             replica,
             List.copyOf(peers.values()),
             new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));

@@ -109,17 +109,17 @@ public final class ClusterEdits {
   /** Keeps what an administrator may have edited in the nodes' files: tokens and leases. */
   static LayoutWriter writerOf(Layout layout, ClusterMap map, Map<String, String> nodeTokens) {
     ClusterFile.Tokens tokens = layout.cluster().tokens();
+    NodeConfig authority = layout.config(map.authority().get(0).name());
     List<Grant> people =
-        layout.config(map.authority().get(0).name()).grants().stream()
-            .filter(grant -> grant.role() != Role.NODE)
-            .toList();
+        authority.grants().stream().filter(grant -> grant.role() != Role.NODE).toList();
     List<StoreSpec> stores =
         map.stores().stream().map(store -> withOwnLease(layout, store)).toList();
     return new LayoutWriter(
         layout.dir(),
         new ClusterFile(ClusterFile.FORMAT, map.id(), stores, map.nodes(), tokens, null),
         nodeTokens,
-        append(people, Secrets.nodeGrants(nodeTokens)));
+        append(people, Secrets.nodeGrants(nodeTokens)),
+        authority.sealKey());
   }
 
   private static StoreSpec withOwnLease(Layout layout, StoreSpec store) {

@@ -69,10 +69,20 @@ public final class Deployment {
     relays = new Relays(placement.topology(), placement.hosts());
     map = placement.after(before);
     tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
-    keys = keys(earlier == null || newKeys ? null : Json.read(KeysFile.in(dir), KeysFile.class));
+    keys =
+        keys(
+            earlier == null || newKeys ? null : Json.read(KeysFile.in(dir), KeysFile.class),
+            earlier == null ? Secrets.token() : keptSealKey());
   }
 
-  private KeysFile keys(@Nullable KeysFile earlier) throws IOException {
+  /** Even new keys keep it, or the authority would disbelieve what it told the stores before. */
+  private @Nullable String keptSealKey() {
+    return Files.exists(KeysFile.in(dir))
+        ? Json.read(KeysFile.in(dir), KeysFile.class).sealKey()
+        : null;
+  }
+
+  private KeysFile keys(@Nullable KeysFile earlier, @Nullable String sealKey) throws IOException {
     Map<String, String> known = earlier == null ? Map.of() : earlier.nodeTokens();
     Map<String, String> nodeTokens = new LinkedHashMap<>();
     map.nodes()
@@ -81,7 +91,8 @@ public final class Deployment {
     return new KeysFile(
         KeysFile.FORMAT,
         earlier == null ? CertificateAuthority.create(map.id()) : earlier.ca(),
-        nodeTokens);
+        nodeTokens,
+        sealKey);
   }
 
   public List<StoreSpec> stores() {
@@ -151,7 +162,8 @@ public final class Deployment {
         keys.ca().certify(node.identity(), host.address()),
         node.store() == null ? null : host.foldersOf(node.name()),
         node.store() == null ? WebhooksFile.read(dir) : List.of(),
-        node.store() == null ? null : relays.of(host, node.name()));
+        node.store() == null ? null : relays.of(host, node.name()),
+        node.store() == null ? keys.sealKey() : null);
   }
 
   private ClusterFile clusterFile(ClusterFile.Tokens given) {

@@ -1,14 +1,22 @@
 package dev.cenotaph.launcher;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.cenotaph.protocol.Formats;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code keys.json}: the secrets that are needed to create a node of the cluster. No host's bundle
  * holds it.
+ *
+ * @param sealKey null unless the cluster has had it from its start
  */
-record KeysFile(int format, CertificateAuthority ca, Map<String, String> nodeTokens) {
+record KeysFile(
+    int format,
+    CertificateAuthority ca,
+    Map<String, String> nodeTokens,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sealKey) {
   static final int FORMAT = 1;
 
   KeysFile {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files of a cluster on this machine. */
 final class LayoutWriter {
@@ -23,12 +24,19 @@ final class LayoutWriter {
   private final ClusterFile cluster;
   private final Map<String, String> nodeTokens;
   private final List<Grant> grants;
+  private final @Nullable String sealKey;
 
-  LayoutWriter(Path dir, ClusterFile cluster, Map<String, String> nodeTokens, List<Grant> grants) {
+  LayoutWriter(
+      Path dir,
+      ClusterFile cluster,
+      Map<String, String> nodeTokens,
+      List<Grant> grants,
+      @Nullable String sealKey) {
     this.dir = dir;
     this.cluster = cluster;
     this.nodeTokens = nodeTokens;
     this.grants = grants;
+    this.sealKey = sealKey;
   }
 
   /** For a new cluster, with new tokens. */
@@ -45,7 +53,8 @@ final class LayoutWriter {
             null);
     Map<String, String> nodeTokens =
         Maps.toMap(Lists.transform(nodes, NodeSpec::identity), node -> Secrets.token());
-    return new LayoutWriter(dir, cluster, nodeTokens, Secrets.grants(tokens, nodeTokens));
+    return new LayoutWriter(
+        dir, cluster, nodeTokens, Secrets.grants(tokens, nodeTokens), Secrets.token());
   }
 
   /** Writes every node's configuration, and then cluster.json, which so marks a whole layout. */
@@ -73,7 +82,8 @@ final class LayoutWriter {
               null,
               node.store() == null ? null : createStoreFolders(folder),
               node.store() == null ? webhooks : List.of(),
-              null));
+              null,
+              node.store() == null ? sealKey : null));
     }
     DurableFiles.sync(NodeFolder.parent(dir));
   }

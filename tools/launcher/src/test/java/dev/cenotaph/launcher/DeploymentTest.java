@@ -94,6 +94,23 @@ class DeploymentTest {
   }
 
   @Test
+  void onlyAuthorityNodesGetTheSealKeyAndItNeverChanges() throws IOException {
+    init(TOPOLOGY, false);
+    String key = config("192.0.2.1", "authority-1").sealKey();
+    init(TOPOLOGY, false);
+    init(TOPOLOGY, true);
+
+    assertThat(config("a.example", "authority-0").sealKey()).isNotNull().isEqualTo(key);
+    assertThat(dir.resolve("hosts/a.example/nodes/ledger-0/node.json"))
+        .content()
+        .doesNotContain("seal_key");
+
+    Files.delete(KeysFile.in(dir));
+    init(TOPOLOGY, true);
+    assertThat(config("a.example", "authority-0").sealKey()).isNull();
+  }
+
+  @Test
   void newKeysShutOutTheOldOnesButKeepTheCluster() throws IOException {
     init(TOPOLOGY, false);
     NodeConfig before = config("a.example", "ledger-0");

@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.net.InetAddresses;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param folders null on an authority node, which keeps everything in its data folder
  * @param webhooks the only addresses outside the cluster that an authority node calls
  * @param relay the store node through which this one sends its barriers, if any
+ * @param sealKey on an authority node, the key of every seal that the cluster has ever made. It is
+ *     null if an earlier release created the cluster.
  */
 public record NodeConfig(
     int format,
@@ -31,7 +34,8 @@ public record NodeConfig(
     @Nullable Tls tls,
     @Nullable Folders folders,
     List<Webhook> webhooks,
-    @Nullable String relay) {
+    @Nullable String relay,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sealKey) {
   public static final int FORMAT = 1;
 
   /** What a store node keeps apart from its data folder, so that a restore leaves it alone. */
@@ -50,6 +54,7 @@ public record NodeConfig(
     checkArgument(
         relay == null || (!relay.equals(name) && cluster.node(relay).store() != null),
         "a relay must be another node, of a store");
+    checkArgument(sealKey == null || !sealKey.isEmpty(), "a seal key cannot be empty");
   }
 
   public NodeConfig(
@@ -61,11 +66,12 @@ public record NodeConfig(
       List<Grant> grants,
       @Nullable Tls tls,
       @Nullable Folders folders) {
-    this(format, name, cluster, bind, token, grants, tls, folders, List.of(), null);
+    this(format, name, cluster, bind, token, grants, tls, folders, List.of(), null, null);
   }
 
   public NodeConfig withWebhooks(List<Webhook> others) {
-    return new NodeConfig(format, name, cluster, bind, token, grants, tls, folders, others, relay);
+    return new NodeConfig(
+        format, name, cluster, bind, token, grants, tls, folders, others, relay, sealKey);
   }
 
   /** Whether this is a loopback IP address. A name is not, since it may resolve to anything. */

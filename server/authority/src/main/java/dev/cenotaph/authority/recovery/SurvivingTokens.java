@@ -63,8 +63,12 @@ final class SurvivingTokens {
 
   /** A revocation that a state with a key lacks came later, and so has a seal. */
   private Set<String> believedRevocations(List<StoreCopy> copies) {
+    Seals founding = Seals.founding(config);
     List<Seals> keys =
-        images.stream().map(image -> image.view().controls().seals()).filter(Seals::exist).toList();
+        Stream.concat(
+                Stream.of(founding), images.stream().map(image -> image.view().controls().seals()))
+            .filter(Seals::exist)
+            .toList();
     Set<String> stores = new HashSet<>();
     SetMultimap<String, String> claimants = HashMultimap.create();
     Set<String> believed = new HashSet<>();
@@ -81,6 +85,7 @@ final class SurvivingTokens {
       }
     }
     claimants.keySet().stream()
+        .filter(token -> !founding.exist())
         .filter(token -> Seals.outvoted(claimants.get(token).size(), stores.size()))
         .forEach(believed::add);
     return believed;
@@ -109,6 +114,10 @@ final class SurvivingTokens {
 
   /** Adds what the state lacks, and revokes again, so that no revoked token works even briefly. */
   void mergeInto(Image state) {
+    Seals founding = Seals.founding(config);
+    if (founding.exist() && !state.view().controls().seals().exist()) {
+      state.apply(founding.adoption());
+    }
     Salvage.Builder found =
         Salvage.newBuilder().addAllTokens(lacking(tokenList(state).getTokensList()));
     describeNewcomers(state, found);

@@ -58,6 +58,7 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
   private final Loop loop;
   private final Controls controls;
   private final List<Token> configured;
+  private final Seals founding;
   private final Set<Watcher> watchers = ConcurrentHashMap.newKeySet();
   private final Map<String, Token> toRestore = new HashMap<>();
   private boolean restoring;
@@ -65,6 +66,7 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
   public TokensService(Node node, Loop loop, StateSource state, Controls controls) {
     this.loop = loop;
     this.controls = controls;
+    founding = Seals.founding(node.config());
     configured = node.config().grants().stream().map(Grant::toMessage).toList();
     AtomicLong version = new AtomicLong();
     state.watch(
@@ -117,10 +119,11 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
       // A node's reported revocations are trusted only after a recovery, and only for a token that
       // exists.
       Seals seals = new Seals(state.getSealKey());
+      boolean sealed = founding.exist() || state.getRecoveredWithKey();
       Set<String> lost =
           watcher.revoked.stream()
               .filter(token -> token.getRevokedIn() < state.getRecoveredIn())
-              .filter(token -> !state.getRecoveredWithKey() || seals.revoked(token))
+              .filter(token -> !sealed || seals.revoked(token) || founding.revoked(token))
               .map(Token::getSha256)
               .collect(Collectors.toSet());
       Grants.merge(configured, tokenList).stream()

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.service;
 
 import dev.cenotaph.authority.rpc.v1.Sightings;
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
 import java.util.List;
@@ -24,15 +25,17 @@ public final class AuthorityNode {
   private final Authority operations;
 
   /** {@code peers} are all the other authority nodes. */
-  public AuthorityNode(ClusterMap cluster, Replica replica, List<Peer> peers, Loops loops) {
+  public AuthorityNode(
+      ClusterMap cluster, Seals founding, Replica replica, List<Peer> peers, Loops loops) {
     Leases leases = new Leases(loops.changes);
     disclosure = new Disclosure(loops.changes, replica, peers, leases);
     Proposer proposer = new Proposer(loops.changes, replica.group(), disclosure.applied::await);
-    Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster.stores());
+    Bootstrap bootstrap =
+        new Bootstrap(loops.changes, replica, proposer, cluster.stores(), founding);
     presence = new Presence(loops.changes);
     barriers = new Barriers(loops.changes, replica, leases, presence, disclosure::refresh);
     Clearance clearance = new Clearance(loops.changes, replica, peers);
-    witnesses = new Witnesses(loops.changes, replica, clearance, presence, cluster.id());
+    witnesses = new Witnesses(loops.changes, replica, clearance, presence, cluster.id(), founding);
     Access access =
         new Access(
             loops.reads,

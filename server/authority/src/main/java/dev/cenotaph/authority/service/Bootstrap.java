@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import static java.util.stream.Collectors.toMap;
 
 import dev.cenotaph.authority.state.Placement;
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Registers the configured stores that the registry has never had. The node takes no request until
- * it has them all, or an erasure could complete without them.
+ * it has them all, or an erasure could complete without them. Nor does it before it can seal what
+ * it tells them.
  */
 final class Bootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -31,9 +33,12 @@ final class Bootstrap {
   private final Replica replica;
   private final Proposer proposer;
   private final List<StoreSpec> configured;
+  private final Seals founding;
   private volatile @Nullable String obstacle = "This authority node is still starting";
 
-  Bootstrap(Loop loop, Replica replica, Proposer proposer, List<StoreSpec> configured) {
+  Bootstrap(
+      Loop loop, Replica replica, Proposer proposer, List<StoreSpec> configured, Seals founding) {
+    this.founding = founding;
     this.loop = loop;
     this.replica = replica;
     this.proposer = proposer;
@@ -72,6 +77,9 @@ final class Bootstrap {
         LOG.error("{}. Put the configuration back and restart.", obstacle);
         return;
       }
+    }
+    if (founding.exist() && !replica.read(view -> view.controls().seals().exist()).orElse(false)) {
+      missing.add(proposer.propose(founding.adoption().build()));
     }
     if (missing.isEmpty()) {
       obstacle = null;

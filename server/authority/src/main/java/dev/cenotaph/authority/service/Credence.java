@@ -18,21 +18,25 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether a mark that the history lacks proves old disks, or is made up. Only for its loop.
  *
- * <p>A copy is enrolled when it first shows a mark of this history. Whatever it is given from then
- * on has one of the {@link Seals}. Until then it is taken at its word, because these disks may have
- * been wiped, or be older than the key.
+ * <p>In a cluster with {@linkplain Seals#founding founding seals}, every true mark has one.
+ *
+ * <p>In an older cluster, a copy is enrolled when it first shows a mark of this history. Whatever
+ * it is given from then on has one of the {@link Seals}. Until then it is taken at its word,
+ * because these disks may have been wiped, or be older than the key.
  */
 final class Credence {
   private static final Logger LOG = LoggerFactory.getLogger(Credence.class);
 
   private final Loop loop;
   private final Replica replica;
+  private final Seals founding;
   private final Set<CopyId> enrolling = new HashSet<>();
 
   /** The copies whose last mark was not believed. */
   private final Set<CopyId> doubted = new HashSet<>();
 
-  Credence(Loop loop, Replica replica) {
+  Credence(Loop loop, Replica replica, Seals founding) {
+    this.founding = founding;
     this.loop = loop;
     this.replica = replica;
   }
@@ -54,7 +58,8 @@ final class Credence {
   /** For a mark that the history lacks. */
   boolean believes(CopyId copy, Mark mark, View view) {
     ControlView controls = view.controls();
-    if (!controls.enrolled(copy) || controls.seals().issued(mark)) {
+    if (controls.seals().issued(mark)
+        || (founding.exist() ? founding.issued(mark) : !controls.enrolled(copy))) {
       return true;
     }
     if (doubted.add(copy)) {
@@ -65,6 +70,6 @@ final class Credence {
     Set<String> stores = new HashSet<>(view.storesInService());
     int all = stores.size();
     doubted.forEach(other -> stores.remove(other.store()));
-    return Seals.outvoted(all - stores.size(), all);
+    return !founding.exist() && Seals.outvoted(all - stores.size(), all);
   }
 }

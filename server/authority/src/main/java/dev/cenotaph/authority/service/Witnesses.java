@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
 import dev.cenotaph.authority.state.CopyId;
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -75,13 +76,19 @@ public final class Witnesses {
   private long contactDueAt;
   private boolean pacing;
 
-  Witnesses(Loop loop, Replica replica, Clearance clearance, Presence presence, String clusterId) {
+  Witnesses(
+      Loop loop,
+      Replica replica,
+      Clearance clearance,
+      Presence presence,
+      String clusterId,
+      Seals founding) {
     this.presence = presence;
     this.loop = loop;
     this.replica = replica;
     this.clearance = clearance;
     this.clusterId = clusterId;
-    credence = new Credence(loop, replica);
+    credence = new Credence(loop, replica, founding);
     challenge = (Long.rotateLeft(loop.epochMillis(), 32) ^ loop.nanos()) | 1;
     settleSoon = Replica.coalesced(loop, this::settle);
   }

@@ -1,7 +1,11 @@
 package dev.cenotaph.authority.state;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.protocol.MacKey;
+import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.Token;
 
@@ -9,9 +13,25 @@ import dev.cenotaph.protocol.v1.Token;
  * Tells what the authority once told a store from what a store has made up. The key is older than
  * all that it seals, so disks that were put back recognize the seals of the history that they lack.
  *
- * @param key empty until the first copy is enrolled, and then nothing is sealed
+ * @param key nothing is sealed while it is empty
  */
 public record Seals(ByteString key) {
+  public static final Seals NONE = new Seals(ByteString.EMPTY);
+
+  /**
+   * The seals that the cluster has used from its start, which outlive its disks. If they exist,
+   * whatever lacks one is made up.
+   */
+  public static Seals founding(NodeConfig config) {
+    return config.sealKey() == null ? NONE : new Seals(ByteString.copyFromUtf8(config.sealKey()));
+  }
+
+  /** Gives this key to a state that has none. */
+  public Change.Builder adoption() {
+    return Change.newBuilder()
+        .setControl(Control.newBuilder().setEnrol(Enrolment.newBuilder().setSealKey(key)));
+  }
+
   public boolean exist() {
     return !key.isEmpty();
   }

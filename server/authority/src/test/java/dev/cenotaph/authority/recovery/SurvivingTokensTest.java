@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.authority.state.v1.SavedControls;
@@ -132,6 +133,39 @@ class SurvivingTokensTest {
 
     assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
     assertThatThrownBy(() -> tokens.operator("leaver's")).hasMessageContaining("operator's token");
+  }
+
+  @Test
+  void theConfigurationsKeyTellsTrueRevocationsIfNoDiskHasOne() throws IOException {
+    NodeConfig founded =
+        new NodeConfig(
+            1,
+            config.name(),
+            config.cluster(),
+            config.bind(),
+            "",
+            config.grants(),
+            null,
+            null,
+            List.of(),
+            null,
+            "secret");
+    List.of("dpo", "leaver", "third").forEach(this::create);
+    List<Image> images = found.backup(history).images;
+    history.control(Seals.founding(founded).adoption().getControlBuilder());
+    history.control(
+        Control.newBuilder().setRevokeToken(TokenChange.newBuilder().setToken(operator("leaver"))));
+    Token real = history.view().controls().saved().getTokenList().getTokens(1);
+    Token madeUp = operator("dpo").toBuilder().setRevokedIn(9).build();
+
+    SurvivingTokens tokens = new SurvivingTokens(founded, images, storeWith(real, madeUp));
+    tokens.mergeInto(images.get(0));
+
+    assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
+    assertThat(images.get(0).view().controls().saved().getTokenList().getTokensList())
+        .filteredOn(Seals.founding(founded)::revoked)
+        .map(Token::getName)
+        .containsExactly("leaver");
   }
 
   @Test

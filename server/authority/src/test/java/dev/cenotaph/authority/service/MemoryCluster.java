@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.state.FenceMachine;
+import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -28,6 +29,9 @@ final class MemoryCluster implements AutoCloseable {
     }
     members.forEach(member -> member.start(map));
   }
+
+  /** As in the configuration of the nodes that start from now on. */
+  Seals founding = Seals.NONE;
 
   /**
    * Commits a command, as a submit or as a late duplicate of one, and gives the leader's answer.
@@ -67,7 +71,8 @@ final class MemoryCluster implements AutoCloseable {
               .filter(other -> other != this)
               .<Peer>map(other -> other)
               .toList();
-      node = new AuthorityNode(map, replica(), peers, new AuthorityNode.Loops(loop, loop));
+      node =
+          new AuthorityNode(map, founding, replica(), peers, new AuthorityNode.Loops(loop, loop));
     }
 
     Replica replica() {

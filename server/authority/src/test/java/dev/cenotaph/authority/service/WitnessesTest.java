@@ -26,6 +26,7 @@ class WitnessesTest extends AuthorityFixture {
   private static final List<String> NODES = List.of("ledger-0", "ledger-1", "search-0");
   private static final Mark NONE = Mark.getDefaultInstance();
   private static final Mark MADE_UP = Mark.newBuilder().setNumber(1000).setId(7).build();
+  private static final Seals FOUNDING = new Seals(MacKey.newSecret());
 
   @Test
   void aHoldWaitsForAMajorityOfTheStoreNodesAndAnErasureForNone() {
@@ -98,7 +99,28 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
-  void norDoesOneFromANodeThatHasNeverBeenInTouch() {
+  void norDoesOneFromNodesThatHaveNeverBeenInTouch(@TempDir Path folder) {
+    found(folder);
+
+    NODES.forEach(node -> assertThat(greet(node, MADE_UP).getForgotten()).isTrue());
+
+    assertThat(erasure()).isCompleted();
+  }
+
+  @Test
+  void yetOneTrueMarkExposesDisksThatWereWiped(@TempDir Path folder) {
+    found(folder.resolve("first"));
+    erase("ann");
+    Mark lost = greet("search-0", NONE).getNewest();
+    found(folder.resolve("wiped"));
+
+    greet("search-0", lost);
+
+    assertThatThrownBy(() -> answer(erasure())).hasMessageContaining("cenotaph recover");
+  }
+
+  @Test
+  void norInAClusterThatAnEarlierReleaseCreated() {
     greet("ledger-0", MADE_UP);
 
     CompletableFuture<?> erasure = erasure();
@@ -154,6 +176,16 @@ class WitnessesTest extends AuthorityFixture {
   private Mark enrol() {
     NODES.forEach(node -> attest(node, NONE, greet(node, NONE).getChallenge()));
     return greet("ledger-0", NONE).getNewest();
+  }
+
+  /** Starts on empty disks, with a seal key in the configuration. */
+  private void found(Path folder) {
+    cluster.close();
+    cluster = new MemoryCluster(MAP, 3, loop, folder);
+    cluster.founding = FOUNDING;
+    cluster.members.forEach(member -> member.start(MAP));
+    authority = node(0).operations();
+    loop.pass(Duration.ofSeconds(1));
   }
 
   private void putBack(List<ByteString> snapshot, Path folder) {
