@@ -1,4 +1,6 @@
-# A lease trusts a clock
+# known-12: a lease trusts a clock
+
+**Narrowed to two cases that no lease can close.**
 
 ## Found by
 
@@ -6,30 +8,46 @@ They were limits in the manual.
 
 ## How it showed
 
-In the simulation, a store whose monotonic clock stood still accepted a write after the acknowledgement. On a real Redis, with the lease moved in
-place of the clock, a lease that the clock had left opened again when the clock came back. No real clock was stepped.
+In the simulation, a store whose monotonic clock stood still accepted a write after the acknowledgement.
+
+A real Redis 7.0 ran with a preloaded `gettimeofday`. Its agent was killed, a subject was erased, and after the acknowledgement the server's clock was put back into the last lease and held there.
+With 0.2.0, a new app's write for the subject was accepted and read back. With the fix, the write got `Unreachable` and the read failed. With the server an hour behind and the agent alive, both releases served.
 
 ## Cause
 
-A node timed its lease by the monotonic clock alone, which stops while a machine is suspended. Redis judged each call by itself.
+A node timed its lease by the monotonic clock alone, which stops while a machine is suspended. A Redis script can read only the time of day, and judged each call by itself.
 
 ## Fix
 
 - A node's lease also ends when the time of day has moved on by 1.1 leases. An agent hands on no more than that.
-- Any Redis call that finds the clock outside the lease ends it for good.
+- Any Redis call that finds the clock outside the lease ends it for good. Calls move the lease's start up to the present every 100 ms, so a step back within the lease ends it too.
+- The app times the lease as well (`LeaseClock`). It reckons the server's time from its own monotonic clock, and the script demands that the lease last by both. The reckoning goes back only for a lease
+  that is known to have begun after one of the app's calls, which the fences' serial shows. A call in doubt waits up to 2 s for such a renewal, and is then refused.
 - Reloaded data is [closed at once](agents-6-redis-failback.md).
 
-Two cases are left, and no lease can close them.
+## What is left
 
-- **Every clock that the holder can read is stopped or set back, and nothing runs meanwhile.** To the holder that run is the same as one in which no
-  time passed, where it must serve. The authority cannot wait for a dead holder for ever either. A store with no lease, and `withBarrier`, need no clock.
-- **A one-copy node is started a second time, on a copy of its folders.** The second lacks whatever the first confirms after the copy was taken, with or
-  without a lease. The lease lengthens that time, since serving without asking is its purpose. Making the second wait would save no write.
+| | Run in which it must serve | Run in which it must not |
+|---|---|---|
+| Every clock fails | The authority is out of reach, and one second of the lease has passed. | An hour has passed and an erasure was acknowledged. Every clock that the holder or its caller can read shows one second, and nothing looked meanwhile. |
+| A node is started twice | The holder is cut off from the authority, and confirms a write under its lease. | The same, but a second process has started on a copy of its folders. |
+
+In each row the holder sees the same in both runs. In the second, so does the new process: a first that is cut off looks like one whose machine is gone, after which a moved disk must serve.
+Making it wait out the lease saves no write. Refusing in the left column is having no lease, which a store can choose, as an app can with `withBarrier` or `PostgresFence.pass`.
+
+PostgreSQL's apps use no library, so the server's time of day is the only clock there. Its lease is a sequence, which a read-only transaction cannot set, so a reader cannot end it either.
 
 ## Test
 
-`FrozenClockTest.norDoesAFrozenClockIfTheTimeOfDayGoesOn` and `RollbackTest.aLeaseThatTheClockHasLeftDoesNotReturnWithTheClock`. `FrozenClockTest.aFrozenClockMakesALeaseAcceptIt` is expected to fail, and shows the first case that is left.
+`ClockTest`, `RollbackTest.aLeaseThatTheClockHasLeftDoesNotReturnWithTheClock` and `FrozenClockTest.norDoesAFrozenClockIfTheTimeOfDayGoesOn`.
+
+Expected to fail: `FrozenClockTest.aFrozenClockMakesALeaseAcceptIt`, `ClockTest.orThatStartsAfterItsTimeOfDayWasSetBackWithTheServers`, `LeaseClockTest` for PostgreSQL, and `LeaseTest.aHolderThatIsCutOffAdmitsNothingOnceASecondProcessHasStarted`.
 
 ## Cost
 
-A time of day that jumps forward ends a lease until the next barrier passes.
+A time of day that jumps forward ends a lease until the next barrier passes, and so does any step back of Redis's. Each Redis answer is about 50 bytes longer, and apps' calls write one field ten times a second.
+An app whose clock is over a lease ahead of the server's waits for a renewal at its first call.
+
+## What failed
+
+`libfaketime` cannot be preloaded into a Redis that uses jemalloc, so the project's tests move the app's clock the other way.

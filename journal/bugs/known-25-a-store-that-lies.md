@@ -17,7 +17,10 @@ Stores are the witnesses for a history that the authority may have lost, and not
 
 Marks and revocations carry an HMAC (`Seals`). Its key is in the replicated state and never changes, so disks that are put back recognize the seals of their own future.
 
-Wiped disks lack that key, and so do disks from before the upgrade. So a seal is demanded only of a copy that is *enrolled*: one that the state has seen show a mark of its own
+`init` and `up` put that key in the authority nodes' configuration when they create a cluster, and a state without it takes it from there before the node serves. It thus outlives a wipe, every true mark
+and revocation has its seal, and nothing without one is believed, even from every store.
+
+An older cluster has the key only in its state. Wiped disks lack it, and so do disks from before the upgrade. So there a seal is demanded only of a copy that is *enrolled*: one that the state has seen show a mark of its own
 history. Whatever true mark such a copy holds later was sealed with this key. Any other copy is believed as before, so wiped or older disks are noticed as they were. Old disks can
 also meet a later key, after a recovery from nothing, so most stores together are believed without a seal. A copy that is not believed is closed, and vouches for no restart.
 
@@ -30,6 +33,7 @@ endorsed head (`RelayProof`). The authority still gets one message for all of a 
 ## Test
 
 `WitnessesTest.aMarkThatNoAuthorityIssuedStopsNoErasure`, with `oneNodeWithATrueMarkStillExposesOldDisks` and `mostStoresAreBelievedUnderAKeyThatTheDisksLack` for the other side.
+For the configured key: `norDoesOneFromNodesThatHaveNeverBeenInTouch`, `yetOneTrueMarkExposesDisksThatWereWiped` and `SurvivingTokensTest.theConfigurationsKeyTellsTrueRevocationsIfNoDiskHasOne`.
 `TokensTest.afterARecoveryAStoreCannotMakeUpARevocation`, `SurvivingTokensTest.oneStoresRevocationCountsOnlyWithItsSeal` and
 `GrpcTest.aNodeCannotShipRefusalsOfANodeThatItsStoreDoesNotHave`. In `RelayRouteTest` a relay hides a fence, replays an answer, alters a head, repeats one member and makes up a fence.
 
@@ -42,12 +46,12 @@ takes 25 ms. A node with an older library cannot be a relay.
 
 ## What failed
 
-- A key in the nodes' configuration would survive a wipe, but existing clusters have none. It was not built.
 - A first check of the registry used a leader-confirmed read, and its test hung, since nothing ran the test's loop. The member's own state is enough, because a denied batch is sent again.
 - The first relayed answer came before any member's key, so the relay went unused for 100 ms, and four tests showed it. The members are now asked first.
 
 ## Still open
 
-A copy that is hostile from its first contact is never enrolled, and is believed: to an authority on wiped disks, every honest node looks just like it.
-`WitnessesTest.norDoesOneFromANodeThatHasNeverBeenInTouch` is expected to fail. For the same reason, a recovery that found no key believes any revocation,
-as the marked `SurvivingTokensTest.aRecoveryThatFoundNoKeyBelievesNoRevocationThatOneStoreMadeUp` shows.
+Only in a cluster that 0.2.0 or earlier created, or whose `keys.json` was lost and made anew. Those releases sealed nothing, so an honest node can hold a mark or a revocation with no seal, and a liar can send the very same bytes.
+An authority on wiped or older disks must believe the first, or it forgets a hold or lets a revoked token work. Adding a key at the upgrade would not help, since a node may have been down since before it.
+
+`WitnessesTest.norInAClusterThatAnEarlierReleaseCreated` and `SurvivingTokensTest.aRecoveryThatFoundNoKeyBelievesNoRevocationThatOneStoreMadeUp` are expected to fail.

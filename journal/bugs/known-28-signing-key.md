@@ -20,28 +20,26 @@ The key file says when each key was replaced, and `verify` rejects a certificate
 That left two faults, of which an independent tester found the second. A forgery with an earlier date still verified. And a true certificate was rejected if the nodes that
 issued it and rotated the key were over five minutes apart.
 
-So a date no longer decides. The digest of each certificate and audit export is committed to the audit group before the document is handed out, and the key file lists the digests of a
-rotated key (`SignedRecords`). A document that a rotation overtakes is signed again. Where there is no list, the time of the replacement is at least that of the latest document on record.
+So a date no longer decides. The digest of each certificate, audit export and lone checkpoint is committed to the audit group before the document is handed out, and the key file lists the digests of a
+replaced key (`SignedRecords`). A document that a rotation overtakes is signed again. Only the first key that is not marked as replaced vouches for anything else, so the rule also holds for a key file from 0.2.0.
+
+An export's header has the SHA-256 of its checkpoints' lines, so a thief cannot sign one of those again with another time. A key file lists 250,000 digests at most. All are stored, and `public-key --for` fetches a file with the one that is wanted.
 
 ## Test
 
-`AuthorityBackupTest.aBackupHoldsNoPrivateKey` and `SignatureTest.aReplacedKeyVouchesForNoLaterCertificate`. `ReplacedKeysTest` takes the real key from a running authority, and forges with it.
-`NotesTest` covers the merge in a recovery.
+`AuthorityBackupTest.aBackupHoldsNoPrivateKey` and `SignatureTest.aReplacedKeyVouchesOnlyForWhatIsListedWithIt`. `ReplacedKeysTest` takes the real key from a running authority, and forges with it.
+It also fetches a certificate and the key file with over 250,000 digests on record. `NotesTest` covers the merge in a recovery.
 
 ## Cost
 
-Fetching a certificate is now a write to the audit group, whose format is 2. The key file grows by 33 bytes for each document, up to 8 MB.
+A true document is rejected by a newer key file if 0.2.0 issued it or a recovery lost its record, because it then looks just like a forgery. The message says to fetch it again, and an older key file still verifies it.
 
-A backup compacts the files of the audit table that span the keys. A key file has a line of text before each older block. A key that an earlier release replaced has no time until the next rotation.
+Fetching a certificate or a checkpoint is a write to the audit group, whose format is 2, and its digest is kept for good. The key file grows by 33 bytes for each document, up to 8 MB. An export reads its checkpoints twice.
+
+A backup compacts the files of the audit table that span the keys. A key that an earlier release replaced has no time until the next rotation.
 
 ## What failed
 
 The first version took the time from the rotation's audit event, so old logs replayed to another key file. `KeptFolderTest` showed it. The time is now a field of the command.
 
-## Still open
-
-A recovery may have lost records, and 0.2.0 kept none. A true certificate and a forgery then look alike, so such a key is still judged by date, as is one whose list does not fit.
-`ReplacedKeysTest.aKeyThatARecoveryReplacedVouchesForNoBackdatedCertificate` and the two tests after it are expected to fail. Checkpoints are signed every 5 s, and are not listed.
-
-A true certificate is still rejected, with the advice to fetch it again, if its record is lost: by date if the clocks were also far apart, and by the list if the disks were put back
-so briefly that no store noticed.
+The second fell back on the date wherever a list might be incomplete, to spare true certificates. That let backdated forgeries pass after every recovery.
