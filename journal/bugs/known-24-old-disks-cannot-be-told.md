@@ -1,6 +1,6 @@
 # known-24: the authority cannot tell a restart from disks that were put back
 
-**Open.**
+**Fixed for a clean stop. What is left cannot be fixed.**
 
 ## Found by
 
@@ -8,9 +8,9 @@ The project's own journal, before the testers began.
 
 ## How it showed
 
-By reading.
+Of three authority nodes, one dead and one restarted was an outage. On 0.2.0, with one node killed and another stopped by SIGTERM and started, an erasure got no acknowledgement in a minute.
 
-Of three authority nodes, one dead and one restarted is an outage. After a restart of all three, erasures wait for half of the store nodes.
+After a restart of all three, erasures wait for half of the store nodes.
 
 ## Cause
 
@@ -18,26 +18,37 @@ A disk that was put back looks, from inside, exactly as it did at the time. Only
 
 ## Fix
 
-None is possible, because each pair of runs below looks the same to every node that is up.
+An earlier argument called all of this impossible. It overlooked that a node which stops cleanly can say so first.
 
-| | Run in which it must go on | Run in which it must not |
+Once Raft is closed, it leaves its term and a bound of its log with one other node, as a *parting*. That node keeps it in memory and gives it to one boot, which takes it and that node's own log as its floor.
+Nothing can have been committed in between without that node, and no disk is trusted. A parting names the receiver's boot and the number of starts that it has seen, so one that is delayed past a start is dropped.
+
+## What is left
+
+Each pair of runs looks the same to every node that is up, whatever the protocol.
+
+| | Run in which it should go on | Run in which it must not |
 |---|---|---|
-| One dead, one restarted | A dies and B restarts. C has everything. | A and B commit a tombstone that C lacks. A dies, and B restarts on an older disk. |
+| One dead, one crashed | A dies. B crashes, and is back a minute later. C has everything. | A is cut off. Later C is cut off instead, and A and B commit a tombstone, as they must with one node lost. A dies, B restarts on the disk of a minute ago, and C is reachable again. |
 | A whole restart | All three restart, and the stores in set W are dead. | The stores in W witness a hold. All three disks are put back, and W dies. |
 
-In the first row, going on loses an acknowledged tombstone to one death and one old disk. To tell the runs apart, every erasure would
-have to be kept by a third party before it is acknowledged, whose death would then delay erasures or leave the same doubt.
-
-The stores cannot be that third party as they are: promise 5 lets no dead store delay an erasure, so a tombstone may be acknowledged that only A and B hold.
+In the first row, going on loses an acknowledged tombstone to one death and one old disk. The stores cannot tell either, because promise 5 lets no dead store delay an erasure, so only A and B may hold it.
 
 In the second row, the authority must wait for a member of every set that may have witnessed a confirmed hold. If holds need a majority, that is any half. Waiting for
-fewer would make holds need more, up to every node. So this part is a trade-off, and the line stays in the middle. `recover --lost` and `hold confirm` are how an
-operator says which run it is.
+fewer would make holds need more, up to every node. A parting is no help, since no process is left to keep it. `recover --lost` and `hold confirm` are how an operator says which run it is.
 
 ## Test
 
-`StartupGateTest.ofThreeMembersOneThatRestartsGoesOnWhileAnotherIsDead` is expected to fail. `OldDisksTest` and `models/startup.pml` check the safe side.
+`OldDiskTest.ofThreeOneThatStoppedCleanlyReturnsWhileAnotherIsDead`, and three tests of partings in `StartupGateTest`. `models/startup.pml` checks the rule with `PARTING`, for two elections and two restarts, and for one and three.
+
+Expected to fail: `StartupGateTest.ofThreeMembersOneThatCrashedGoesOnWhileAnotherIsDead` and `WitnessesTest.afterAFullRestartAnErasureWaitsForNoStore`.
 
 ## Cost
 
-None.
+A clean stop makes two calls for each Raft group, and waits up to 2 s for each group if no other node answers. The simulation's nodes do not part.
+
+## What failed
+
+The first model let a parting outlive a restart of the node that held it, and Spin lost an entry: that node's own disk may be old. `PARTING_OUTLIVES_HEIR` keeps the counterexample, and `PARTING_REUSED` the one for a second boot.
+
+Ratis cannot read its last entry once it is closed, so the bound is the present term with the last synced index. If the node stops in the middle of an election, nobody may reach that, and the outage lasts until the third node is back.

@@ -21,7 +21,8 @@ That left two faults, of which an independent tester found the second. A forgery
 issued it and rotated the key were over five minutes apart.
 
 So a date no longer decides. The digest of each certificate, audit export and lone checkpoint is committed to the audit group before the document is handed out, and the key file lists the digests of a
-replaced key (`SignedRecords`). A document that a rotation overtakes is signed again. Only the first key that is not marked as replaced vouches for anything else, so the rule also holds for a key file from 0.2.0.
+replaced key (`SignedRecords`). A document that a rotation overtakes is signed again. Only the first key that is not marked as replaced vouches for anything else.
+A key file from 0.2.0 marks no key, and auditors' archives rest on such files. With one, a document by any key but the first is called `UNCONFIRMED`, and the exit code stays 0. The upgrade's `rotate-key` ends that.
 
 An export's header has the SHA-256 of its checkpoints' lines, so a thief cannot sign one of those again with another time. A key file lists 250,000 digests at most. All are stored, and `public-key --for` fetches a file with the one that is wanted.
 
@@ -43,3 +44,5 @@ A backup compacts the files of the audit table that span the keys. A key that an
 The first version took the time from the rotation's audit event, so old logs replayed to another key file. `KeptFolderTest` showed it. The time is now a field of the command.
 
 The second fell back on the date wherever a list might be incomplete, to spare true certificates. That let backdated forgeries pass after every recovery.
+
+The third rejected a 0.2.0 certificate with the key file that was saved beside it, which `KeptFolderTest` forbids.

@@ -6,6 +6,8 @@
  * A message is handled in one step, and what its sender has learned, an acknowledgement or a vote,
  * outlives the receiver's disk. A poll hears one node at a time. A node that is down takes no step.
  *
+ * With PARTING, a node that stops cleanly leaves its term and log with one other, its heir.
+ *
  * Checked: no term has two leaders; leaders never commit both a log with X and a log without it;
  * and a node that restarts after X is committed has X when its gate opens.
  *
@@ -31,6 +33,8 @@ typedef Node {
   byte heard, caught_up; /* of the poll: who answered, and how many were caught up */
   byte strangers;        /* who has restarted since the poll was sent, and so does not count */
   byte floor_term, floor_log, leader_term;
+  byte heir;             /* as a bit, while it holds this node's parting */
+  byte parting_term, parting_log;
   bool owes_x;           /* X was committed when the node restarted */
 };
 
@@ -93,8 +97,22 @@ inline estrange(i) {
   skip
 }
 
+inline forget_parting(i) {
+  node[i].heir = 0;
+  node[i].parting_term = 0;
+  node[i].parting_log = 0
+}
+
 inline restart(i) {
   restarts++;
+#ifndef PARTING_OUTLIVES_HEIR
+  for (k : 0 .. N - 1) {
+    if
+    :: node[k].heir == BIT(i) -> forget_parting(k)
+    :: else
+    fi
+  }
+#endif
   estrange(i);
   follow(i, node[i].term);
   forget_poll(i);
@@ -137,7 +155,26 @@ inline restart(i) {
     node[i].voted = node[i].voted || node[i].floor_term >= node[i].term; \
     node[i].term = MAX(node[i].term, node[i].floor_term); \
     node[i].floor_log = MAX(node[i].floor_log, node[i].log); \
-    node[i].gate = gated; forget_poll(i); open_if_level(i) }
+    node[i].gate = gated; forget_poll(i); SPEND_PARTING(i); open_if_level(i) }
+
+/* The heir gives a parting to one boot. Here it also outlives any boot that adopts no floor, which
+   only allows more. */
+#ifdef PARTING_REUSED
+#define SPEND_PARTING(i) skip
+#else
+#define SPEND_PARTING(i) forget_parting(i)
+#endif
+
+/* A further restart stands for a disk that is put back while the node is stopped. */
+#define PART(i, j) :: d_step { i != j && restarts < RESTARTS && node[i].gate == open \
+    && node[j].gate == open -> \
+    node[i].heir = BIT(j); node[i].parting_term = node[i].term; node[i].parting_log = node[i].log; \
+    restart(i) }
+
+#define INHERIT(i) :: d_step { node[i].gate == polling && (node[i].heard & node[i].heir) != 0 -> \
+    node[i].floor_term = MAX(node[i].floor_term, node[i].parting_term); \
+    node[i].floor_log = MAX(node[i].floor_log, node[i].parting_log); \
+    node[i].heard = BIT(N) - 1 - BIT(i) }
 
 #define STAND(i) :: d_step { elections < ELECTIONS && node[i].gate == open && node[i].role != leader -> \
     elections++; node[i].term++; node[i].voted = true; node[i].role = candidate; \
@@ -179,6 +216,9 @@ active proctype cluster() {
 end:
   do
   PAIRS(APPEND) EACH(STAND) PAIRS(VOTE) PAIRS(HEAR) EACH(POLL_AGAIN) EACH(ADOPT_FLOOR)
+#ifdef PARTING
+  PAIRS(PART) EACH(INHERIT)
+#endif
 #if RESTARTS == 1
   /* The followers are alike at first, so one of them stands for all. */
   RESTART_INTACT(0) RESTART_OLD(0) RESTART_INTACT(1) RESTART_OLD(1)

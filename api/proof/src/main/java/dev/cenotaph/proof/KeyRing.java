@@ -130,16 +130,24 @@ public final class KeyRing {
     return pem.toString();
   }
 
-  /** Gives the document if the cluster issued it, and as one of these types. */
+  /**
+   * Gives the document if the cluster issued it, and as one of these types. A key file of 0.2.0 or
+   * earlier marks no key and lists nothing, so with one of those see {@link #confirms} too.
+   */
   public JsonNode verify(byte[] json, DocumentType... documentTypes) {
     JsonNode document = signed(json, documentTypes);
-    String keyId = document.path("key_id").asText();
-    if (!keyId.equals(current) && !issued.containsEntry(keyId, digest(document))) {
+    if (!confirms(document) && !(replacedAt.isEmpty() && issued.isEmpty())) {
       throw new NotProvenException(
           "its key was replaced, and the key file has no record of issuing it, so it may be forged."
               + " Fetch it again, or fetch the keys with \"cenotaph public-key --for FILE\"");
     }
     return document;
+  }
+
+  /** Whether a signed document is by the key that signs now, or is listed. */
+  public boolean confirms(JsonNode document) {
+    String keyId = document.path("key_id").asText();
+    return keyId.equals(current) || issued.containsEntry(keyId, digest(document));
   }
 
   /** Checks only the signature, for a document that something else vouches for. */

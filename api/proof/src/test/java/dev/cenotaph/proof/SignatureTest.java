@@ -60,13 +60,15 @@ class SignatureTest {
   }
 
   @Test
-  void inAKeyFileOfAnEarlierReleaseEachKeyButTheFirstWasReplaced() {
+  void aKeyFileOfAnEarlierReleaseConfirmsNothingByAnyKeyButTheFirst() {
     KeyRing ring =
         KeyRing.fromPem(
             new KeyRing(List.of(Signer.generate().publicKey(), signer.publicKey())).toPem());
 
-    assertThatThrownBy(() -> ring.verify(issued("2026-01-01T00:00:00Z"), DocumentType.CERTIFICATE))
-        .hasMessageContaining("its key was replaced");
+    JsonNode document = ring.verify(issued("2026-01-01T00:00:00Z"), DocumentType.CERTIFICATE);
+
+    assertThat(ring.confirms(document)).isFalse();
+    assertThat(keys.confirms(document)).isTrue();
   }
 
   private byte[] issued(String at) {

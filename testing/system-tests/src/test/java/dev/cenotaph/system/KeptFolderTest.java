@@ -160,6 +160,9 @@ class KeptFolderTest {
     for (String document : List.of("certificate.json", "audit.jsonl", "new.json")) {
       Run.cenotaph(desk, List.of("verify", document, "--key", "key.pem")).expect(0);
     }
+    assertThat(
+            Run.cenotaph(desk, List.of("verify", "certificate.json", "--key", "key.pem")).expect(0))
+        .startsWith("UNCONFIRMED certificate");
     Run.cenotaph(
             desk,
             List.of("verify", "new.jsonl", "--key", "key.pem", "--extends", "checkpoint.json"))

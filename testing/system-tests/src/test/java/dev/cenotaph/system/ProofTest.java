@@ -90,6 +90,10 @@ class ProofTest extends SharedCluster {
     }
     verify("old.json", "old.pem").expect(0);
     verify("old.json", "new.pem").expect(0);
+    operate("public-key", "--for", desk.resolve("checkpoint.json").toString(), "-o", "one.pem")
+        .expect(0);
+    assertThat(verify("checkpoint.json", "one.pem").expect(0)).startsWith("Valid checkpoint");
+    assertThat(verify("old.json", "one.pem").expect(1)).contains("no record");
     assertThat(desk.resolve("audit.jsonl"))
         .content()
         .contains("subject_exported", "subject_reopened", "key_rotated", "store_registered");

@@ -66,6 +66,7 @@ class RightsTest {
           Erasures/ListRefusals: operator auditor
           Erasures/Reopen: operator
           Members/Commit: authority-1
+          Members/Part: authority-1
           Members/Poll: authority-1
           Participation/Barrier: copy-0 notes-0
           Participation/ChangeShard: copy-0 notes-0

@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.replication.StartupGate.Floor;
+import dev.cenotaph.authority.replication.wire.PartRequest;
 import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.core.Fatal;
@@ -118,14 +120,23 @@ final class Member implements Group, AutoCloseable {
 
   /** Answers the poll of a member that is starting. */
   CompletableFuture<Standing> report(String starting, long itsBootId) {
-    gate.sawStart(starting, itsBootId);
+    Floor parting = gate.sawStart(starting, itsBootId);
     return onAppender(
         running -> {
-          Standing.Builder standing = describe(running).setBootId(bootId);
+          Standing.Builder standing = describe(running);
+          if (parting != null) {
+            standing.setParting(Partings.toMessage(parting));
+          }
           LogPosition last = running.last();
           return CompletableFuture.completedFuture(
               standing.setLastTerm(last.term()).setLastIndex(last.index()).build());
         });
+  }
+
+  void parted(String member, PartRequest request) {
+    if (request.getBootId() == bootId) {
+      gate.parted(member, request.getStartsSeen(), Partings.floorOf(request.getParting()));
+    }
   }
 
   /** Answers any other poll. */
@@ -152,6 +163,8 @@ final class Member implements Group, AutoCloseable {
     return Standing.newBuilder()
         .setTerm(term)
         .setLeads(leads && term == termBefore)
+        .setBootId(bootId)
+        .setStartsSeen(gate.inquiry().generation())
         .setPolled(polled)
         .setCaughtUp(caughtUp());
   }
@@ -237,9 +250,14 @@ final class Member implements Group, AutoCloseable {
     server = null;
     MoreExecutors.shutdownAndAwaitTermination(timer, Deadlines.CALL_S, SECONDS);
     MoreExecutors.shutdownAndAwaitTermination(appender, Deadlines.CALL_S, SECONDS);
-    peers.close();
-    if (running != null) {
-      Io.run(running::close);
+    try (peers) {
+      if (running != null) {
+        Io.run(running::close);
+        if (gate.mayPart()) {
+          long term = Math.max(gate.votingTerm(), running.term());
+          Partings.leave(memberConfig, peers, new Floor(term, running.boundOfLog()));
+        }
+      }
     }
   }
 }

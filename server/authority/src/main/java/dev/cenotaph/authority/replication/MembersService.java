@@ -3,6 +3,8 @@ package dev.cenotaph.authority.replication;
 import dev.cenotaph.authority.replication.wire.CommitReply;
 import dev.cenotaph.authority.replication.wire.CommitRequest;
 import dev.cenotaph.authority.replication.wire.MembersGrpc;
+import dev.cenotaph.authority.replication.wire.PartReply;
+import dev.cenotaph.authority.replication.wire.PartRequest;
 import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.protocol.config.Role;
@@ -14,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves the other authority nodes' polls and forwarded commands. */
+/** Serves the other authority nodes' polls, partings and forwarded commands. */
 final class MembersService extends MembersGrpc.MembersImplBase {
   private final Set<String> others;
   private final Map<String, Member> groups;
@@ -41,6 +43,13 @@ final class MembersService extends MembersGrpc.MembersImplBase {
             .commitHere(request.getCommand())
             .thenApply(answer -> CommitReply.newBuilder().setAnswer(answer).build()),
         reply);
+  }
+
+  @Override
+  public void part(PartRequest request, StreamObserver<PartReply> reply) {
+    String caller = requireMember();
+    group(request.getGroup()).parted(caller, request);
+    send(CompletableFuture.completedFuture(PartReply.getDefaultInstance()), reply);
   }
 
   private String requireMember() {

@@ -5,6 +5,8 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.wire.CommitReply;
 import dev.cenotaph.authority.replication.wire.CommitRequest;
 import dev.cenotaph.authority.replication.wire.MembersGrpc;
+import dev.cenotaph.authority.replication.wire.PartReply;
+import dev.cenotaph.authority.replication.wire.PartRequest;
 import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.protocol.rpc.Channels;
@@ -60,6 +62,10 @@ final class Peers implements AutoCloseable {
     CommitRequest request = CommitRequest.newBuilder().setGroup(group).setCommand(command).build();
     return call(peer(leader), MembersGrpc.getCommitMethod(), request)
         .thenApply(CommitReply::getAnswer);
+  }
+
+  CompletableFuture<PartReply> part(String member, PartRequest.Builder request) {
+    return call(peer(member), MembersGrpc.getPartMethod(), request.setGroup(group).build());
   }
 
   /** Ends gRPC's wait before it dials a member that was down. */

@@ -223,6 +223,16 @@ final class RatisServer implements AutoCloseable {
             : new LogPosition(snapshot.getTerm(), snapshot.getIndex()));
   }
 
+  /**
+   * A position that no synced entry is beyond, for when the log is closed and cannot be read. It is
+   * the log's end if that has an entry of the present term.
+   */
+  LogPosition boundOfLog() {
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    long index = division.getRaftLog().getFlushIndex();
+    return new LogPosition(term(), snapshot == null ? index : Math.max(index, snapshot.getIndex()));
+  }
+
   /** After most failures Ratis closes its server or its log, and leaves the process running. */
   boolean alive() {
     return division.getInfo().isAlive() && division.getRaftLog().isOpened();

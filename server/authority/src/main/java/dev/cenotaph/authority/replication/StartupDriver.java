@@ -93,7 +93,8 @@ final class StartupDriver {
         standing.getTerm(),
         new LogPosition(standing.getLastTerm(), standing.getLastIndex()),
         standing.getCaughtUp(),
-        standing.getLeads());
+        standing.getLeads(),
+        standing.hasParting() ? Partings.floorOf(standing.getParting()) : null);
   }
 
   private void askForTerms() {

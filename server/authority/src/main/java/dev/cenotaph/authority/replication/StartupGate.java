@@ -3,6 +3,7 @@ package dev.cenotaph.authority.replication;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,10 +24,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A forgotten vote may have gone to a candidate that the poll missed, and could still help to
  * elect it. So whoever starts, or answers a starting member, asks each other member for its term,
  * and votes for it only in a later one.
+ *
+ * <p>Of three members, one that stops cleanly leaves its own floor with one other, as a parting.
+ * That other keeps it in memory and gives it to one boot, which then need not hear the third.
  */
 public final class StartupGate {
   /** Another member's answer to a poll that was sent after this member started. */
-  public record Report(long bootId, long term, LogPosition last, boolean caughtUp, boolean leads) {}
+  public record Report(
+      long bootId,
+      long term,
+      LogPosition last,
+      boolean caughtUp,
+      boolean leads,
+      @Nullable Floor parting) {
+    public Report(long bootId, long term, LogPosition last, boolean caughtUp, boolean leads) {
+      this(bootId, term, last, caughtUp, leads, null);
+    }
+  }
 
   /** What this member knew when it sent a poll. A boot id is random, and new at each start. */
   public record Poll(Set<Long> knownBoots, LogPosition ownLast) {}
@@ -40,6 +54,8 @@ public final class StartupGate {
   private final Set<String> others;
   private final Map<String, Long> bootIds = new HashMap<>();
   private final Map<String, Long> spentTerms = new HashMap<>();
+  private final Map<String, Floor> unclaimedPartings = new HashMap<>();
+  private final Map<String, Floor> claimedPartings = new HashMap<>();
   private final Set<Long> bootsHeard = new HashSet<>();
   private long generation;
   private long votingTerm;
@@ -58,7 +74,8 @@ public final class StartupGate {
   /**
    * The floor, if the reports suffice: those of all the others, or of a caught-up majority of the
    * membership that includes the leader of the highest term. Only that leader knows which entries
-   * this member has acknowledged that are not yet committed, and it may still count them.
+   * this member has acknowledged that are not yet committed, and it may still count them. A report
+   * with this member's parting suffices too.
    *
    * <p>A report counts only if its sender was heard from, in the same boot, before the poll was
    * sent. Otherwise an entry could dodge the poll, as its holders lose and regain it in turn.
@@ -71,11 +88,36 @@ public final class StartupGate {
     boolean majority = reports.stream().filter(Report::caughtUp).count() > (others.size() + 1) / 2;
     boolean leader = reports.stream().anyMatch(report -> report.leads() && report.term() == term);
     if (reports.size() < others.size() && !(majority && leader)) {
-      return Optional.empty();
+      // A parting may overstate the log, so later polls wait for the answers that can lower it.
+      return floor != null
+          ? Optional.empty()
+          : reports.stream().flatMap(report -> inherited(poll, report).stream()).findAny();
     }
     return Optional.of(
         new Floor(
             term, reports.stream().map(Report::last).reduce(poll.ownLast(), Comparators::max)));
+  }
+
+  /** Whatever was committed since the parting has the report's sender in its majority. */
+  private static Optional<Floor> inherited(Poll poll, Report report) {
+    return Optional.ofNullable(report.parting())
+        .map(
+            parting ->
+                new Floor(
+                    Math.max(parting.term(), report.term()),
+                    Collections.max(List.of(parting.entry(), report.last(), poll.ownLast()))));
+  }
+
+  /** Whether this member's own term and log are all that it has ever promised, among three. */
+  public synchronized boolean mayPart() {
+    return open && others.size() == 2;
+  }
+
+  /** Keeps a member's parting, unless a member has started since it learned of the generation. */
+  public synchronized void parted(String member, long knownGeneration, Floor parting) {
+    if (knownGeneration == generation && mayPart()) {
+      unclaimedPartings.put(member, parting);
+    }
   }
 
   /**
@@ -131,12 +173,17 @@ public final class StartupGate {
     return votingTerm;
   }
 
-  /** To be called before answering the poll of a member that is starting. */
-  public synchronized void sawStart(String member, long bootId) {
+  /**
+   * To be called before answering the poll of a member that is starting. Gives the parting that
+   * this boot has claimed, if any.
+   */
+  public synchronized @Nullable Floor sawStart(String member, long bootId) {
     if (!Long.valueOf(bootId).equals(bootIds.put(member, bootId))) {
       generation++;
       spentTerms.clear();
+      claimedPartings.compute(member, (name, spent) -> unclaimedPartings.remove(name));
     }
+    return claimedPartings.get(member);
   }
 
   public synchronized Inquiry inquiry() {

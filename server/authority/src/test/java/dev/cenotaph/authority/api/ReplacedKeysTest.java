@@ -3,6 +3,7 @@ package dev.cenotaph.authority.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +11,7 @@ import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.audit.SignedRecords;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
@@ -75,6 +77,16 @@ class ReplacedKeysTest extends ApiTest {
     api.audit.submit(untimed.build()).join();
 
     assertThatThrownBy(() -> verify(forged(certificate))).hasMessageContaining("no record");
+  }
+
+  @Test
+  void evenByAKeyFileOfThatRelease() {
+    byte[] forged = forged(certificate).toString().getBytes(UTF_8);
+    KeyRing keys = new KeyRing(List.of(Signer.generate().publicKey(), stolen.publicKey()));
+
+    Throwable objection = catchThrowable(() -> keys.verify(forged, DocumentType.CERTIFICATE));
+
+    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNotNull());
   }
 
   @Test

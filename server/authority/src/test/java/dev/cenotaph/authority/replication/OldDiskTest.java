@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,27 @@ class OldDiskTest {
       cluster.start(follower);
       cluster.awaitCaughtUp();
       assertThat(cluster.fenceMachine(follower).commands()).containsOnly("first", "X");
+    }
+  }
+
+  @ParameterizedTest(name = "the leader: {0}")
+  @ValueSource(booleans = {false, true})
+  void ofThreeOneThatStoppedCleanlyReturnsWhileAnotherIsDead(boolean leads) throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.stop(0);
+      cluster.commit(1, "X");
+      cluster.read(1);
+      cluster.read(2);
+      int restarted = leads ? cluster.leader() : 3 - cluster.leader();
+
+      for (String command : List.of("Y", "Z")) {
+        cluster.stop(restarted);
+        cluster.start(restarted);
+        cluster.commit(restarted, command);
+        cluster.awaitCaughtUp();
+      }
+
+      assertThat(cluster.read(restarted)).containsExactly("X", "Y", "Z");
     }
   }
 

@@ -42,10 +42,51 @@ class StartupGateTest {
   }
 
   @Test
-  void ofThreeMembersOneThatRestartsGoesOnWhileAnotherIsDead() {
+  void ofThreeMembersOneThatCrashedGoesOnWhileAnotherIsDead() {
     Optional<Floor> floor = pollTwice(new StartupGate(Set.of("b", "c")), List.of(LEADER), BEST);
 
     KnownBug.expectedToFail("known-24", () -> assertThat(floor).isPresent());
+  }
+
+  @Test
+  void oneThatPartedNeedsOnlyItsHeirAndOwesWhatEitherHas() {
+    StartupGate three = new StartupGate(Set.of("b", "c"));
+    Report behind = new Report(1, 2, OLD, true, false, new Floor(3, BEST));
+    Report ahead = new Report(1, 3, BEST, true, false, new Floor(2, OLD));
+
+    assertThat(pollTwice(three, List.of(behind), LogPosition.NONE)).contains(new Floor(3, BEST));
+    assertThat(pollTwice(three, List.of(ahead), LogPosition.NONE)).contains(new Floor(3, BEST));
+
+    three.adopt(new Floor(3, BEST));
+    assertThat(pollTwice(three, List.of(behind), LogPosition.NONE)).isEmpty();
+    assertThat(pollTwice(three, List.of(behind, STARTING), OLD)).contains(new Floor(2, OLD));
+  }
+
+  @Test
+  void aPartingGoesToOneBootAndNotIfItArrivesAfterAStart() {
+    StartupGate heir = opened(new StartupGate(Set.of("b", "c")));
+    Floor parting = new Floor(3, BEST);
+    long generation = heir.inquiry().generation();
+    heir.parted("b", generation, parting);
+
+    assertThat(heir.sawStart("c", 7)).isNull();
+    assertThat(heir.sawStart("b", 1)).isEqualTo(parting);
+    assertThat(heir.sawStart("b", 1)).isEqualTo(parting);
+    assertThat(heir.sawStart("b", 2)).isNull();
+    heir.parted("b", generation, parting);
+    assertThat(heir.sawStart("b", 3)).isNull();
+  }
+
+  @Test
+  void onlyAnOpenMemberOfThreeParts() {
+    assertThat(new StartupGate(Set.of("b", "c")).mayPart()).isFalse();
+    assertThat(opened(gate).mayPart()).isFalse();
+  }
+
+  private static StartupGate opened(StartupGate starting) {
+    starting.adopt(new Floor(2, OLD));
+    assertThat(starting.mayStand(OLD)).isTrue();
+    return starting;
   }
 
   @Test

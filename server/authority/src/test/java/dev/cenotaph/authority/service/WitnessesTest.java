@@ -70,6 +70,16 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
+  void afterAFullRestartAnErasureWaitsForNoStore() {
+    cluster.members.forEach(member -> member.start(MAP));
+    loop.pass(Duration.ofSeconds(1));
+    CompletableFuture<?> erasure = node(0).operations().erase(List.of(change("bo", 0)), "ann");
+    loop.pass(Duration.ofSeconds(3));
+
+    KnownBug.expectedToFail("known-24", () -> assertThat(erasure).isCompleted());
+  }
+
+  @Test
   void aMarkFromAnotherHistoryStopsErasuresOnEveryMemberAndCannotBeConfirmedAway() {
     Mark mine = greet("ledger-0", NONE).getNewest();
 

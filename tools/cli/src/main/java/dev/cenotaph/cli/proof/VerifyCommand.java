@@ -42,6 +42,9 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class VerifyCommand implements Callable<Integer> {
   static final int MAX_DOCUMENT_BYTES = 32 << 20;
+  private static final String UNCONFIRMED =
+      "The signature is right, but its key was replaced, and this key file cannot show that the"
+          + " cluster issued it. Run \"cenotaph rotate-key\", and fetch both again.";
 
   @Spec CommandSpec spec;
 
@@ -64,7 +67,14 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the result as one line of JSON.")
   boolean json;
 
-  private record Verdict(boolean valid, @Nullable String type, String detail) {}
+  private record Verdict(boolean valid, boolean confirmed, @Nullable String type, String detail) {
+    /** For a document that has passed. The text begins with what kind it is. */
+    static Verdict of(JsonNode document, KeyRing keys, String text) {
+      boolean confirmed = keys.confirms(document);
+      String detail = confirmed ? "Valid " + text : "UNCONFIRMED " + text + "\n" + UNCONFIRMED;
+      return new Verdict(true, confirmed, document.path("type").asText(), detail);
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -74,7 +84,7 @@ public final class VerifyCommand implements Callable<Integer> {
       return 0;
     } catch (NotProvenException e) {
       if (json) {
-        report(new Verdict(false, null, String.valueOf(e.getMessage())));
+        report(new Verdict(false, false, null, String.valueOf(e.getMessage())));
       }
       throw new Failure(Failure.Kind.FAILED, file + " is REJECTED: " + e.getMessage());
     }
@@ -88,20 +98,22 @@ public final class VerifyCommand implements Callable<Integer> {
     JsonNode document = keys.verify(whole(in), DocumentType.CERTIFICATE, DocumentType.CHECKPOINT);
     String type = document.path("type").asText();
     if (type.equals(DocumentType.CHECKPOINT.type)) {
-      String text = "Valid checkpoint %s, made at %s. It is not a certificate.";
-      return new Verdict(
-          true, type, text.formatted(document.path("checkpoint"), document.path("at").asText()));
+      String text = "checkpoint %s, made at %s. It is not a certificate.";
+      return Verdict.of(
+          document,
+          keys,
+          text.formatted(document.path("checkpoint"), document.path("at").asText()));
     }
     CertificateWords words = new CertificateWords(document);
     List<String> lines = new ArrayList<>();
-    lines.add("Valid certificate, issued at " + document.path("issued_at").asText() + ".");
+    lines.add("certificate, issued at " + document.path("issued_at").asText() + ".");
     lines.add(words.summary());
     lines.addAll(words.cautions());
     lines.addAll(words.copies());
     lines.addAll(words.coverage());
     lines.addAll(words.since());
     lines.addAll(words.backups());
-    return new Verdict(true, type, String.join("\n", lines));
+    return Verdict.of(document, keys, String.join("\n", lines));
   }
 
   private Verdict checkExport(InputStream in, KeyRing keys) throws IOException {
@@ -116,10 +128,10 @@ public final class VerifyCommand implements Callable<Integer> {
     ExportCheck.Result result = ExportCheck.verify(in, keys, witness);
     JsonNode header = result.header();
     long after = header.path("after").path("checkpoint").asLong();
-    return new Verdict(
-        true,
-        DocumentType.AUDIT_EXPORT.type,
-        "Valid audit export, made at %s: %d entries from %s to checkpoint %s, with no gap or change."
+    return Verdict.of(
+        header,
+        keys,
+        "audit export, made at %s: %d entries from %s to checkpoint %s, with no gap or change."
             .formatted(
                 header.path("at").asText(),
                 result.entries(),
