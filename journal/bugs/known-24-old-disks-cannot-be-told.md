@@ -9,6 +9,7 @@ The project's own journal, before the testers began.
 ## How it showed
 
 Of three authority nodes, one dead and one restarted was an outage. On 0.2.0, with one node killed and another stopped by SIGTERM and started, an erasure got no acknowledgement in a minute.
+With the fix it was acknowledged 9 s after the start, also when the stopped node's disk had been wiped. After a `kill -9` it was not.
 
 After a restart of all three, erasures wait for half of the store nodes.
 
