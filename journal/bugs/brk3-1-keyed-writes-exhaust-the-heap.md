@@ -22,17 +22,24 @@ An independent tester of this round's fixes. Both came with the fix of known-8.
    The tester's three cases pass, in one run each.
 2. The table has one more block. The tester's script passes.
 
+The room was then still not bounded in bytes: with 256 MiB, ids of 128 characters and three shards of three copies, all three nodes died.
+
+A key now holds eight bytes that name its subject and generation (`KeyOwners`) in place of the id, so every block has one size. A purge lists the fence log to learn which of those are
+erased. A node's tables share a third of its heap. If a shard's share is under 250,000 keys, it turns new ones away and names the heap that it needs, rather than forget any.
+A start and a purge read the file as a stream. The file also says whether young keys were dropped, which a purge and a restart used to hide.
+
 ## Test
 
-`ManyKeysTest`. It checks that the file is unchanged, and the rate. Only the tester's script checks the memory that a save takes.
+`ManyKeysTest`, `StampFileTest` and `StoredWritesTest.itStillTakesNoneAfterAPurgeAndARestart`. Only the tester's script checks the memory of a real node.
 
 ## Cost
 
-A save encodes the keys three times: for the length, for the checksum, and for the file. That was not timed.
+`stamps` has version 2. A save encodes the keys three times: for the length, for the checksum, and for the file. Each key costs a SipHash of its subject. A purge of a shard that has keys
+reads the fence log twice. None of that was timed. A node with under 96 MiB of heap for each shard takes fewer keyed writes a second than before.
 
 ## What failed
 
-The room is still not bounded in bytes, for lack of time. With 256 MiB, ids of 128 characters and three shards of three copies, all three
-nodes still died. `ManyKeysTest.theKeysOfFourShardsFitASmallHeap` is expected to fail. A start and a purge still read the file whole.
+These were rejected on paper.
 
-A fix needs one budget in bytes for all of a node's tables, and must settle what becomes of the last 250,000 keys when they do not fit.
+- **Counting the ids' bytes.** With long ids the last 250,000 keys alone take 92 MB on a primary, so the promise about them would have gone.
+- **Blocks in mapped files.** Their disk space is freed only by a collection, and a purge could not say when their bytes were gone.

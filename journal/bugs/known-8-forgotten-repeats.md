@@ -22,11 +22,16 @@ Some limit must stay. A key is any text, so a forgotten one cannot be told from 
 **A first sending** from a sender that may have been forgotten is not stored. The answer names a start time that the shard will believe. A client that still waits on that stream
 knows that it sent the write only once. It waits for the stream's other answers, raises its start, and sends the rest again. Nobody hears the answer to a late original.
 
-Only a sender that says it can restart is doubted, since the 0.2.0 client would never write to that shard again. The changelog says to upgrade apps. For other senders the bug is open, and `StoredWritesTest.norIsOneFromASenderThatCannotRestart` is expected to fail.
+Only a sender that says it can restart is doubted, since the 0.2.0 client would never write to that shard again. **Any other sender** is judged by a second table, `Stragglers`.
+A first sending arrives once, so it can be late only if a resend was stored, or a write that passed over its id. The table keeps the highest such id of the last 16,384 senders that had one,
+and a first sending at or below it gets an unknown outcome. Of those that it drops, it keeps the latest start and the highest id in each of 256 groups. That can turn away a sound write of an old sender, and never stores one twice.
+
+A tester saw by reading that a keyed repeat was logged without a look at its sender, which then passed for known. The sender is now judged first.
 
 ## Test
 
-`StoredWritesTest`: `aKeyIsNotNewHoweverManyOthersCameJustAfterIt`, `anOriginalThatComesAfterItsResendIsNotNewThoughItsSenderIsForgotten` and the three beside them.
+`StoredWritesTest`: `aKeyIsNotNewHoweverManyOthersCameJustAfterIt`, `anOriginalThatComesAfterItsResendIsNotNewThoughItsSenderIsForgotten` and the three beside them,
+`aKeyedRepeatDoesNotVouchForADoubtedSender`, and `noHistoryWithLateOriginalsStoresAWriteTwice`, whose senders cannot restart.
 `WritesTest`: `aForgottenSenderRestartsAndItsWritesAreAccepted` and `aSenderThatRestartsSendsNoneOfItsEarlierWritesAgain`.
 
 On a real node with a 640 MiB heap, a keyed append was followed by 600,000 other keys in 8 s. Of those, 100,000 were turned away. The append's repeat got 200 before and after a crash, and the log held it once.

@@ -4,6 +4,8 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.Fence;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Says which generations are gone for good. Unlike a {@link ReadFilter}'s, its answers only ever
@@ -25,8 +27,31 @@ public interface Tombstones {
     return generation <= latest(subject);
   }
 
+  /**
+   * Names each erased subject with its latest tombstone, and perhaps with earlier ones too. It is
+   * for a store that keeps only hashes of ids, and reads the whole fence log. The tombstones that a
+   * node hands to its store support it.
+   */
+  default void forEach(ObjLongConsumer<String> tombstone) {
+    throw new UnsupportedOperationException("These tombstones cannot be listed");
+  }
+
   static Tombstones of(FenceLog fences) {
     return new Tombstones() {
+      private static final int PAGE = 4096;
+
+      @Override
+      public void forEach(ObjLongConsumer<String> tombstone) {
+        long last = fences.position();
+        for (long first = 1; first <= last; first += PAGE) {
+          for (Fence fence : fences.read(first, Math.min(last, first + PAGE - 1))) {
+            if (Generations.isTombstone(fence.getGeneration())) {
+              tombstone.accept(fence.getSubject(), fence.getGeneration());
+            }
+          }
+        }
+      }
+
       @Override
       public long latest(String subject) {
         long generation = fences.generation(subject);

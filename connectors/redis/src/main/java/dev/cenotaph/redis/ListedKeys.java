@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -53,15 +54,21 @@ final class ListedKeys {
     /** Looks at about that many keys, and returns the subject's that were not listed before. */
     List<String> next(int keys) throws IOException {
       Server.Page page = server.scan(at, pattern.covering(subject), keys);
-      List<String> fresh =
-          page.names().stream()
-              .filter(name -> subject.equals(pattern.subjectOf(name)) && seen.add(hash(name)))
-              .toList();
+      List<String> fresh = new ArrayList<>();
+      List<Long> hashes = new ArrayList<>();
+      for (String name : page.names()) {
+        if (subject.equals(pattern.subjectOf(name))) {
+          long hash = hash(name);
+          if (seen.add(hash)) {
+            fresh.add(name);
+            hashes.add(hash);
+          }
+        }
+      }
       at = page.next();
       if (!fresh.isEmpty()) {
         requireNoneForgotten(fresh);
-        long[] hashes = fresh.stream().mapToLong(ListedKeys::hash).toArray();
-        steps.add(new Step(Longs.asList(hashes), at));
+        steps.add(new Step(Longs.asList(Longs.toArray(hashes)), at));
       }
       return fresh;
     }

@@ -4,17 +4,26 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.Iterators;
+import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingOutputStream;
 import com.google.common.primitives.Ints;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordFile implements AutoCloseable {
   private static final int FRAME_BYTES = 8;
   private static final int CHECKSUM_AT = 4;
+  private static final int PIECE_BYTES = 1 << 16;
   private static final byte[] SYNC_MARK = framed(new byte[0]);
 
   private static final Framing FRAMING =
@@ -98,6 +108,39 @@ public final class RecordFile implements AutoCloseable {
     byte[] header = checkedHeader(file, format, version);
     ByteBuffer record = recordAt(scan(file, file.size()), header.length);
     return record == null || !startsWith(file, header) ? null : payload(record);
+  }
+
+  /** The same record as a stream, which lasts while the file is open. The file is read twice. */
+  public static @Nullable InputStream streamOne(Disk.File file, String format, int version)
+      throws IOException {
+    byte[] header = checkedHeader(file, format, version);
+    long start = header.length + (long) FRAME_BYTES;
+    if (file.size() < start || !startsWith(file, header)) {
+      return null;
+    }
+    ByteBuffer frame = ByteBuffer.wrap(file.read(header.length, FRAME_BYTES));
+    long end = header.length + FRAMING.length(frame, 0);
+    if (end > file.size()) {
+      return null;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(frame.slice(0, CHECKSUM_AT));
+    ByteStreams.exhaust(new CheckedInputStream(stream(file, start, end), checksum));
+    return (int) checksum.getValue() == frame.getInt(CHECKSUM_AT) ? stream(file, start, end) : null;
+  }
+
+  /** Whether the file's first line names this version of the format. */
+  public static boolean hasVersion(Disk.File file, String format, int version) {
+    return startsWith(file, header(format, version));
+  }
+
+  private static InputStream stream(Disk.File file, long start, long end) {
+    Iterator<ByteArrayInputStream> pieces =
+        LongStream.iterate(start, at -> at < end, at -> at + PIECE_BYTES)
+            .mapToObj(at -> file.read(at, (int) Math.min(PIECE_BYTES, end - at)))
+            .map(ByteArrayInputStream::new)
+            .iterator();
+    return new SequenceInputStream(Iterators.asEnumeration(pieces));
   }
 
   /** The offset of the first record. */

@@ -45,11 +45,13 @@ public final class JournaledEngine implements Engine, Closeable {
   private final Object resumePointLock = new Object();
   private volatile LogMarker marker;
 
-  private JournaledEngine(Path folder, RowEngine rows, ResumePoint saved) throws IOException {
+  private JournaledEngine(
+      Path folder, RowEngine rows, ResumePoint saved, StoredWrites.Bounds bounds)
+      throws IOException {
     this.folder = folder;
     this.rows = rows;
     marker = saved.marker();
-    stamps = new StampFile(folder);
+    stamps = new StampFile(folder, bounds);
     journal =
         new SweepJournal(folder.resolve(JOURNAL), saved.cut(), targets -> redo(rows, targets));
   }
@@ -59,6 +61,12 @@ public final class JournaledEngine implements Engine, Closeable {
    * log from the {@link #marker} before it serves.
    */
   public static JournaledEngine open(Path folder, RowEngine.Opener opener) throws IOException {
+    return open(folder, opener, StoredWrites.Bounds.DEFAULT);
+  }
+
+  /** The same, with bounds on what it remembers of writes. */
+  public static JournaledEngine open(
+      Path folder, RowEngine.Opener opener, StoredWrites.Bounds bounds) throws IOException {
     DurableFiles.createFolder(folder);
     ResumePoint saved = ResumePoint.read(folder);
     if (!Files.isDirectory(folder.resolve(ROWS))
@@ -70,7 +78,7 @@ public final class JournaledEngine implements Engine, Closeable {
       if (rows.openedUnflushed() && !saved.equals(ResumePoint.NONE)) {
         throw new IOException(folder + " has lost some of its files; empty it or restore a backup");
       }
-      return new JournaledEngine(folder, rows, saved);
+      return new JournaledEngine(folder, rows, saved, bounds);
     } catch (IOException | RuntimeException e) {
       rows.close();
       throw e;

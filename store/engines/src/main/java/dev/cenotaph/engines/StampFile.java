@@ -2,13 +2,20 @@ package dev.cenotaph.engines;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.repeats.KeyOwners;
+import dev.cenotaph.engines.repeats.SavedTable;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,18 +24,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class StampFile {
   private static final String NAME = "stamps";
-  private static final int VERSION = 1;
-  private static final StoredWrites.Bounds BOUNDS = StoredWrites.Bounds.DEFAULT;
+  private static final int VERSION = 2;
 
   private final Path folder;
   private final StoredWrites table;
   private boolean used;
 
-  StampFile(Path folder) throws IOException {
+  StampFile(Path folder, StoredWrites.Bounds bounds) throws IOException {
     this.folder = folder;
-    StoredWrites saved = read();
-    used = saved != null;
-    table = saved == null ? new StoredWrites(BOUNDS) : saved;
+    used = cell(folder).exists();
+    table = used ? read(saved -> new StoredWrites(bounds, saved)) : new StoredWrites(bounds);
   }
 
   /** Notes the stamps of changes that the engine has applied. */
@@ -54,36 +59,48 @@ final class StampFile {
     StoredWrites taken = copyIfUsed();
     saveRows.run();
     if (taken != null) {
-      write(taken, into);
+      cell(into).write(taken.encoded());
     }
   }
 
   /** The file is edited by itself, because the table may be ahead of the saved rows. */
   void purge(Tombstones tombstones) throws IOException {
+    LongPredicate erased = KeyOwners.erasedAmong(copy().owners(), tombstones);
     synchronized (this) {
-      table.purge(tombstones);
+      table.purge(erased);
     }
     // A crash during the first save leaves a draft that no later save need replace.
     if (Files.deleteIfExists(folder.resolve(NAME + ".new"))) {
       DurableFiles.sync(folder);
     }
-    StoredWrites saved = read();
-    if (saved != null && saved.purge(tombstones)) {
-      write(saved, folder);
+    if (cell(folder).exists()) {
+      purgeFile(tombstones);
     }
+  }
+
+  private void purgeFile(Tombstones tombstones) throws IOException {
+    long[] owners = read(SavedTable::owners);
+    LongPredicate erased = KeyOwners.erasedAmong(owners, tombstones);
+    if (Arrays.stream(owners).anyMatch(erased)) {
+      cell(folder).write(out -> read(saved -> write(saved.without(erased), out)));
+    }
+  }
+
+  private static SavedTable write(SavedTable saved, OutputStream out) {
+    Io.run(() -> saved.writeTo(out));
+    return saved;
   }
 
   private synchronized @Nullable StoredWrites copyIfUsed() {
     return used ? table.copy() : null;
   }
 
-  private @Nullable StoredWrites read() throws IOException {
-    byte[] bytes = cell(folder).read();
-    return bytes == null ? null : StoredWrites.parse(BOUNDS, bytes);
-  }
-
-  private static void write(StoredWrites writes, Path into) throws IOException {
-    cell(into).write(writes.encoded());
+  private <T> T read(Function<SavedTable, T> use) throws IOException {
+    try {
+      return cell(folder).stream(record -> use.apply(SavedTable.read(record)));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   private static RecordCell cell(Path folder) {

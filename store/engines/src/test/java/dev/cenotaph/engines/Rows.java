@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /** Short ways for tests to write and read rows. */
 public final class Rows {
@@ -43,6 +44,11 @@ public final class Rows {
       @Override
       public long position() {
         return generations.size();
+      }
+
+      @Override
+      public void forEach(ObjLongConsumer<String> tombstone) {
+        generations.keySet().forEach(subject -> tombstone.accept(subject, latest(subject)));
       }
     };
   }

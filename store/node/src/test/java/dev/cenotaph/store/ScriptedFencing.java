@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Stands in for the participant and the authority: it refuses a set of subjects, and never sweeps.
@@ -188,6 +189,11 @@ final class ScriptedFencing implements Fencing, Gate {
           @Override
           public long position() {
             return erased.size();
+          }
+
+          @Override
+          public void forEach(ObjLongConsumer<String> tombstone) {
+            erased.forEach(subject -> tombstone.accept(subject, 2));
           }
         });
   }

@@ -1,10 +1,10 @@
 package dev.cenotaph.engines.repeats;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.cenotaph.engines.format.SavedKey;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /**
  * A set of up to {@link #MAX_KEYS} idempotency keys in a few arrays, which are quick to copy and
@@ -18,15 +18,16 @@ final class KeyBlock {
   // The words of one key.
   private static final int HIGH = 0;
   private static final int LOW = 1;
-  private static final int GENERATION = 2;
-  private static final int SUBJECT_END = 3;
-  private static final int WORDS = 4;
+  private static final int OWNER = 2;
+  private static final int WORDS = 3;
+
+  /** The most heap that a block takes. */
+  static final int MAX_BYTES = SLOTS * Character.BYTES + MAX_KEYS * WORDS * Long.BYTES;
 
   /** Open addressing. Each slot holds a key's number plus one, or 0. */
   private final char[] slots = new char[SLOTS];
 
   private long[] words = new long[WORDS];
-  private byte[] subjects = {};
   private int size;
 
   /** When the next block was started. */
@@ -37,14 +38,7 @@ final class KeyBlock {
   KeyBlock(KeyBlock original) {
     System.arraycopy(original.slots, 0, slots, 0, SLOTS);
     words = original.words.clone();
-    subjects = original.subjects.clone();
     size = original.size;
-  }
-
-  /** Notes when the block took its last key, and frees the room that it had for more. */
-  void close(long atNanos) {
-    closedAtNanos = atNanos;
-    subjects = Arrays.copyOf(subjects, subjectStart(size));
   }
 
   int size() {
@@ -65,34 +59,47 @@ final class KeyBlock {
   }
 
   /** The key must be new to the block. */
-  void add(IdempotencyKey key) {
-    byte[] subject = key.subject().getBytes(UTF_8);
-    int start = subjectStart(size);
-    if (start + subject.length > subjects.length) {
-      subjects = Arrays.copyOf(subjects, (start + subject.length) * 3 / 2);
-    }
-    System.arraycopy(subject, 0, subjects, start, subject.length);
+  void add(long high, long low, long owner) {
     int at = size * WORDS;
     if (at == words.length) {
       words = Arrays.copyOf(words, 2 * at);
     }
-    words[at + HIGH] = key.high();
-    words[at + LOW] = key.low();
-    words[at + GENERATION] = key.generation();
-    words[at + SUBJECT_END] = (long) start + subject.length;
-    slots[slotOf(key.high(), key.low())] = (char) ++size;
+    words[at + HIGH] = high;
+    words[at + LOW] = low;
+    words[at + OWNER] = owner;
+    slots[slotOf(high, low)] = (char) ++size;
   }
 
-  /** The keys in the order added. */
-  Stream<IdempotencyKey> keys() {
-    return IntStream.range(0, size).mapToObj(this::key);
+  /** This block, if none of its keys has such an owner. */
+  KeyBlock without(LongPredicate erased) {
+    if (owners().noneMatch(erased)) {
+      return this;
+    }
+    KeyBlock kept = new KeyBlock();
+    kept.closedAtNanos = closedAtNanos;
+    for (int key = 0; key < size; key++) {
+      if (!erased.test(word(key, OWNER))) {
+        kept.add(word(key, HIGH), word(key, LOW), word(key, OWNER));
+      }
+    }
+    return kept;
   }
 
-  private IdempotencyKey key(int number) {
-    int start = subjectStart(number);
-    String subject = new String(subjects, start, subjectStart(number + 1) - start, UTF_8);
-    return new IdempotencyKey(
-        subject, word(number, GENERATION), word(number, HIGH), word(number, LOW));
+  LongStream owners() {
+    return IntStream.range(0, size).mapToLong(key -> word(key, OWNER));
+  }
+
+  /** The keys in the order added, each made when it is asked for. */
+  Iterable<SavedKey> saved() {
+    return () -> IntStream.range(0, size).mapToObj(this::saved).iterator();
+  }
+
+  private SavedKey saved(int key) {
+    return SavedKey.newBuilder()
+        .setHigh(word(key, HIGH))
+        .setLow(word(key, LOW))
+        .setOwner(word(key, OWNER))
+        .build();
   }
 
   /** The slot that holds this hash, or the empty one in which it belongs. */
@@ -103,10 +110,6 @@ final class KeyBlock {
       slot = (slot + 1) & (SLOTS - 1);
     }
     return slot;
-  }
-
-  private int subjectStart(int key) {
-    return key == 0 ? 0 : (int) word(key - 1, SUBJECT_END);
   }
 
   private long word(int key, int which) {

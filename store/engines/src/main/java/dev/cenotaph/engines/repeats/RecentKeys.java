@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.FluentIterable;
 import dev.cenotaph.engines.format.SavedKey;
-import dev.cenotaph.participant.Tombstones;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * The newest idempotency keys, in blocks that are dropped whole. Only the last block ever changes,
@@ -22,23 +22,50 @@ final class RecentKeys {
 
   private final KeyBounds bounds;
   private final int blockKeys;
-  private final int maxBlocks;
   private final List<KeyBlock> oldestFirst = new ArrayList<>();
+  private int maxBlocks;
+
+  /** When the newest block that was dropped had been closed. */
+  private long droppedAtNanos;
 
   RecentKeys(KeyBounds bounds) {
     this.bounds = bounds;
     blockKeys = (bounds.least() + FULL_BLOCKS - 1) / FULL_BLOCKS;
     checkArgument(blockKeys <= KeyBlock.MAX_KEYS, "%s keys are too many", bounds.least());
-    maxBlocks = Math.max(FULL_BLOCKS, bounds.most() / blockKeys);
+    maxBlocks = room();
+    droppedAtNanos = bounds.clock().read() - bounds.kept().toNanos();
   }
 
-  /** Whether another key could push out one whose write may still be sent again. */
+  private int room() {
+    int most = bounds.most().getAsInt();
+    return Math.max(most < bounds.least() ? 1 : FULL_BLOCKS, most / blockKeys);
+  }
+
+  /** Whether a key may have been dropped too soon, or another could push one out too soon. */
   boolean full() {
-    return oldestFirst.size() > maxBlocks && !oldestIsOld();
+    return lacksYoung() || cramped() || (oldestFirst.size() > maxBlocks && !oldestIsOld());
+  }
+
+  /** Whether it is full with fewer keys than it must keep whatever their age. */
+  boolean cramped() {
+    return oldestFirst.size() > maxBlocks && maxBlocks < FULL_BLOCKS;
+  }
+
+  boolean lacksYoung() {
+    return !isOld(droppedAtNanos);
+  }
+
+  /** For a table that is loaded from one that {@link #lacksYoung}. */
+  void noteYoungDropped() {
+    droppedAtNanos = bounds.clock().read();
   }
 
   private boolean oldestIsOld() {
-    return bounds.clock().read() - oldestFirst.get(0).closedAtNanos >= bounds.kept().toNanos();
+    return isOld(oldestFirst.get(0).closedAtNanos);
+  }
+
+  private boolean isOld(long sinceNanos) {
+    return bounds.clock().read() - sinceNanos >= bounds.kept().toNanos();
   }
 
   boolean contains(IdempotencyKey key) {
@@ -61,52 +88,46 @@ final class RecentKeys {
 
   void add(IdempotencyKey key) {
     if (!contains(key)) {
-      append(key);
+      append(key.high(), key.low(), KeyOwners.of(key.subject(), key.generation()));
     }
   }
 
-  private void append(IdempotencyKey key) {
+  private void append(long high, long low, long owner) {
     if (oldestFirst.isEmpty() || newest().size() >= blockKeys) {
       startBlock();
     }
-    newest().add(key);
+    newest().add(high, low, owner);
   }
 
   private void startBlock() {
     if (!oldestFirst.isEmpty()) {
-      newest().close(bounds.clock().read());
+      newest().closedAtNanos = bounds.clock().read();
     }
     oldestFirst.add(new KeyBlock());
     dropSurplus();
   }
 
   private void dropSurplus() {
+    maxBlocks = room();
     while (oldestFirst.size() > maxBlocks + 1
         || (oldestFirst.size() > FULL_BLOCKS + 1 && oldestIsOld())) {
-      oldestFirst.remove(0);
+      long closedAtNanos = oldestFirst.remove(0).closedAtNanos;
+      if (closedAtNanos - droppedAtNanos > 0) {
+        droppedAtNanos = closedAtNanos;
+      }
     }
   }
 
-  /** Says whether it dropped any key. */
-  boolean purge(Tombstones tombstones) {
-    boolean any = false;
-    for (int i = 0; i < oldestFirst.size(); i++) {
-      KeyBlock block = oldestFirst.get(i);
-      KeyBlock kept = new KeyBlock();
-      block
-          .keys()
-          .filter(key -> !tombstones.cover(key.subject(), key.generation()))
-          .forEach(kept::add);
-      if (kept.size() < block.size()) {
-        kept.close(block.closedAtNanos);
-        oldestFirst.set(i, kept);
-        any = true;
-      }
-    }
-    return any;
+  long[] owners() {
+    return oldestFirst.stream().flatMapToLong(KeyBlock::owners).toArray();
+  }
+
+  void purge(LongPredicate erased) {
+    oldestFirst.replaceAll(block -> block.without(erased));
   }
 
   void copyTo(RecentKeys empty) {
+    empty.droppedAtNanos = droppedAtNanos;
     if (!oldestFirst.isEmpty()) {
       empty.oldestFirst.addAll(oldestFirst.subList(0, oldestFirst.size() - 1));
       empty.oldestFirst.add(new KeyBlock(newest()));
@@ -116,21 +137,11 @@ final class RecentKeys {
   /** Old keys that were loaded would pass for young, and take the room of new ones. */
   Iterable<SavedKey> toSave() {
     dropSurplus();
-    return FluentIterable.from(oldestFirst)
-        .transformAndConcat(block -> block.keys().map(RecentKeys::saved).toList());
-  }
-
-  private static SavedKey saved(IdempotencyKey key) {
-    return SavedKey.newBuilder()
-        .setSubject(key.subject())
-        .setGeneration(key.generation())
-        .setHigh(key.high())
-        .setLow(key.low())
-        .build();
+    return FluentIterable.from(oldestFirst).transformAndConcat(KeyBlock::saved);
   }
 
   void load(SavedKey key) {
-    append(new IdempotencyKey(key.getSubject(), key.getGeneration(), key.getHigh(), key.getLow()));
+    append(key.getHigh(), key.getLow(), KeyOwners.of(key));
   }
 
   private KeyBlock newest() {

@@ -47,30 +47,39 @@ final class SenderIds {
   }
 
   /** For a write that may have been stored before its sender was forgotten. */
-  static Verdict judgeUnknown(Sender sender) {
+  static Verdict judgeUnknown(Sender sender, long id, Stragglers stragglers) {
     if (sender.getResent()) {
       return Verdict.FORGOTTEN;
     }
-    return sender.getRestarts() ? Verdict.DOUBTED : Verdict.NEW;
+    if (sender.getRestarts()) {
+      return Verdict.DOUBTED;
+    }
+    return stragglers.mayBeLate(sender, id) ? Verdict.FORGOTTEN : Verdict.NEW;
   }
 
-  Verdict judge(Sender sender, long id) {
+  Verdict judge(Sender sender, long id, Stragglers stragglers) {
     if (id < floor) {
       return Verdict.FORGOTTEN;
     }
     if (sender.getRestarts() && sender.getStartedAtMs() < startedAtMs) {
       // It is from a stream that the sender gave up when it restarted.
-      return judgeUnknown(sender);
+      return judgeUnknown(sender, id, stragglers);
     }
     if (id - firstBit < stored.size() && stored.get((int) (id - firstBit))) {
       return Verdict.STORED;
     }
     boolean vouchedFor = sender.getRestarts() && sender.getStartedAtMs() > startedAtMs;
-    Verdict doubt = id < knownFrom && !vouchedFor ? judgeUnknown(sender) : Verdict.NEW;
+    Verdict doubt =
+        id < knownFrom && !vouchedFor ? judgeUnknown(sender, id, stragglers) : Verdict.NEW;
     if (doubt != Verdict.NEW) {
       return doubt;
     }
     return id - firstBit < stored.length() ? Verdict.OVERTAKEN : Verdict.NEW;
+  }
+
+  /** Whether some id before this one has not been seen. Most senders begin with 1. */
+  boolean passesOver(long id) {
+    return id > Math.max(1, firstBit + stored.length());
   }
 
   /** Notes a stored write. Only the newest {@code window} ids are kept. */
@@ -79,7 +88,8 @@ final class SenderIds {
       startedAtMs = sender.getStartedAtMs();
       knownFrom = Math.min(knownFrom, sender.getSettledBelow());
     }
-    if (knownFrom == NOT_YET && !sender.getResent()) {
+    // Id 0 may be late though nothing has passed over it.
+    if (knownFrom == NOT_YET && !sender.getResent() && id > 0) {
       knownFrom = id;
     }
     floor = Math.max(floor, Math.max(Math.min(sender.getSettledBelow(), id), id - window));

@@ -24,6 +24,7 @@ final class Senders {
   /** For each group, a time before which all its forgotten senders started. */
   private final long[] forgottenBeforeMs = new long[GROUPS];
 
+  private final Stragglers stragglers;
   private long bytes;
 
   // A batch's writes share a sender, so only the first looks it up.
@@ -32,14 +33,15 @@ final class Senders {
 
   Senders(StoredWrites.Bounds bounds) {
     this.bounds = bounds;
+    stragglers = new Stragglers(bounds);
   }
 
   Verdict judge(Sender sender, long id) {
     SenderIds ids = find(sender);
     if (ids != null) {
-      return ids.judge(sender, id);
+      return ids.judge(sender, id, stragglers);
     }
-    return perhapsForgotten(sender) ? SenderIds.judgeUnknown(sender) : Verdict.NEW;
+    return perhapsForgotten(sender) ? SenderIds.judgeUnknown(sender, id, stragglers) : Verdict.NEW;
   }
 
   long restartAtMs(Sender sender) {
@@ -54,6 +56,9 @@ final class Senders {
       ids = new SenderIds(sender, perhapsForgotten(sender));
       put(sender.getId(), ids);
     }
+    if (sender.getResent() || ids.passesOver(id)) {
+      stragglers.add(sender, id);
+    }
     bytes -= ids.bytes();
     ids.add(sender, id, bounds.idsPerSender());
     bytes += ids.bytes();
@@ -65,9 +70,11 @@ final class Senders {
   void copyTo(Senders empty) {
     idlestFirst.forEach((id, ids) -> empty.put(id, new SenderIds(ids)));
     System.arraycopy(forgottenBeforeMs, 0, empty.forgottenBeforeMs, 0, GROUPS);
+    stragglers.copyTo(empty.stragglers);
   }
 
   void save(SavedWrites.Builder saved) {
+    stragglers.save(saved);
     idlestFirst.forEach((id, ids) -> saved.addSenders(ids.toMessage(id)));
     for (long ms : forgottenBeforeMs) {
       saved.addForgottenBeforeMs(ms);
@@ -75,6 +82,7 @@ final class Senders {
   }
 
   void load(SavedWrites saved) {
+    stragglers.load(saved);
     saved.getSendersList().forEach(sender -> put(sender.getId(), new SenderIds(sender)));
     for (int group = 0; group < GROUPS; group++) {
       forgottenBeforeMs[group] = saved.getForgottenBeforeMs(group);
@@ -110,7 +118,7 @@ final class Senders {
     return sender.getStartedAtMs() < forgottenBeforeMs[groupOf(sender.getId())];
   }
 
-  private static int groupOf(long senderId) {
+  static int groupOf(long senderId) {
     return Math.floorMod(senderId, GROUPS);
   }
 }

@@ -1,15 +1,12 @@
 package dev.cenotaph.engines.repeats;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.ExtensionRegistryLite;
-import com.google.protobuf.WireFormat;
+import com.google.common.base.Ticker;
 import dev.cenotaph.core.Contents;
 import dev.cenotaph.engines.format.SavedKey;
 import dev.cenotaph.engines.format.SavedWrites;
-import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.Sender;
-import java.io.IOException;
+import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * The stamps of a shard's recent writes. Adding one again does no harm, so a saved table may be
@@ -23,11 +20,14 @@ public final class StoredWrites {
    * @param idsPerSender how far behind its newest write a sender may resend
    */
   public record Bounds(long senderBytes, int idsPerSender, KeyBounds keys) {
-    /** About 50,000 senders in 8 MiB. */
-    public static final Bounds DEFAULT = new Bounds(8 << 20, 1 << 23, KeyBounds.DEFAULT);
-  }
+    public static final Bounds DEFAULT = forOneOf(() -> 1);
 
-  private static final int WRITE_BYTES = 1 << 16;
+    /** For one of the shards that share this process. About 50,000 senders fit in 8 MiB. */
+    public static Bounds forOneOf(IntSupplier shards) {
+      long heap = Runtime.getRuntime().maxMemory();
+      return new Bounds(8 << 20, 1 << 23, KeyBounds.forHeap(heap, shards, Ticker.systemTicker()));
+    }
+  }
 
   private final Bounds bounds;
   private final Senders senders;
@@ -39,37 +39,34 @@ public final class StoredWrites {
     keys = new RecentKeys(bounds.keys());
   }
 
-  public StoredWrites(Bounds bounds, SavedWrites saved) {
+  public StoredWrites(Bounds bounds, SavedTable saved) {
     this(bounds);
-    senders.load(saved);
-    saved.getKeysList().forEach(keys::load);
-  }
-
-  /** Reads what {@link #encoded} wrote, a key at a time. The keys come after the other fields. */
-  public static StoredWrites parse(Bounds bounds, byte[] encoded) throws IOException {
-    CodedInputStream in = CodedInputStream.newInstance(encoded);
-    int keysStart = 0;
-    int tag = in.readTag();
-    while (tag != 0 && WireFormat.getTagFieldNumber(tag) != SavedWrites.KEYS_FIELD_NUMBER) {
-      in.skipField(tag);
-      keysStart = in.getTotalBytesRead();
-      tag = in.readTag();
+    senders.load(saved.head());
+    saved.keys().forEachRemaining(keys::load);
+    if (saved.head().getYoungKeysDropped()) {
+      keys.noteYoungDropped();
     }
-    StoredWrites table =
-        new StoredWrites(bounds, SavedWrites.parser().parseFrom(encoded, 0, keysStart));
-    for (; tag != 0; tag = in.readTag()) {
-      table.keys.load(in.readMessage(SavedKey.parser(), ExtensionRegistryLite.getEmptyRegistry()));
-    }
-    return table;
   }
 
   public Verdict judge(Stamp stamp) {
-    if (stamp.key() != null && keys.containsName(stamp.key())) {
-      return keys.contains(stamp.key()) ? Verdict.STORED : Verdict.KEY_REUSED;
-    }
     Sender sender = stamp.sender();
     Verdict verdict = sender == null ? Verdict.NEW : senders.judge(sender, stamp.id());
-    return verdict == Verdict.NEW && stamp.key() != null && keys.full() ? Verdict.NO_ROOM : verdict;
+    // To log such a write, even as a repeat, would vouch for the sender's next ones.
+    boolean suspect =
+        verdict == Verdict.DOUBTED
+            || (verdict == Verdict.FORGOTTEN && sender != null && !sender.getResent());
+    if (stamp.key() == null || suspect) {
+      return verdict;
+    }
+    if (keys.containsName(stamp.key())) {
+      return keys.contains(stamp.key()) ? Verdict.STORED : Verdict.KEY_REUSED;
+    }
+    return verdict == Verdict.NEW && keys.full() ? Verdict.NO_ROOM : verdict;
+  }
+
+  /** Whether only a larger heap can end {@link Verdict#NO_ROOM}. */
+  public boolean needsMoreHeap() {
+    return keys.cramped();
   }
 
   /** The earliest start with which a sender that was {@link Verdict#DOUBTED} is believed. */
@@ -86,12 +83,14 @@ public final class StoredWrites {
     }
   }
 
-  /**
-   * Drops the keys of erased generations, and says whether there were any. The gate refuses their
-   * writes for good, so they are not needed.
-   */
-  public boolean purge(Tombstones tombstones) {
-    return keys.purge(tombstones);
+  /** Each key's owner, for {@link KeyOwners#erasedAmong}. */
+  public long[] owners() {
+    return keys.owners();
+  }
+
+  /** Drops the keys of erased generations. The gate refuses their writes for good. */
+  public void purge(LongPredicate erased) {
+    keys.purge(erased);
   }
 
   public StoredWrites copy() {
@@ -101,32 +100,11 @@ public final class StoredWrites {
     return copy;
   }
 
-  public SavedWrites toMessage() {
-    SavedWrites.Builder saved = withoutKeys();
-    keys.toSave().forEach(saved::addKeys);
-    return saved.build();
-  }
-
-  /**
-   * The bytes of {@link #toMessage}, which as one message would take several times the table's
-   * memory. The table must not change while they are in use.
-   */
+  /** What {@link SavedTable#read} reads. The table must not change while they are in use. */
   public Contents encoded() {
-    SavedWrites head = withoutKeys().build();
     Iterable<SavedKey> saved = keys.toSave();
-    return out -> {
-      CodedOutputStream coded = CodedOutputStream.newInstance(out, WRITE_BYTES);
-      head.writeTo(coded);
-      for (SavedKey key : saved) {
-        coded.writeMessage(SavedWrites.KEYS_FIELD_NUMBER, key);
-      }
-      coded.flush();
-    };
-  }
-
-  private SavedWrites.Builder withoutKeys() {
-    SavedWrites.Builder saved = SavedWrites.newBuilder();
-    senders.save(saved);
-    return saved;
+    SavedWrites.Builder head = SavedWrites.newBuilder().setYoungKeysDropped(keys.lacksYoung());
+    senders.save(head);
+    return out -> new SavedTable(head.build(), saved.iterator()).writeTo(out);
   }
 }

@@ -3,7 +3,6 @@ package dev.cenotaph.engines.repeats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.engines.repeats.StoredWrites.Bounds;
 import dev.cenotaph.protocol.v1.Sender;
@@ -12,12 +11,15 @@ import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ManyKeysTest {
   private static final long SMALL_HEAP = 256 << 20;
+  private static final String LONGEST = "s".repeat(128);
 
   private long nanos;
+  private int shards = 1;
 
   private final Ticker clock =
       new Ticker() {
@@ -27,7 +29,8 @@ class ManyKeysTest {
         }
       };
 
-  private final Bounds bounds = new Bounds(1 << 20, 700, KeyBounds.forHeap(SMALL_HEAP, clock));
+  private final Bounds bounds =
+      new Bounds(1 << 20, 700, KeyBounds.forHeap(SMALL_HEAP, () -> shards, clock));
   private final StoredWrites table = new StoredWrites(bounds);
 
   @Test
@@ -47,25 +50,44 @@ class ManyKeysTest {
     for (int i = 0; i < keys; i++) {
       table.add(keyed("subject-" + i, i));
     }
-    byte[] whole = table.toMessage().toByteArray();
+    byte[] whole = Tables.message(table).toByteArray();
     ByteArrayOutputStream file = new ByteArrayOutputStream();
 
     RecordFile.ofOne("stamps", 1, table.encoded()).writeTo(file);
 
     assertThat(file.toByteArray()).isEqualTo(RecordFile.ofOne("stamps", 1, whole));
-    assertThat(StoredWrites.parse(bounds, whole).toMessage()).isEqualTo(table.toMessage());
+    assertThat(Tables.bytes(Tables.reloaded(bounds, table))).isEqualTo(whole);
   }
 
-  @Test
-  void theKeysOfFourShardsFitASmallHeap() {
-    String longest = "s".repeat(128);
-    long added = 0;
-    while (table.judge(keyed(longest, added)) == Verdict.NEW) {
-      table.add(keyed(longest, added++));
-    }
-    long leastBytes = 4 * added * (longest.length() + 4 * Long.BYTES);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 16})
+  void theKeysOfAllANodesShardsFitAThirdOfASmallHeap(int held) {
+    shards = held;
+    int added = fill();
+    long blocks = (added - 1L) / 31_250 + 1;
 
-    KnownBug.expectedToFail("brk3-1", () -> assertThat(leastBytes).isLessThan(SMALL_HEAP));
+    assertThat(2L * held * blocks * KeyBlock.MAX_BYTES).isLessThan(SMALL_HEAP / 3);
+    assertThat(Tables.bytes(table).length / added).as("bytes saved of a key").isLessThan(32);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, NEW", "6, NO_ROOM"})
+  void aShardWithTooLittleHeapTurnsKeysAwayRatherThanForgetItsLast(int held, Verdict later) {
+    shards = held;
+    fill();
+    nanos += Duration.ofDays(1).toNanos();
+
+    assertThat(table.judge(keyed(LONGEST, 0))).isEqualTo(Verdict.STORED);
+    assertThat(table.judge(keyed("ann", 0))).isEqualTo(later);
+    assertThat(table.needsMoreHeap()).isEqualTo(later == Verdict.NO_ROOM);
+  }
+
+  private int fill() {
+    int added = 0;
+    while (table.judge(keyed(LONGEST, added)) == Verdict.NEW) {
+      table.add(keyed(LONGEST, added++));
+    }
+    return added;
   }
 
   private static Stamp keyed(String subject, long number) {

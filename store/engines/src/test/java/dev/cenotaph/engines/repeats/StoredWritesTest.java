@@ -9,7 +9,7 @@ import static dev.cenotaph.engines.repeats.Verdict.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.engines.Rows;
 import dev.cenotaph.engines.repeats.StoredWrites.Bounds;
 import dev.cenotaph.protocol.v1.Sender;
 import java.time.Duration;
@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,7 @@ class StoredWritesTest {
     for (int sender = 1; sender <= 4; sender++) {
       table.add(first(sender, 1));
     }
-    table = new StoredWrites(THREE_SENDERS, table.copy().toMessage());
+    table = Tables.reloaded(THREE_SENDERS, table.copy());
 
     assertThat(table.judge(again(1, 1))).isEqualTo(FORGOTTEN);
     assertThat(table.judge(again(2, 1))).isEqualTo(STORED);
@@ -95,9 +96,33 @@ class StoredWritesTest {
     for (int sender = 2; sender <= 4; sender++) {
       table.add(first(sender, 1));
     }
-    Verdict verdict = table.judge(first(1, 1));
+    table = Tables.reloaded(THREE_SENDERS, table.copy());
 
-    KnownBug.expectedToFail("known-8", () -> assertThat(verdict).isNotEqualTo(NEW));
+    assertThat(table.judge(first(1, 1))).isEqualTo(FORGOTTEN);
+    assertThat(table.judge(first(1, 2))).as("its next write").isEqualTo(NEW);
+  }
+
+  @Test
+  void aKeyedRepeatDoesNotVouchForADoubtedSender() {
+    StoredWrites table = new StoredWrites(THREE_SENDERS);
+    Stamp keyed = keyed("ann", 1, "order");
+    table.add(keyed);
+    table.add(restarting(1, 1, true));
+    for (int sender = 2; sender <= 4; sender++) {
+      table.add(first(sender, 1));
+    }
+    Stamp late = new Stamp(restarting(1, 1, false).sender(), 1, false, keyed.key());
+
+    assertThat(table.judge(late)).isEqualTo(DOUBTED);
+  }
+
+  @Test
+  void noHistoryWithLateOriginalsStoresAWriteTwice() {
+    for (int seed = 0; seed < 300; seed++) {
+      Shard shard = new Shard(seed, THREE_SENDERS);
+      shard.delays = true;
+      shard.run(EnumSet.noneOf(Verdict.class));
+    }
   }
 
   @Test
@@ -124,13 +149,13 @@ class StoredWritesTest {
     Stamp original = keyed("ann", 1, "order");
     table.add(original);
     assertThat(fill(table, "first")).isEqualTo(160);
-    table = new StoredWrites(roomFor(160), table.copy().toMessage());
+    table = Tables.reloaded(roomFor(160), table.copy());
     nanos += KEPT.toNanos() - 1;
     assertThat(fill(table, "second")).isZero();
     assertThat(table.judge(original)).isEqualTo(STORED);
 
     nanos++;
-    assertThat(table.copy().toMessage().getKeysCount()).isLessThanOrEqualTo(90);
+    assertThat(Tables.message(table.copy()).getKeysCount()).isLessThanOrEqualTo(90);
     assertThat(fill(table, "second")).isGreaterThanOrEqualTo(150);
     assertThat(table.judge(original)).isEqualTo(NO_ROOM);
   }
@@ -141,7 +166,21 @@ class StoredWritesTest {
     for (int i = 0; i < 405; i++) {
       table.add(keyed("ann", 1, "k" + i));
     }
-    assertThat(table.toMessage().getKeysCount()).isLessThanOrEqualTo(170);
+    assertThat(Tables.message(table).getKeysCount()).isLessThanOrEqualTo(170);
+    assertThat(table.judge(keyed("ann", 1, "k0"))).isEqualTo(NO_ROOM);
+    nanos += KEPT.toNanos();
+    assertThat(table.judge(keyed("ann", 1, "k0"))).isEqualTo(NEW);
+  }
+
+  @Test
+  void itStillTakesNoneAfterAPurgeAndARestart() {
+    StoredWrites table = new StoredWrites(roomFor(160));
+    for (int i = 0; i < 405; i++) {
+      table.add(keyed(i % 2 == 0 ? "ann" : "bob", 1, "k" + i));
+    }
+    table.purge(KeyOwners.erasedAmong(table.owners(), Rows.tombstones(Map.of("bob", 2L))));
+    table = Tables.reloaded(roomFor(160), table.copy());
+
     assertThat(table.judge(keyed("ann", 1, "k0"))).isEqualTo(NO_ROOM);
     nanos += KEPT.toNanos();
     assertThat(table.judge(keyed("ann", 1, "k0"))).isEqualTo(NEW);
@@ -206,7 +245,7 @@ class StoredWritesTest {
     assertThat(table.judge(again(1, 99_400))).isEqualTo(STORED);
     assertThat(table.judge(again(1, 99_401))).isEqualTo(OVERTAKEN);
     assertThat(table.judge(again(1, 99_000))).isEqualTo(FORGOTTEN);
-    assertThat(table.toMessage().getSenders(0).getStored().size()).isLessThan(200);
+    assertThat(Tables.message(table).getSenders(0).getStored().size()).isLessThan(200);
 
     assertThat(table.judge(first(1, Long.MAX_VALUE))).isEqualTo(NEW);
     table.add(first(1, Long.MAX_VALUE));
@@ -218,7 +257,7 @@ class StoredWritesTest {
     StoredWrites table = new StoredWrites(THREE_SENDERS);
     for (int i = 0; i < 300; i++) {
       table.add(keyed("ann", 1, "k" + i));
-      table = i % 7 == 0 ? new StoredWrites(THREE_SENDERS, table.toMessage()) : table.copy();
+      table = i % 7 == 0 ? Tables.reloaded(THREE_SENDERS, table) : table.copy();
       for (int known = Math.max(0, i - 79); known <= i; known++) {
         assertThat(table.judge(keyed("ann", 1, "k" + known))).isEqualTo(STORED);
       }
@@ -270,6 +309,8 @@ class StoredWritesTest {
     private final long[] settled = new long[SENDERS + 1];
     private final List<Stamp> log = new ArrayList<>();
     private final Set<List<Long>> stored = new HashSet<>();
+    private final List<Runnable> delayed = new ArrayList<>();
+    private boolean delays;
     private int committed;
     private StoredWrites primary;
 
@@ -287,6 +328,8 @@ class StoredWritesTest {
         int choice = random.nextInt(40);
         if (choice == 0) {
           takeOver();
+        } else if (choice >= 37 && !delayed.isEmpty()) {
+          delayed.remove(random.nextInt(delayed.size())).run();
         } else if (choice < 4) {
           settled[number] += random.nextLong(open + 1);
         } else if (choice < 20 && open > 0) {
@@ -297,6 +340,10 @@ class StoredWritesTest {
           next[number] += 1 + random.nextInt(40);
           if (random.nextInt(4) > 0) {
             send(number, from, next[number], false, seen);
+          } else if (delays) {
+            Sender then = sender(number).setSettledBelow(settled[number]).build();
+            long to = next[number];
+            delayed.add(() -> deliver(then, from, to, seen));
           }
         }
       }
@@ -304,6 +351,10 @@ class StoredWritesTest {
 
     private void send(int number, long from, long to, boolean resent, Set<Verdict> seen) {
       Sender sender = sender(number).setSettledBelow(settled[number]).setResent(resent).build();
+      deliver(sender, from, to, seen);
+    }
+
+    private void deliver(Sender sender, long from, long to, Set<Verdict> seen) {
       for (long id = from; id < to; id++) {
         if (random.nextInt(10) == 0) {
           continue;
@@ -332,7 +383,7 @@ class StoredWritesTest {
       int saved = random.nextInt(committed + 1);
       StoredWrites follower = new StoredWrites(bounds);
       log.subList(0, saved).forEach(follower::add);
-      follower = new StoredWrites(bounds, follower.toMessage());
+      follower = Tables.reloaded(bounds, follower);
       log.subList(random.nextInt(saved + 1), committed).forEach(follower::add);
       primary = follower.copy();
     }

@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.StoreFault;
@@ -59,6 +60,13 @@ public record CopyContext(
   }
 
   public JournaledEngine openEngine() throws IOException {
-    return JournaledEngine.open(data().current(), Engines.of(identity.store().kind()));
+    return openEngine(data().current());
+  }
+
+  /** Opens this copy's data, or a backup of it, within the copy's share of the heap. */
+  public JournaledEngine openEngine(Path folder) throws IOException {
+    int onDisk = Layout.shardsOf(config).size();
+    var bounds = StoredWrites.Bounds.forOneOf(() -> Math.max(onDisk, peers.ownShards().size()));
+    return JournaledEngine.open(folder, Engines.of(identity.store().kind()), bounds);
   }
 }

@@ -4,8 +4,6 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.engines.Engines;
-import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.participant.DutyCycle;
 import dev.cenotaph.participant.RowScan;
@@ -87,7 +85,7 @@ public final class Scrubber implements AutoCloseable {
   private void clean(Path copy, Positions erasures, Tombstones tombstones, Throttle throttle)
       throws IOException {
     try (var ignored = ScratchCopy.in(copy);
-        var engine = JournaledEngine.open(copy, Engines.of(context.identity().store().kind()))) {
+        var engine = context.openEngine(copy)) {
       RowScan scan = engine.rows().rawScan();
       String cursor = "";
       do {

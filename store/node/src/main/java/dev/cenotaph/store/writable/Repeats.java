@@ -40,6 +40,11 @@ public final class Repeats {
           Cause.OVERLOADED,
           "The shard has no room for another idempotency key until its oldest are two minutes old."
               + " Try again, or give its node more heap");
+  private static final TurnedAway TOO_LITTLE_HEAP =
+      because(
+          Cause.OVERLOADED,
+          "The node's heap cannot hold 250,000 idempotency keys for each of its shards, so this"
+              + " shard takes no new key. Restart the node with 48 MiB of heap for each shard");
 
   /**
    * A batch's writes that are to be logged, with a stamp or null for each, and the others.
@@ -99,7 +104,7 @@ public final class Repeats {
     return switch (verdict) {
       case NEW, STORED -> null;
       case KEY_REUSED -> KEY_REUSED;
-      case NO_ROOM -> NO_ROOM;
+      case NO_ROOM -> table.needsMoreHeap() ? TOO_LITTLE_HEAP : NO_ROOM;
       case FORGOTTEN, OVERTAKEN -> TOO_LATE;
       case DOUBTED ->
           TOO_LATE.toBuilder()
