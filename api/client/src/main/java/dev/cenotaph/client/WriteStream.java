@@ -1,6 +1,7 @@
 package dev.cenotaph.client;
 
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.RowsGrpc;
 import dev.cenotaph.protocol.v1.Sender;
@@ -50,6 +51,10 @@ final class WriteStream {
   private final List<PendingWrite> stranded = new ArrayList<>();
 
   private Sender sender = Sendings.newSender();
+
+  /** How far the shard said that its log went, with the last writes that it accepted. */
+  private @Nullable LogMark confirmed;
+
   private @Nullable Call call;
   private long reopenAtNanos = System.nanoTime();
   private boolean probing;
@@ -291,6 +296,9 @@ final class WriteStream {
             .setFirstId(run.firstId())
             .setSender(
                 sender.toBuilder().setSettledBelow(sent.settledBelow()).setResent(!on.caughtUp));
+    if (confirmed != null && !on.confirms) {
+      batch.setConfirmed(confirmed);
+    }
     for (PendingWrite pending : run.writes()) {
       if (pending.sent()) {
         resending.accept(pending.write);
@@ -308,6 +316,7 @@ final class WriteStream {
     private boolean started;
     private boolean keepsRepeats;
     private boolean everAnswered;
+    private boolean confirms;
     private boolean expecting = true;
     private long expectingSinceNanos = System.nanoTime();
 
@@ -382,6 +391,10 @@ final class WriteStream {
     }
 
     private void accept(WriteReply reply, List<PendingWrite> ended) {
+      if (reply.hasConfirmed()) {
+        confirmed = reply.getConfirmed();
+        confirms = true;
+      }
       if (reply.getAcceptedCount() > 0) {
         schedule.answered(sent.ageNanos(reply.getAccepted(0), System.nanoTime()), crowded);
       }

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.DropsRepeatsReply;
 import dev.cenotaph.protocol.v1.DropsRepeatsRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
@@ -46,6 +47,7 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   static final long BOOT_ID = 77;
 
   final Queue<Received> writes = new ConcurrentLinkedQueue<>();
+  final Queue<Long> recalledOffsets = new ConcurrentLinkedQueue<>();
   final AtomicInteger batches = new AtomicInteger();
   final Map<String, ByteString> blobs = new ConcurrentHashMap<>();
   final Queue<Row> jobs = new ConcurrentLinkedQueue<>();
@@ -69,7 +71,8 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
   record Received(long id, Sender sender, Mutation write, StreamObserver<WriteReply> replies) {
     void accept() {
-      reply(WriteReply.newBuilder().addAccepted(id).addAccepted(1));
+      LogMark.Builder confirmed = LogMark.newBuilder().setOffset(id);
+      reply(WriteReply.newBuilder().addAccepted(id).addAccepted(1).setConfirmed(confirmed));
     }
 
     void refuse(Reason reason, boolean auditPending) {
@@ -143,6 +146,9 @@ class FakeRows extends RowsGrpc.RowsImplBase {
     return observer(
         batch -> {
           batches.incrementAndGet();
+          if (batch.hasConfirmed()) {
+            recalledOffsets.add(batch.getConfirmed().getOffset());
+          }
           for (int i = 0; i < batch.getWritesCount(); i++) {
             Received write =
                 new Received(

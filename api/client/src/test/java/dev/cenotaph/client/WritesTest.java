@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.TurnedAway;
+import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -239,6 +240,23 @@ class WritesTest {
                     key -> client.tryWrite(Write.put("s", 1, key, zeros(bytes))))
                 .get())
         .containsOnly(Outcomes.ACCEPTED);
+  }
+
+  @Test
+  void aNewStreamSaysHowFarTheLastOneWasConfirmed() throws Exception {
+    StoreClient ledger = ledger(OPTIONS);
+    ledger.tryWrite(put("a")).get();
+    ledger.tryWrite(put("b")).get();
+    node.script =
+        write -> {
+          node.script = FakeRows.Received::accept;
+          write.replies().onError(Status.UNAVAILABLE.asException());
+        };
+
+    ledger.tryWrite(put("c")).get();
+    ledger.tryWrite(put("d")).get();
+
+    assertThat(node.recalledOffsets).containsExactly(2L);
   }
 
   @Test

@@ -34,7 +34,8 @@ public final class StoreFaults {
   public static boolean stops(StoreFault.Kind kind) {
     return kind != StoreFault.Kind.UNNAMEABLE_OWNER
         && kind != StoreFault.Kind.UNDATED_ROWS
-        && kind != StoreFault.Kind.NOT_FOLLOWING;
+        && kind != StoreFault.Kind.NOT_FOLLOWING
+        && kind != StoreFault.Kind.WRITES_LOST;
   }
 
   /** Names the first few. */

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
@@ -100,6 +101,16 @@ public final class ShardCopy implements Store, Closeable {
         new Answers(outcomes).turnAway(writes, TurnedAway.Cause.NOT_PRIMARY, loss);
       }
     };
+  }
+
+  @Override
+  public void recall(LogMark told) {
+    role.recall(told);
+  }
+
+  @Override
+  public LogMark confirmed() {
+    return role.confirmed();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.LogMark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,12 @@ public interface Store {
   boolean leads();
 
   ShardWriter writer();
+
+  /** Hears how far a writer was told that the log went, and raises an alert if it has lost that. */
+  void recall(LogMark told);
+
+  /** How far the shard's log is known here to be committed. It covers every accepted write. */
+  LogMark confirmed();
 
   /** Starts staging a value that may be too large for memory, for a write that carries these. */
   Upload upload(String subject, long generation);

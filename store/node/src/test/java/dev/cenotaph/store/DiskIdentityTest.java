@@ -13,6 +13,7 @@ import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.data.FolderOwner;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -121,7 +122,62 @@ class DiskIdentityTest {
         () -> requireNonNullElse(node.store().status().notServing(), "serves");
     until(() -> verdict.call().matches("serves|.*may be lost.*"));
 
+    assertThat(verdict.call()).contains("may be lost", "reached offset 6");
+  }
+
+  @Test
+  void aWriterThatWasToldMoreRaisesAnAlertThoughTheSpoolWentBackToo() throws Exception {
+    LogMark kept = node.store().confirmed();
+    LogMark lost = putEverythingBackByOneWrite();
+    node.serve(NO_TRIMMING);
+    node.put("bob", 0, 3);
+    node.store().recall(kept);
+    node.store().recall(node.store().confirmed());
+    assertThat(node.alerts()).isEmpty();
+
+    node.store().recall(lost);
+
+    assertThat(node.alerts()).contains("WRITES_LOST", "A writer knows", "offset 6");
+  }
+
+  @Test
+  void aLossThatWasAcceptedRaisesNoAlert() throws Exception {
+    node.store().backup().get();
+    node.put("ann", 5, 6);
+    LogMark lost = node.store().confirmed();
+    node.close();
+    delete(node.layout().data());
+    delete(node.layout().log());
+    node.repair(RepairOptions.NONE);
+    node.put("bob", 0, 1);
+
+    node.store().recall(lost);
+
+    assertThat(node.alerts()).isEmpty();
+  }
+
+  @Test
+  void aSpoolThatGoesBackWithItsLogIsNoticedWithNoWriterToTell() throws Exception {
+    putEverythingBackByOneWrite();
+
+    node.start(NO_TRIMMING);
+    Callable<String> verdict =
+        () -> requireNonNullElse(node.store().status().notServing(), "serves");
+    until(() -> verdict.call().matches("serves|.*may be lost.*"));
+
     KnownBug.expectedToFail("known-15", () -> assertThat(verdict.call()).contains("may be lost"));
+  }
+
+  /** Returns what the writer of that write was told. */
+  private LogMark putEverythingBackByOneWrite() throws Exception {
+    until(() -> node.record.log.orElseThrow().getOffset() == 5);
+    node.record.reachable = false;
+    node.snapshot(dir.resolve("old"));
+    node.put("ann", 5, 6);
+    LogMark told = node.store().confirmed();
+    node.putBack(dir.resolve("old"));
+    node.record.reachable = true;
+    return told;
   }
 
   @Test

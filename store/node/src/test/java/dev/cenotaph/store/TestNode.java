@@ -1,6 +1,7 @@
 package dev.cenotaph.store;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -41,6 +42,7 @@ import io.grpc.Server;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -133,6 +135,27 @@ final class TestNode implements AutoCloseable {
   void loseDisk() throws Exception {
     close();
     delete(home());
+  }
+
+  /** Copies the log and the spool of a running node. */
+  void snapshot(Path to) {
+    Io.run(() -> Files.createDirectories(to));
+    Awaitility.await()
+        .ignoreException(NoSuchFileException.class)
+        .untilAsserted(() -> copy(layout().writes(), to.resolve("writes")));
+    Io.run(() -> copy(layout().auditSpool(), to.resolve("spool")));
+  }
+
+  /** Stops the node, and leaves it with a snapshot and no data. */
+  void putBack(Path snapshot) throws Exception {
+    close();
+    delete(layout().data());
+    copy(snapshot.resolve("writes"), layout().writes());
+    copy(snapshot.resolve("spool"), layout().auditSpool());
+  }
+
+  String alerts() {
+    return custody().warnings().get().stream().map(Object::toString).collect(joining());
   }
 
   String name() {

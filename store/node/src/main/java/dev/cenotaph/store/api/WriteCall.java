@@ -14,6 +14,7 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
 import dev.cenotaph.store.Outcomes;
+import dev.cenotaph.store.Store;
 import dev.cenotaph.store.Write;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -82,6 +83,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private boolean finishing;
   private boolean ended;
   private volatile @Nullable Throwable closingError;
+  private volatile @Nullable Store sendersCopy;
 
   WriteCall(
       Requests requests,
@@ -135,10 +137,21 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       }
     }
     if (!writes.isEmpty()) {
+      if (batch.hasSender()) {
+        noteSender(writes.get(0).subject(), batch);
+      }
       writers.route(writes, batch.hasSender()).forEach(this::submit);
     }
     if (!pauseIfBehind()) {
       client.request(1);
+    }
+  }
+
+  private void noteSender(String subject, WriteBatch batch) {
+    Store copy = requests.router().node().copy(requests.router().shardOf(subject));
+    sendersCopy = copy;
+    if (copy != null && batch.hasConfirmed()) {
+      copy.recall(batch.getConfirmed());
     }
   }
 
@@ -275,6 +288,10 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     }
     WriteReply.Builder reply = client.isReady() ? takeReply() : null;
     if (reply != null) {
+      Store copy = sendersCopy;
+      if (copy != null && reply.getAcceptedCount() > 0) {
+        reply.setConfirmed(copy.confirmed());
+      }
       client.onNext(reply.setCrowded(openStreams.get() >= CROWD_STREAMS).build());
     }
     boolean resume;

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.ShardWriter;
@@ -19,6 +20,12 @@ public interface NodeRole extends Closeable {
   @Nullable String loss();
 
   ShardWriter writer();
+
+  default void recall(LogMark told) {}
+
+  default LogMark confirmed() {
+    return LogMark.getDefaultInstance();
+  }
 
   /**
    * Completes if no other copy can have confirmed a write before this call, and otherwise fails

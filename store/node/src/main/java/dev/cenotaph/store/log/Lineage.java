@@ -3,9 +3,11 @@ package dev.cenotaph.store.log;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.Formats;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.v1.EpochSpan;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,6 +88,21 @@ public record Lineage(int format, List<Span> spans) {
     return data.offset() == 0 || includes(data);
   }
 
+  /**
+   * Whether a later epoch began short of this committed mark, with no repair since. Only disks that
+   * were put back can cause that. A lineage that is merely behind the mark does not.
+   */
+  public boolean dropped(LogMark committed) {
+    int next = Lists.transform(spans, Span::epochId).lastIndexOf(committed.getEpochId()) + 1;
+    if (next == 0 && committed.getEpoch() > 0) {
+      next = Iterables.indexOf(spans, span -> span.number() > committed.getEpoch());
+    }
+    return next > 0
+        && next < spans.size()
+        && spans.get(next).after() < committed.getOffset()
+        && newest().after() - committed.getOffset() < WriteLog.OFFSETS_SKIPPED / 2;
+  }
+
   /** The lineage of a copy that ends at this offset. */
   public Lineage through(long end) {
     return of(
@@ -116,10 +133,24 @@ public record Lineage(int format, List<Span> spans) {
 
   /** The epoch that wrote the record at this offset, or the first if there is no such record. */
   public long writerOf(long offset) {
+    return spanOf(offset).epochId();
+  }
+
+  /** The record at this offset, named with the epoch that wrote it. */
+  public LogMark markAt(long offset) {
+    Span span = spanOf(offset);
+    return LogMark.newBuilder()
+        .setEpochId(span.epochId())
+        .setEpoch(span.number())
+        .setOffset(offset)
+        .build();
+  }
+
+  private Span spanOf(long offset) {
     int i = spans.size() - 1;
     while (i > 0 && spans.get(i).after() >= offset) {
       i--;
     }
-    return spans.get(i).epochId();
+    return spans.get(i);
   }
 }

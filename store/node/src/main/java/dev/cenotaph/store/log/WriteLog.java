@@ -7,6 +7,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.v1.LogMark;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,7 @@ public final class WriteLog implements AutoCloseable {
   private volatile Lineage lineage;
   private volatile @Nullable Appender appender;
   private final AtomicLong committed = new AtomicLong();
+  private volatile Consumer<LogMark> commitListener = mark -> {};
 
   /** Opens a log, changing none of its records. */
   public WriteLog(LogFolder place) throws IOException {
@@ -212,7 +214,14 @@ public final class WriteLog implements AutoCloseable {
 
   /** Says that no primary will ever cut the records up to here. */
   public void commit(long offset) {
-    committed.accumulateAndGet(offset, Math::max);
+    if (committed.getAndAccumulate(offset, Math::max) < offset) {
+      commitListener.accept(lineage.markAt(offset));
+    }
+  }
+
+  /** Sets the one listener, which hears of each commit before its writes are answered. */
+  public void onCommit(Consumer<LogMark> listener) {
+    commitListener = listener;
   }
 
   /** How far the log is known, since this process started, to be committed. */

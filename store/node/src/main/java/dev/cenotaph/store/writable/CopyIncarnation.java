@@ -10,6 +10,7 @@ import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.copies.CopyHost;
 import dev.cenotaph.store.copies.CopyLog;
@@ -25,6 +26,7 @@ import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.LogEnvironment;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.WriteLog;
+import dev.cenotaph.store.replication.LogRegistry;
 import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.replication.Recovery;
 import dev.cenotaph.store.replication.Replayer;
@@ -67,6 +69,8 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final Reseed reseed;
   private final SeedCheck seedCheck;
   private final KnownReplicas replicas;
+  private final ConfirmedMark confirmed;
+  private final LogRegistry registry;
   private volatile boolean obsolete;
 
   CopyIncarnation(CopyContext context) throws IOException {
@@ -75,6 +79,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
     this.context = context;
     replicas = new KnownReplicas(context);
     records = recovered instanceof Recovery.Ready ready ? ready.log() : null;
+    confirmed = new ConfirmedMark(context.layout().auditSpool(), context.identity().shard());
+    if (records != null) {
+      records.onCommit(this::committed);
+    }
     LogEnvironment env =
         threads.environment(context.tuning().segmentBytes(), context.logSyncNanos());
     log =
@@ -89,7 +97,44 @@ final class CopyIncarnation implements CopyHost, Closeable {
             store.fencing().shard(),
             context.identity(),
             () -> records == null ? 0 : records.epochNumber());
-    log.start(new CopyLog.Links(store, store.fencing(), shard, link, this));
+    registry = confirmed.joinedWith(store.fencing());
+    log.start(new CopyLog.Links(store, registry, shard, link, this));
+  }
+
+  private void committed(LogMark mark) {
+    LogMark before = confirmed.get();
+    if (before.getEpochId() != mark.getEpochId() || before.getOffset() > mark.getOffset()) {
+      recall(before, "This copy");
+    }
+    confirmed.set(mark);
+  }
+
+  /** How far the log is known to be committed. */
+  LogMark confirmed() {
+    return confirmed.get();
+  }
+
+  /**
+   * Raises an alert if the log has gone on without writes that the witness knows were confirmed.
+   */
+  void recall(LogMark known, String witness) {
+    if (records != null) {
+      alertIfDropped(records.lineage(), known, witness);
+    }
+  }
+
+  private void alertIfDropped(Lineage lineage, LogMark known, String witness) {
+    if (List.of().equals(context.warnings().get()) && lineage.dropped(known)) {
+      String detail =
+          ("%s knows of confirmed writes up to offset %d, and the shard has gone on without the last"
+                  + " of them. Its disks were put back. Have the apps repeat their writes from just"
+                  + " before that, and restart this node to end the alert")
+              .formatted(witness, known.getOffset());
+      LoggerFactory.getLogger(CopyIncarnation.class).error("Writes are lost. {}", detail);
+      StoreFault.Builder fault = StoreFault.newBuilder().setKind(StoreFault.Kind.WRITES_LOST);
+      fault.setName("shard " + context.identity().shard()).setDetail(detail);
+      context.warnings().set(List.of(fault.build()));
+    }
   }
 
   @Override
@@ -112,6 +157,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   @Override
   public void seed(String primary, Lineage lineage) {
+    alertIfDropped(lineage, confirmed.get(), "This copy");
     reseed.request(primary, lineage);
   }
 
@@ -216,9 +262,9 @@ final class CopyIncarnation implements CopyHost, Closeable {
     return replicas;
   }
 
-  /** How far the authority knows this node's log to have reached before this start. */
+  /** How far this node's log is known to have reached before this start. */
   long recordedOffset() {
-    CompletableFuture<Optional<LogMark>> recorded = store.fencing().recordedLog();
+    CompletableFuture<Optional<LogMark>> recorded = registry.recordedLog();
     checkState(
         recorded.isDone(),
         "The node has yet to hear from the authority what it has lost; try again");
@@ -241,7 +287,8 @@ final class CopyIncarnation implements CopyHost, Closeable {
     control.close();
     feed.close();
     apply.close();
-    try (log;
+    try (confirmed;
+        log;
         threads;
         store) {
       if (applyAll && records != null && log.loss() == null) {

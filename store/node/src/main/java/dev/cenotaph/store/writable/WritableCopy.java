@@ -9,6 +9,7 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
@@ -96,6 +97,20 @@ public final class WritableCopy implements NodeRole {
         repaired.get().write(writes, outcomes);
       }
     };
+  }
+
+  @Override
+  public void recall(LogMark told) {
+    CopyIncarnation now = current;
+    // Only a log that takes writes speaks for the shard.
+    if (now.log().writer() != null) {
+      now.recall(told, "A writer");
+    }
+  }
+
+  @Override
+  public LogMark confirmed() {
+    return current.confirmed();
   }
 
   private void write(

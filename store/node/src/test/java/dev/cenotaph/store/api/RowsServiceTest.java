@@ -17,6 +17,7 @@ import dev.cenotaph.protocol.v1.CountEachRequest;
 import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Rejection;
@@ -176,6 +177,20 @@ class RowsServiceTest {
     assertThat(seen)
         .map(write -> write.id() + " " + write.idempotencyKey())
         .containsExactly("3 once", "4 null", "8 once", "9 null");
+  }
+
+  @Test
+  void aSenderIsToldHowFarTheLogWentAndTellsThatBack() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    node.store.confirmed = LogMark.newBuilder().setEpochId(2).setOffset(9).build();
+    LogMark earlier = LogMark.newBuilder().setEpochId(1).setOffset(7).build();
+    WriteBatch.Builder batch = batch(1, List.of(put("a", 1))).toBuilder().setConfirmed(earlier);
+    var stream = writer.write();
+
+    stream.write(batch.setSender(Sender.newBuilder().setId(5)).build());
+
+    assertThat(finish(stream).getConfirmed()).isEqualTo(node.store.confirmed);
+    assertThat(node.store.recalled).isEqualTo(earlier);
   }
 
   @Test

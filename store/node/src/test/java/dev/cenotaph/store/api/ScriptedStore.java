@@ -15,6 +15,7 @@ import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.store.BackupInfo;
 import dev.cenotaph.store.MisdirectedException;
@@ -37,6 +38,8 @@ import java.util.function.Function;
 
 /** A real engine with no log, behind a gate whose verdicts the test chooses. */
 final class ScriptedStore implements Store {
+  volatile LogMark recalled = LogMark.getDefaultInstance();
+  volatile LogMark confirmed = LogMark.getDefaultInstance();
   private static final ReadFilter SHOW_ALL = subject -> 0;
 
   final AtomicInteger writesSeen = new AtomicInteger();
@@ -72,6 +75,16 @@ final class ScriptedStore implements Store {
   @Override
   public boolean leads() {
     return leads;
+  }
+
+  @Override
+  public void recall(LogMark told) {
+    recalled = told;
+  }
+
+  @Override
+  public LogMark confirmed() {
+    return confirmed;
   }
 
   @Override

@@ -1,0 +1,88 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.LogMark;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two of three disks go back by one write, of which the authority has not heard. */
+class PutBackCopiesTest {
+  @TempDir Path dir;
+
+  private ThreeCopies shard;
+  private List<TestNode> pair;
+  private TestNode third;
+  private LogMark told;
+
+  @BeforeEach
+  void start() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
+    TestNode first = shard.primary();
+    pair = List.of(first, shard.followers().get(0));
+    third = shard.followers().get(1);
+    first.put("ann", 0, 5);
+    shard.nodes.forEach(node -> node.awaitCaughtUpWith(first));
+    shard.nodes.forEach(node -> node.record.reachable = false);
+    pair.forEach(node -> node.snapshot(dir.resolve("old-" + node.name())));
+    first.put("ann", 5, 6);
+    told = first.store().confirmed();
+    third.awaitCaughtUpWith(first);
+    List<CopyProcess> set =
+        shard.authority.state().getInSyncList().stream()
+            .filter(member -> !member.getNode().equals(third.name()))
+            .toList();
+    shard.close();
+    // As if the third had yet to rejoin the set. The others would not go on without a member.
+    shard.authority.edit(state -> state.clearInSync().addAllInSync(set));
+    shard.nodes.forEach(node -> node.record.reachable = true);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    shard.close();
+  }
+
+  @Test
+  void aSpoolThatStayedKeepsThemFromLeadingAndTheThirdCopyBringsTheWriteBack() throws Exception {
+    for (TestNode node : pair) {
+      TestNode.copy(node.layout().auditSpool(), dir.resolve("old-" + node.name()).resolve("spool"));
+    }
+    startThePairOnOldDisks();
+    assertThat(shard.awaitStopped()).contains("had confirmed writes up to offset 6");
+
+    shard.start(third);
+
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 6));
+  }
+
+  @Test
+  void theThirdCopyAndAWriterEachRaiseAnAlertIfTheSpoolsWentBackToo() throws Exception {
+    startThePairOnOldDisks();
+    TestNode primary = shard.primary();
+    assertThat(primary.alerts()).isEmpty();
+
+    primary.store().recall(told);
+    shard.start(third);
+
+    assertThat(primary.alerts()).contains("WRITES_LOST", "A writer knows");
+    until(() -> !third.alerts().isEmpty());
+    assertThat(third.alerts()).contains("WRITES_LOST", "This copy knows", "offset 6");
+  }
+
+  private void startThePairOnOldDisks() throws Exception {
+    for (TestNode node : pair) {
+      node.putBack(dir.resolve("old-" + node.name()));
+      shard.start(node);
+    }
+  }
+}
