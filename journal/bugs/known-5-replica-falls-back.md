@@ -29,7 +29,8 @@ Erased subjects' records are left out, and a purge deletes the files. They lie i
 
 `ReplicaTest.whatItHasReceivedIsDurableOnceItsPrimaryIsAway`, `whatItHasReceivedIsDurableOnceTheWritesPause` and `afterACrashItServesNothingOlderThanItHasServed`, with the mutants
 `replica-waits-for-its-checkpoint` and `replica-serves-the-past`. `afterACrashUnderWritesItOffersARepairAllThatItHadServed` has the mutant
-`replica-keeps-no-frames`. The simulation has no repair from a replica, and runs without these files.
+`replica-keeps-no-frames`. The simulation runs the same `ReceivedLog` and `Redo` under its crashes, checks `REPLICA_KEEPS_WHAT_IT_APPLIED` at each start, and searches those files after a purge.
+Its mutant is `replica-redoes-no-frames`. It has no repair from a replica.
 
 ## Cost
 

@@ -60,7 +60,12 @@ public final class ReceivedLog implements AutoCloseable {
 
   /** Nothing may be appended until an earlier process's frames are {@link #redone}. */
   public ReceivedLog(DataFolder data, ValueFiles values) {
-    folder = new FolderDisk(pathIn(data));
+    this(new FolderDisk(pathIn(data)), values);
+  }
+
+  /** The same, in a folder that goes when the data is replaced. */
+  public ReceivedLog(Disk folder, ValueFiles values) {
+    this.folder = folder;
     this.values = values;
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /** Replays what an earlier process had received beyond its checkpoint. On the follower's loop. */
-final class Redo implements AutoCloseable {
+public final class Redo implements AutoCloseable {
   private final Loop loop;
   private final OpenData data;
   private final ReceivedLog log;
@@ -18,7 +18,7 @@ final class Redo implements AutoCloseable {
   private final Runnable then;
   private final ReceivedLog.Reader reader;
 
-  Redo(Loop loop, OpenData data, ReceivedLog log, ValueFiles files, Runnable then) {
+  public Redo(Loop loop, OpenData data, ReceivedLog log, ValueFiles files, Runnable then) {
     this.loop = loop;
     this.data = data;
     this.log = log;
@@ -27,7 +27,7 @@ final class Redo implements AutoCloseable {
     reader = log.readAfter(data.replayer().offset());
   }
 
-  void start() {
+  public void start() {
     loop.execute(this::step);
   }
 

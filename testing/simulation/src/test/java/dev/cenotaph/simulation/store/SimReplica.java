@@ -1,21 +1,28 @@
 package dev.cenotaph.simulation.store;
 
 import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Participant;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.SimDisk;
 import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.log.ValueFiles;
+import dev.cenotaph.store.replica.Redo;
 import dev.cenotaph.store.replication.Follower;
 import dev.cenotaph.store.replication.PrimaryLink;
 import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.ReplicationException.Kind;
 import dev.cenotaph.store.replication.ServedMark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The production follower of a replica, and its link to the primary over the simulated network. */
 final class SimReplica implements SimRole, PrimaryLink {
@@ -30,6 +37,8 @@ final class SimReplica implements SimRole, PrimaryLink {
   private final SimValues values;
   private final ValueFiles files;
   private final ServedMark served;
+  private final StoreDisks disks;
+  private final ReceivedLog frames;
   private SimData data;
   private Follower follower;
   private DataFolder incoming;
@@ -43,6 +52,8 @@ final class SimReplica implements SimRole, PrimaryLink {
     values = new SimValues(() -> received);
     files = new ValueFiles(received, values);
     served = new ServedMark(disk);
+    disks = process.disks();
+    frames = new ReceivedLog(disks.received, files);
   }
 
   @Override
@@ -54,9 +65,47 @@ final class SimReplica implements SimRole, PrimaryLink {
   public void start(SimData open, Participant participant) {
     data = open;
     SimLoop loop = process.inbox().process().loop("follower");
-    // Only a repair needs the received frames and the lineage, and none is simulated.
-    follower = new Follower(loop, this, open, files, served, frames -> {}, lineage -> {});
+    // Only a repair needs the lineage, and none is simulated.
+    follower =
+        new Follower(
+            loop,
+            this,
+            open,
+            files,
+            served,
+            next -> frames.append(next, participant::heldTombstones),
+            lineage -> {});
+    new Redo(loop, open, frames, files, this::redone).start();
+  }
+
+  private void redone() {
+    long reached = data.replayer().offset();
+    world.require(
+        reached >= disks.appliedThrough,
+        Promise.REPLICA_KEEPS_WHAT_IT_APPLIED,
+        "%s had applied the log to %d, and is back at %d",
+        host,
+        disks.appliedThrough,
+        reached);
     follower.start();
+  }
+
+  /** What {@code ReceivedFiles} waits for. A purge that fails is tried again. */
+  @Override
+  public void awaitApplied() {
+    if (!frames.isRedone() || data.applier().offset() < frames.cut()) {
+      throw new UncheckedIOException(new IOException("The replica has frames left to apply"));
+    }
+  }
+
+  @Override
+  public void purge(Positions swept, Tombstones tombstones) {
+    frames.trim(data.checkpointOffset(), data.checkpointOffset());
+  }
+
+  /** Every row of which the received frames hold anything. */
+  Stream<Row> rowsInFiles() {
+    return disks.received.allContents().flatMap(SimValues::spelledIn);
   }
 
   @Override
@@ -66,7 +115,8 @@ final class SimReplica implements SimRole, PrimaryLink {
       host.restoreFrom(incoming, Duration.ZERO);
       return;
     }
-    files.deleteThrough(data.applier().offset());
+    disks.appliedThrough = Math.max(disks.appliedThrough, data.applier().offset());
+    frames.trim(data.checkpointOffset(), data.applier().offset());
     served.maintain(data, follower);
     if (follower.diverged()) {
       world.require(

@@ -20,6 +20,12 @@ public final class StoreDisks implements StoredData {
   SimDisk fences = new SimDisk();
   SimDisk spool = new SimDisk();
 
+  /** The frames that a replica has received, which lie in its data folder. */
+  SimDisk received = new SimDisk();
+
+  /** How far a replica has applied its primary's log since its data was last replaced. */
+  long appliedThrough;
+
   // Null except while a rebuilt copy swaps them in.
   DataFolder incoming;
   SimDisk nextLog;
@@ -59,6 +65,13 @@ public final class StoreDisks implements StoredData {
     data = Iterables.getLast(backups);
   }
 
+  /** Puts another data folder in place, with the frames that lie in it. */
+  void replaceData(DataFolder other, SimDisk frames) {
+    data = other;
+    received = frames;
+    appliedThrough = 0;
+  }
+
   void keep(DataFolder backup) {
     int dropped = Math.max(0, backups.size() + 1 - RETAINED);
     backups = Stream.concat(backups.stream().skip(dropped), Stream.of(backup)).toList();
@@ -72,6 +85,8 @@ public final class StoreDisks implements StoredData {
     left.log = log.afterCrash(world);
     left.fences = fences.afterCrash(world);
     left.spool = spool.afterCrash(world);
+    left.received = received.afterCrash(world);
+    left.appliedThrough = appliedThrough;
     left.incoming = incoming;
     left.justRebuilt = justRebuilt;
     left.nextLog = nextLog == null ? null : nextLog.afterCrash(world);

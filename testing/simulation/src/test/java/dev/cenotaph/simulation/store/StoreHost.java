@@ -193,20 +193,20 @@ public final class StoreHost extends Host {
 
   void restoreFrom(DataFolder backup, Duration downtime) {
     rewind(downtime);
-    disks.data = backup;
+    disks.replaceData(backup, new SimDisk());
   }
 
   /** Brings back an earlier data folder and copy of the fences. The log and spool live apart. */
   public void restoreOldDisk(Duration downtime) {
     rewind(downtime);
     StoreDisks old = images.isEmpty() ? disks : world.pick(images);
-    disks.data = old.data;
+    disks.replaceData(old.data, old.received.afterCrash(world));
     disks.fences = old.fences.afterCrash(world);
   }
 
   public void wipe(Duration downtime) {
     rewind(downtime);
-    disks.data = original;
+    disks.replaceData(original, new SimDisk());
     disks.fences = new SimDisk();
   }
 

@@ -75,8 +75,11 @@ public final class StoreProcess implements Endpoint {
     return participant == null ? Condition.STARTING : participant.condition();
   }
 
-  /** Every row of which a primary's log holds anything on disk. */
+  /** Every row of which a primary's log, or a replica's received frames, hold anything on disk. */
   public Stream<Row> rowsInLog() {
+    if (role instanceof SimReplica replica && data.opened()) {
+      return replica.rowsInFiles();
+    }
     return role instanceof SimPrimary primary && data.opened()
         ? disks.log.inspect(primary::rowsInFiles)
         : Stream.empty();

@@ -34,6 +34,8 @@ public enum Promise {
   NO_TAKEOVER_WITHOUT_A_FAULT,
   /** Once faults heal, a replica or a copy holds no live row that its primary lacks. */
   REPLICA_MATCHES_PRIMARY,
+  /** A crash takes from a replica no record that it had applied. */
+  REPLICA_KEEPS_WHAT_IT_APPLIED,
   /** A generation rises only if an operator asked for that very step, and the intent is saved. */
   ONLY_WHAT_WAS_ASKED,
   /** Neither a generation nor an erasure's id that was told is ever taken back. */
