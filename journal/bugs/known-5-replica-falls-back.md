@@ -32,6 +32,8 @@ Erased subjects' records are left out, and a purge deletes the files. They lie i
 `replica-keeps-no-frames`. The simulation runs the same `ReceivedLog` and `Redo` under its crashes, checks `REPLICA_KEEPS_WHAT_IT_APPLIED` at each start, and searches those files after a purge.
 Its mutant is `replica-redoes-no-frames`. It has no repair from a replica.
 
+Its seed 1090 at once found a bug: `Redo` ran its steps inside futures, so a disk's failure was swallowed, and the replica neither stopped nor ever served.
+
 ## Cost
 
 A replica that crashed in mid-stream neither serves nor purges while its primary is down. It still sweeps and confirms erasures. There is one more

@@ -34,10 +34,11 @@ public final class Redo implements AutoCloseable {
   private void step() {
     List<Frame> frames = reader.read();
     if (!frames.isEmpty() && replay(frames)) {
-      data.replayer().room().thenRunAsync(this::step, loop);
+      // A step is a task of its own, because a future would swallow a disk's failure.
+      data.replayer().room().thenRun(() -> loop.execute(this::step));
     } else {
       reader.close();
-      data.replayer().applied().thenRunAsync(this::finish, loop);
+      data.replayer().applied().thenRun(() -> loop.execute(this::finish));
     }
   }
 
