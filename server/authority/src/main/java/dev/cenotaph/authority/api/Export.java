@@ -17,7 +17,6 @@ import dev.cenotaph.protocol.v1.SubjectState;
 import io.grpc.StatusRuntimeException;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Base64;
@@ -99,9 +98,12 @@ final class Export implements Handler {
     do {
       RowPage page = read(store.name(), store.list(before.getSubject(), cursor, Limits.PAGE_ROWS));
       for (Row row : page.getRowsList()) {
-        if (!writeLine(store, row, json)) {
-          requireUnchanged(before);
-          throw new Problem(409, "A row was deleted during the export; ask again");
+        if (row.getSize() <= row.getValue().size()) {
+          beginLine(store, row, json);
+          json.writeBinary(row.getValue().toByteArray());
+          endLine(json);
+        } else {
+          streamLine(store, row, json);
         }
       }
       json.flush();
@@ -120,42 +122,36 @@ final class Export implements Handler {
     }
   }
 
-  /** Returns false if the row's value, too large for its page, is no longer there. */
-  private static boolean writeLine(StoreClient store, Row row, JsonGenerator json)
-      throws IOException, InterruptedException {
+  private static void beginLine(StoreClient store, Row row, JsonGenerator json) throws IOException {
     json.writeStartObject();
     json.writeStringField("store", store.name());
     json.writeStringField("key", row.getKey());
     json.writeNumberField("generation", row.getGeneration());
     json.writeFieldName("value");
-    if (row.getSize() <= row.getValue().size()) {
-      json.writeBinary(row.getValue().toByteArray());
-    } else if (!streamValue(store, row, json)) {
-      return false;
-    }
-    json.writeEndObject();
-    json.writeRaw('\n');
-    return true;
   }
 
-  /**
-   * The generator can only pull a value and a download pushes it, so the value bypasses the
-   * generator.
-   */
-  private static boolean streamValue(StoreClient store, Row row, JsonGenerator json)
+  private static void endLine(JsonGenerator json) throws IOException {
+    json.writeEndObject();
+    json.writeRaw('\n');
+  }
+
+  /** For a value too large for its page. A row that has gone since is left out, as if unlisted. */
+  private static void streamLine(StoreClient store, Row row, JsonGenerator json)
       throws IOException, InterruptedException {
-    json.writeRawValue("\"");
-    json.flush();
-    OutputStream out = (OutputStream) json.getOutputTarget();
-    try (OutputStream base64 = Base64.getEncoder().wrap(new LeftOpen(out))) {
-      if (!store.download(row, base64)) {
-        return false;
-      }
+    var line = new StreamedLine(store, row, json);
+    boolean found;
+    try (OutputStream base64 = Base64.getEncoder().wrap(line)) {
+      found = store.download(row, base64);
     } catch (StatusRuntimeException e) {
       throw unreadable(store.name(), e);
     }
-    json.writeRaw('"');
-    return true;
+    if (found) {
+      line.begin();
+      json.writeRaw('"');
+      endLine(json);
+    } else if (line.begun) {
+      throw new Problem(409, "A row was deleted during the export; ask again");
+    }
   }
 
   private static RowPage read(String store, CompletableFuture<RowPage> page) {
@@ -171,18 +167,40 @@ final class Export implements Handler {
         .with("store", store);
   }
 
-  /** The encoder writes its last bytes only when closed, and would close the response with it. */
-  private static final class LeftOpen extends FilterOutputStream {
-    LeftOpen(OutputStream out) {
-      super(out);
+  /**
+   * Begins a row's line at its value's first byte. The generator can only pull a value and a
+   * download pushes it, so the value bypasses the generator. Closing it leaves the response open.
+   */
+  private static final class StreamedLine extends OutputStream {
+    private final StoreClient store;
+    private final Row row;
+    private final JsonGenerator json;
+    private boolean begun;
+
+    StreamedLine(StoreClient store, Row row, JsonGenerator json) {
+      this.store = store;
+      this.row = row;
+      this.json = json;
+    }
+
+    OutputStream begin() throws IOException {
+      if (!begun) {
+        begun = true;
+        beginLine(store, row, json);
+        json.writeRawValue("\"");
+        json.flush();
+      }
+      return (OutputStream) json.getOutputTarget();
+    }
+
+    @Override
+    public void write(int oneByte) throws IOException {
+      begin().write(oneByte);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      out.write(bytes, offset, length);
+      begin().write(bytes, offset, length);
     }
-
-    @Override
-    public void close() {}
   }
 }
