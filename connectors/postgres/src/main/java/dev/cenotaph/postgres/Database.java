@@ -16,7 +16,10 @@ import java.util.List;
  * time.
  */
 final class Database implements Closeable {
-  static final int PATIENCE_S = 120;
+  private static final int PATIENCE_S = 120;
+
+  /** The control link asks little and often, so its silence is how a frozen server is noticed. */
+  static final int CONTROL_PATIENCE_S = 15;
 
   /** The tables are small or indexed, and a bitmap scan would read all of a huge subject. */
   private static final String AGENT_SETTINGS =
@@ -105,6 +108,11 @@ final class Database implements Closeable {
           });
     }
 
+    /** One transaction with no checks, which may take longer than the link's usual work. */
+    <T> T patiently(Sql.Work<T> work) throws IOException {
+      return stepwise(sql -> sql.waiting(PATIENCE_S, same -> sql.transaction(work)));
+    }
+
     <T> T stepwise(Sql.Work<T> work) throws IOException {
       return connection.stepwise(work);
     }
@@ -125,7 +133,7 @@ final class Database implements Closeable {
     this.record = record;
     this.config = config;
     this.node = node;
-    control = yieldingLink("control");
+    control = yielding(new Link(connect("control", CONTROL_PATIENCE_S)));
     Sql first = control.connection;
     try {
       first.transaction(this::requireOurs);
@@ -146,7 +154,7 @@ final class Database implements Closeable {
 
   /** Shuts out every earlier agent. A running lease goes on. */
   void claim() throws IOException {
-    control.connection.transaction(
+    control.patiently(
         sql -> {
           sql.script(INSISTS);
           sql.run("SELECT cenotaph.end_other_agents()");
@@ -203,7 +211,10 @@ final class Database implements Closeable {
 
   /** The same, for work that is repeated soon if it cannot get a lock. */
   Link yieldingLink(String purpose) throws IOException {
-    Link link = link(purpose);
+    return yielding(link(purpose));
+  }
+
+  private static Link yielding(Link link) throws IOException {
     return link.stepwise(
         sql -> {
           sql.script(YIELDS);

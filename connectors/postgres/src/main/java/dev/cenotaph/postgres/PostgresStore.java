@@ -192,13 +192,11 @@ public final class PostgresStore implements SharedStore {
     try {
       database
           .control()
-          .stepwise(
-              connection ->
-                  connection.transaction(
-                      sql -> {
-                        record.follow(sql);
-                        return true;
-                      }));
+          .patiently(
+              sql -> {
+                record.follow(sql);
+                return true;
+              });
     } catch (IOException e) {
       LOG.debug("Cannot yet copy what the other agent's sweeps have recorded: {}", e.getMessage());
     }

@@ -22,6 +22,9 @@ import org.postgresql.PGConnection;
 final class Sql implements Closeable {
   private static final int ROWS_PER_FETCH = 256;
 
+  /** After that, the driver tries the URL's next host. */
+  private static final int HANDSHAKE_S = 8;
+
   /** With row security off, a query that it would filter is an error instead. */
   private static final String SETTINGS =
       """
@@ -50,12 +53,13 @@ final class Sql implements Closeable {
     Properties options = new Properties();
     options.setProperty("ApplicationName", "cenotaph " + purpose);
     options.setProperty("tcpKeepAlive", "true");
-    options.setProperty("socketTimeout", Integer.toString(patienceS));
+    options.setProperty("socketTimeout", Integer.toString(HANDSHAKE_S));
     // An error's detail can quote a row's key, and errors reach logs and the authority.
     options.setProperty("logServerErrorDetail", "false");
     try {
       Sql sql = new Sql(requireNonNull(new Driver().connect(config.url(), options)));
       sql.script(SETTINGS);
+      sql.connection.setNetworkTimeout(Runnable::run, patienceS * 1000);
       return sql;
     } catch (SQLException e) {
       throw failure(e);
@@ -90,6 +94,19 @@ final class Sql implements Closeable {
       return work.run(this);
     } catch (SQLException e) {
       throw failure(e);
+    }
+  }
+
+  /** Runs work whose answers may take this long, whatever the connection's own patience. */
+  synchronized <T> T waiting(int patienceS, Work<T> work) throws SQLException, IOException {
+    int usualMs = connection.getNetworkTimeout();
+    connection.setNetworkTimeout(Runnable::run, patienceS * 1000);
+    try {
+      return work.run(this);
+    } finally {
+      if (!connection.isClosed()) {
+        connection.setNetworkTimeout(Runnable::run, usualMs);
+      }
     }
   }
 

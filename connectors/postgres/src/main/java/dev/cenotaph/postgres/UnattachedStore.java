@@ -38,7 +38,7 @@ final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
 
   /** It is empty if the database is attached in the present format. */
   static Optional<SharedStore> open(PostgresConfig config) throws IOException {
-    Sql connection = Sql.connect(config, "control", Database.PATIENCE_S);
+    Sql connection = Sql.connect(config, "control", Database.CONTROL_PATIENCE_S);
     boolean attached = true;
     try {
       attached = connection.stepwise(Attachment::isUpToDate);
