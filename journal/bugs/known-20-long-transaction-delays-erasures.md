@@ -29,7 +29,7 @@ A writer that has also locked a whole table may be attaching anyone's rows, so e
 
 ## Cost
 
-One function call for each written row, and a lock for each new subject or key. Past 32, each costs an insert, which the agent deletes. A snapshot that is older than the newest fence asks the second
+One function call for each written row, and a lock for each new subject or key. Past 32, each costs an insert, which the agent deletes. An insert of 100 subjects took 1.67 times the server CPU of the code before this and known-11's fix, and 1.24 times with that fix alone (`examples/postgres/bench`, loaded machine). A snapshot that is older than the newest fence asks the second
 connection for each row. Any role can see in `pg_locks` 20 bits of a hash of the ids that are being written.
 
 ## What failed
