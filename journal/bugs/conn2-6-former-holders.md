@@ -20,7 +20,8 @@ The fix of known-2 noted and dropped former holders only in the parent's trigger
 - The holder is noted whether or not rows are visible, and also when the parent loses its last owner. It is dropped for another holder only if nobody
   is changing that one's row.
 - An entry that leads to no row is dropped by the next insert under its key, by its subject's sweep, or by the agent after ten minutes (`FormerKeys`).
-- A transaction with an old snapshot notes each key that it takes in `cenotaph.retaken`, which voids earlier entries.
+- A transaction with an old snapshot notes each key that it takes in `cenotaph.retaken`, which voids earlier entries. Without that,
+  `FormerHoldersTest.evenIfThatTransactionLeavesItAgain` fails, though readers also look for a present holder.
 
 ## Test
 

@@ -2,7 +2,8 @@
 
 ## Found by
 
-The fixer of [pg5-1](pg5-1-renamed-join-and-namesake.md), by reading. The test written for it then showed the same hiding after any `attach --after`.
+The fixer of [pg5-1](pg5-1-renamed-join-and-namesake.md), by reading. An independent tester also showed the first case on the real system (conn6-10).
+The test written for it then showed the same hiding after any `attach --after`.
 
 ## How it showed
 

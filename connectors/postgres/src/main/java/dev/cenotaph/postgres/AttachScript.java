@@ -153,6 +153,7 @@ final class AttachScript {
             "tables.sql",
             "fenced-columns.sql",
             "undated.sql",
+            "subscriptions.sql",
             "repair.sql",
             "event-triggers.sql"));
     return scripts;

@@ -44,6 +44,7 @@ final class Faults {
                     row.getBoolean(3))));
     faults.addAll(LeftBehind.faults(sql));
     faults.addAll(LooseRows.faults(sql));
+    faults.addAll(Subscriptions.faults(sql));
     for (Unclassified table : Unclassified.tables(sql)) {
       Kind kind = table.offshoot() ? Kind.COPY : Kind.UNCLASSIFIED_TABLE;
       faults.add(of(kind, table.name(), table.problem(), false));

@@ -76,7 +76,7 @@ final class Policies {
     return """
         CASE WHEN %s OR (NOT %s AND %s IS NOT NULL) THEN true
           %s
-          ELSE %s -> 'live' IS DISTINCT FROM 'false' END"""
+          ELSE coalesce(%s -> 'live' <> 'false', %s OR NOT %s) END"""
         .formatted(
             table.joins() <= MOST_JOINS_IN_A_POLICY
                 ? claims.anyLive(table.links, MEMBER)
@@ -84,7 +84,9 @@ final class Policies {
             Quote.any(table.links, link -> link.present(MEMBER)),
             Claims.UNSEEN,
             withheld,
-            TableFunctions.bestClaim(table, MEMBER));
+            TableFunctions.bestClaim(table, MEMBER),
+            UNWRITTEN,
+            Subscriptions.awaitsOwners(table));
   }
 
   private String insert() {

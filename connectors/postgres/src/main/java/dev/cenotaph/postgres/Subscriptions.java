@@ -1,9 +1,11 @@
 package dev.cenotaph.postgres;
 
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Finds the logical subscriptions that cannot apply rows to fenced tables. */
+/** Logical subscriptions that apply rows to fenced tables. See subscriptions.sql. */
 final class Subscriptions {
   static final String PROBLEM =
       "applies rows as a role that row-level security binds, which PostgreSQL refuses for a fenced"
@@ -17,7 +19,97 @@ final class Subscriptions {
       JOIN pg_subscription_rel ON srrelid = relation JOIN pg_subscription s ON s.oid = srsubid
       JOIN pg_roles r ON r.oid = CASE WHEN %s THEN subowner ELSE relowner END AND NOT (rolsuper OR rolbypassrls)""";
 
+  private static final String COPYING =
+      """
+      SELECT subname, min(relation::text) FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
+      JOIN cenotaph.member ON relation = srrelid WHERE srsubstate <> 'r' GROUP BY 1""";
+
+  private static final String STILL_COPYING =
+      "has yet to finish its first copy of %s, so rows may have come before their owners'; if that"
+          + " does not pass, enable the subscription and look for its errors in the server's log";
+
+  /** A first copy may have begun and ended since the last look. */
+  private static final String BROUGHT_IN =
+      """
+      WITH fed AS (SELECT id, r.* FROM pg_subscription_rel r JOIN cenotaph.member ON relation = srrelid)
+      UPDATE cenotaph.state SET subscribed = total FROM (
+        SELECT coalesce(sum(hashtext(item)), 0) FROM (
+          SELECT fed::text FROM fed WHERE srsublsn IS NOT NULL
+          UNION ALL SELECT u::text FROM cenotaph.undated_link u WHERE attached IN (SELECT id FROM fed)) i (item)) h (total)
+      WHERE state.subscribed <> total RETURNING 1""";
+
   private Subscriptions() {}
+
+  static List<StoreFault> faults(Sql sql) throws SQLException {
+    return sql.list(
+        COPYING,
+        row ->
+            Faults.of(
+                StoreFault.Kind.COPY,
+                row.getString(1),
+                STILL_COPYING.formatted(row.getString(2)),
+                true));
+  }
+
+  /** For the agent. Has every erasure verified again after a first copy, or an undated row. */
+  static void follow(Sql sql) throws SQLException {
+    if (!sql.texts(BROUGHT_IN).isEmpty()) {
+      sql.run(Surveyor.NOTE_REPAIR);
+    }
+  }
+
+  /** That a row of the table which has no owner may only be waiting for one to be copied. */
+  static String awaitsOwners(PersonalTable table) {
+    return "cenotaph_private.copying('{%s}')"
+        .formatted(Quote.list(withTargets(table).distinct().toList(), String::valueOf));
+  }
+
+  private static Stream<Integer> withTargets(PersonalTable table) {
+    return Stream.concat(
+        Stream.of(table.id),
+        table.viaLinks().stream().filter(Link::listed).flatMap(link -> withTargets(link.target())));
+  }
+
+  /**
+   * Wraps the judge's step that dates a row with no generation column as new. A subscriber's row
+   * may have waited since before its subject's reopening, unless one that states the new generation
+   * has come ahead of it. If not, it is left undated.
+   */
+  static String unlessUndated(Schema schema, Link.Direct link, String datesAsNew) {
+    String subject = link.subject("NEW");
+    String stated =
+        Quote.any(
+            schema.tables.stream()
+                .flatMap(table -> table.directLinks().stream())
+                .filter(Link::stated)
+                .toList(),
+            each ->
+                """
+                EXISTS (SELECT FROM cenotaph_private.as_target(%s COLLATE "default", " observed") w, %s t
+                  WHERE %s AND %s = w.subject AND %s = w.generation AND t.tableoid IN (
+                    SELECT m.relation FROM cenotaph.member m, pg_subscription_rel r, pg_stat_get_subscription(NULL) s
+                    WHERE s.pid = pg_backend_pid() AND s.relid IS NULL AND r.srsubid = s.subid
+                      AND r.srsubstate = 'r' AND r.srrelid IN (m.relation, m.root)))"""
+                    .formatted(
+                        link.column().in("NEW") + "::text",
+                        each.table().name,
+                        OwnedRows.sameValue(each, "t"),
+                        each.subject("t"),
+                        new Claims().generation(each, "t")));
+    return """
+        IF (CASE WHEN " observed" > 1 AND cenotaph_private.replicating() THEN (%s) < " observed" AND NOT %s END) THEN
+          INSERT INTO cenotaph.undated_link VALUES (%s, " observed", %d, %s) ON CONFLICT DO NOTHING;
+        ELSE
+          %s;
+        END IF"""
+        .formatted(
+            new Claims().generation(link, "NEW"),
+            stated,
+            subject,
+            link.table().id,
+            UndatedRows.name(link),
+            datesAsNew);
+  }
 
   static List<String> stoppedBy(Sql sql, Schema schema) throws SQLException {
     boolean choice = sql.holds("SELECT current_setting('server_version_num')::integer >= 160000");

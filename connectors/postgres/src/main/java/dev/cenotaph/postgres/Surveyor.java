@@ -137,6 +137,7 @@ final class Surveyor {
 
   private Survey tablesAndFaults(Sql sql) throws SQLException {
     LeftBehind.followLostParts(sql);
+    Subscriptions.follow(sql);
     Survey.Builder survey = Survey.newBuilder();
     Schema.entries(sql).stream()
         .map(entry -> covered(entry.rule().listed()))

@@ -323,7 +323,9 @@ final class WriteJudge {
             subject,
             observed,
             link.type().caseBlind() ? " OR NOT " + admitSpelling(link, subject) : "",
-            generation == null ? fileGeneration(link) : generation.in("NEW") + " := \" observed\"",
+            generation == null
+                ? Subscriptions.unlessUndated(schema, link, fileGeneration(link))
+                : generation.in("NEW") + " := \" observed\"",
             drop(link));
   }
 

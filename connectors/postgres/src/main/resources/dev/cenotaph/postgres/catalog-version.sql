@@ -19,6 +19,8 @@ FROM (
   UNION ALL SELECT xmin FROM pg_publication
   UNION ALL SELECT xmin FROM pg_publication_rel
   UNION ALL SELECT xmin FROM pg_publication_namespace
+  UNION ALL SELECT xmin FROM pg_subscription_rel
+  UNION ALL SELECT xmin FROM cenotaph.undated_link WHERE EXISTS (SELECT FROM pg_subscription_rel)
   UNION ALL SELECT xmin FROM cenotaph.attached
   UNION ALL SELECT xmin FROM cenotaph.impersonal
   UNION ALL SELECT xmin FROM cenotaph.accepted) every_row

@@ -60,13 +60,8 @@ UNION ALL
 -- Policies, triggers and views follow a renamed column, while sweeps go by its name.
 SELECT DISTINCT relation::text, format('is fenced by a column that was renamed to %I; '
   'check the file, and attach again', attname), true
-FROM listed JOIN pg_depend d ON refclassid = 'pg_class'::regclass AND refobjid = relation AND refobjsubid > 0
-JOIN pg_attribute ON attrelid = relation AND attnum = refobjsubid AND attname <> ALL (columns)
-WHERE CASE classid
-  WHEN 'pg_policy'::regclass THEN EXISTS (SELECT FROM pg_policy WHERE oid = objid AND polname = 'cenotaph_fence')
-  WHEN 'pg_trigger'::regclass THEN EXISTS (SELECT FROM pg_trigger WHERE oid = objid AND tgname ~ '^(aaa|zzz)_cen')
-  WHEN 'pg_rewrite'::regclass THEN EXISTS (SELECT FROM pg_rewrite r JOIN pg_class v ON v.oid = ev_class
-    WHERE r.oid = objid AND relnamespace = to_regnamespace('cenotaph_rules')) END
+FROM cenotaph.attached JOIN cenotaph_private.fenced_columns USING (id), unnest(names, fenced_by) c (attname, was)
+WHERE attname <> ALL (columns) OR (attname <> was AND cardinality(names) = cardinality(fenced_by))
 UNION ALL
 SELECT oid::regclass::text, 'has row-level security disabled or not forced; attach again', true
 FROM member WHERE relkind <> 'f' AND NOT (relrowsecurity AND relforcerowsecurity)

@@ -25,7 +25,8 @@ CREATE INDEX ON cenotaph.former (check_at);
 CREATE INDEX ON cenotaph.former ((subject || ' ' || kind));
 
 -- A transaction with an old snapshot cannot see, and so cannot delete, the former holders of a key
--- that it takes. It notes the key here, and the agent deletes them.
+-- that it takes. It notes the key here, and the agent deletes them. Readers could not tell by themselves once
+-- that transaction has left the key again.
 CREATE TABLE cenotaph.retaken (hash bytea, n bigint DEFAULT nextval('cenotaph.key_order'), PRIMARY KEY (hash, n));
 CREATE VIEW cenotaph.former_holder WITH (security_invoker) AS SELECT * FROM cenotaph.former f
 WHERE NOT EXISTS (SELECT FROM cenotaph.retaken r WHERE r.hash = f.hash AND r.n > f.n OFFSET 0);
@@ -84,6 +85,9 @@ CREATE TABLE cenotaph.recalled (file text PRIMARY KEY, through bigint NOT NULL, 
 
 -- The rules of every file that has been attached, each as a hash.
 CREATE TABLE cenotaph.description (digest text PRIMARY KEY, attached_at_ms bigint NOT NULL);
+
+-- A hash of what subscriptions had brought in past the fence, when the agent last looked.
+ALTER TABLE cenotaph.state ADD subscribed bigint NOT NULL DEFAULT 0;
 
 -- A promoted standby has the mark of a purge, but its own log was never overwritten.
 ALTER TABLE cenotaph.state ADD purged_timeline text NOT NULL DEFAULT '00000001';

@@ -100,6 +100,20 @@ class FormerHoldersTest extends AttachedBank {
     assertThat(server.sql(LETTERS)).isEmpty();
   }
 
+  @Test
+  void evenIfThatTransactionLeavesItAgain() throws Exception {
+    Connection kim = connect("app");
+    sql(kim, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    sql(app, PAT_LEAVES);
+    sql(
+        kim,
+        "INSERT INTO people VALUES ('kim', 'a@x'); UPDATE people SET email = NULL WHERE id = 'kim'; COMMIT");
+
+    erase("kim");
+
+    assertThat(server.sql(LETTERS)).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void aKeyIsNotTheirsBesideSomeoneWhoKeptOrTookItMeanwhile(boolean took, boolean kimLeaves)

@@ -130,6 +130,20 @@ class RenamedColumnsTest extends AttachedBank {
     assertFails("CE001", app, "INSERT INTO moves VALUES (1, 2)");
   }
 
+  @Test
+  void twoNamesThatChangePlacesAreAFaultUntilAttach() throws Exception {
+    add(
+        "CREATE TABLE gifts (sender text, receiver text)",
+        GIFTS.formatted("sender", "receiver", true));
+
+    server.sql(
+        "ALTER TABLE gifts RENAME sender TO x; ALTER TABLE gifts RENAME receiver TO sender; ALTER TABLE gifts RENAME x TO receiver");
+    assertThat(store.verifier().survey().getFaultsList().toString()).contains("was renamed");
+
+    add("", "");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+  }
+
   private void addTrades() throws Exception {
     add(
         """
