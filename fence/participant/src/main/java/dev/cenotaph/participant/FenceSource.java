@@ -18,6 +18,9 @@ public interface FenceSource {
   /** Describes this process and gives up to {@code limit} of its fences. */
   FenceCopyReply fenceCopy(long after, long limit);
 
+  /** Lets a standby take over without hearing the authority, since only then can it read. */
+  default void takeCharge() {}
+
   /** As {@link MirroredEngine#listInstalled}. */
   default CompletableFuture<MirrorPage> listMirrored(String cursor) {
     return CompletableFuture.failedFuture(new IOException("the store is not open"));

@@ -75,6 +75,11 @@ public final class Mirror {
     return CompletableFuture.supplyAsync(fences::position, loop).thenComposeAsync(this::at, loop);
   }
 
+  /** Whether the engine has said where its fences end. */
+  boolean read() {
+    return found != null;
+  }
+
   /** Where the engine's fences end, unless they are known to be among the node's. */
   @Nullable LogHead unmatched() {
     return compared ? null : found;

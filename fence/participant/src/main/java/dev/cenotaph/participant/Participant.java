@@ -220,6 +220,9 @@ public final class Participant implements FenceSource {
   @Override
   public FenceCopyReply fenceCopy(long after, long limit) {
     FenceCopyReply.Builder reply = FenceSource.page(parts.fences, after, limit);
+    if (parts.mirror != null && !parts.mirror.read()) {
+      reply.setReading(FenceCopyReply.Reading.PENDING);
+    }
     Optional.ofNullable(parts.mirror).map(Mirror::unmatched).ifPresent(reply::setMirrored);
     return reply
         .setFrom(identity.incarnation().setNumber(status().incarnation()))

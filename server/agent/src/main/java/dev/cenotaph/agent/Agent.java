@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -217,7 +218,7 @@ public final class Agent {
     LOG.info("{} is standing by", node.config().name());
     standingBy = true;
     try {
-      while (!takeover.due(beat, follower.silence(), System.nanoTime())) {
+      while (!takeover.due(beat, silence(follower), System.nanoTime())) {
         rest(POLL);
         beat = store.lastBeat();
       }
@@ -225,6 +226,11 @@ public final class Agent {
       standingBy = false;
     }
     LOG.info("No agent is at work on the store, so {} takes over", node.config().name());
+  }
+
+  /** A recovery stands in for the authority. */
+  private Optional<Duration> silence(Participant follower) {
+    return fences.wanted() ? Optional.of(Duration.ZERO) : follower.silence();
   }
 
   private void awaitPairing(SharedStore store) throws IOException, InterruptedException {

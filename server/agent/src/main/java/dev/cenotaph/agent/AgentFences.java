@@ -22,6 +22,7 @@ final class AgentFences implements FenceSource {
   private @Nullable FenceSource running;
   private @Nullable FenceLog atRest;
   private boolean lent;
+  private boolean wanted;
 
   AgentFences(Identity identity, Path fenceFolder, Path spoolFolder) {
     this.identity = identity;
@@ -50,6 +51,17 @@ final class AgentFences implements FenceSource {
   synchronized void takeBack() {
     lent = false;
     running = null;
+    wanted = false;
+  }
+
+  @Override
+  public synchronized void takeCharge() {
+    wanted = running != null;
+  }
+
+  /** Whether a recovery has asked this incarnation to take charge. */
+  synchronized boolean wanted() {
+    return wanted;
   }
 
   @Override
@@ -70,6 +82,7 @@ final class AgentFences implements FenceSource {
     }
     return FenceSource.page(atRest, after, limit)
         .setFrom(identity.incarnation())
+        .setReading(FenceCopyReply.Reading.OUT_OF_REACH)
         .setOrders(FenceSource.savedOrders(new FolderDisk(spoolFolder), identity))
         .setMark(Io.call(() -> FenceSource.savedMark(new FolderDisk(spoolFolder), identity)))
         .build();

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A recovery of the authority in which an external store, or its agent, has the only fences. */
 class ExternalRecoveryTest {
   private static final String CACHE = "cache-0";
+  private static final String STANDBY = "cache-0-standby";
 
   @TempDir Path dir;
 
@@ -50,6 +51,38 @@ class ExternalRecoveryTest {
         recoverFromNothing(cluster, agent::start);
         assertGenerations(cluster);
         agent.awaitReady();
+        cluster.awaitComplete(cluster.erase("di"));
+      }
+    }
+  }
+
+  @Test
+  void oneOfTwoAgentsThatStandByReadsRedisForTheRecovery() throws Exception {
+    TestRedis.assumeInstalled();
+    Path config = dir.resolve("cache.json");
+    Path topology =
+        Files.writeString(
+            dir.resolve("topology.json"),
+            "{\"stores\": [{\"name\": \"cache\", \"kind\": \"external\", \"standby\": true}]}");
+    String[] command = {"redis", "agent", config.toString()};
+    try (TestRedis redis = new TestRedis(dir, true);
+        TestCluster cluster = TestCluster.up(dir.resolve("cluster"), Topology.read(topology))) {
+      Json.MAPPER.writeValue(config.toFile(), redis.config());
+      try (AgentProcess first = new AgentProcess(cluster, CACHE, Cenotaph.class, command);
+          AgentProcess second = new AgentProcess(cluster, STANDBY, Cenotaph.class, command)) {
+        eraseAndReopen(cluster);
+        second.kill();
+        first.kill();
+        loseFences(cluster, CACHE);
+        loseFences(cluster, STANDBY);
+        recoverFromNothing(
+            cluster,
+            () -> {
+              first.start();
+              second.start();
+            });
+
+        assertGenerations(cluster);
         cluster.awaitComplete(cluster.erase("di"));
       }
     }

@@ -62,6 +62,9 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
     List<Integer> shards = copies.stream().map(copy -> copy.identity().shard()).toList();
     int asked = request.hasShard() ? shards.indexOf(request.getShard()) : 0;
     checkArgument(asked >= 0, "The node has no copy of shard %s", request.getShard());
+    if (request.getTakeCharge()) {
+      copies.get(asked).takeCharge();
+    }
     long limit = Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences()));
     FenceCopyReply.Builder copy =
         copies.get(asked).fenceCopy(request.getAfter(), limit).toBuilder().addAllShards(shards);

@@ -84,7 +84,7 @@ public final class AuthorityRecovery implements Closeable {
     checkArgument(!order.lost.contains(config.name()), "%s cannot be lost", config.name());
     this.config = config;
     this.order = order;
-    peers = new RecoveryPeers(config, order.lost);
+    peers = new RecoveryPeers(config, order.lost, order.overruled);
   }
 
   /** Runs every check, and builds the new state aside. */

@@ -53,11 +53,13 @@ final class RecoveryPeers implements Closeable {
 
   private final NodeConfig config;
   private final Set<String> lost;
+  private final UnreadStores unread;
   private final Map<String, ManagedChannel> channels = new HashMap<>();
 
-  RecoveryPeers(NodeConfig config, Set<String> lost) {
+  RecoveryPeers(NodeConfig config, Set<String> lost, Set<String> overruled) {
     this.config = config;
     this.lost = lost;
+    unread = new UnreadStores(overruled, StoreCopy::takeCharge);
   }
 
   /** Refuses unless exactly the nodes that were not named lost answer. Some may be starting. */
@@ -113,6 +115,8 @@ final class RecoveryPeers implements Closeable {
               .formatted(majority));
     }
     RecoveryRefusedException.throwIfAny(problems);
+    // An agent that did not answer may be the one in charge.
+    RecoveryRefusedException.throwIfAny(unread.problems(survey.stores));
     return survey;
   }
 

@@ -44,6 +44,14 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
                     .allMatch(place -> CopyId.of(place.getNode()).store().equals(id().store())));
   }
 
+  void takeCharge() {
+    try {
+      call(channel, FenceCopyRequest.newBuilder().setTakeCharge(true));
+    } catch (StatusRuntimeException e) {
+      throw stopped(e);
+    }
+  }
+
   /** The authority's numbers that the node has kept. */
   LongStream numbers() {
     return LongStream.of(status.getMark().getNumber(), status.getTokenList().getVersion());
@@ -96,8 +104,12 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
       }
       return reply;
     } catch (StatusRuntimeException e) {
-      throw new RecoveryRefusedException(name + " stopped answering: " + e.getMessage());
+      throw stopped(e);
     }
+  }
+
+  private RecoveryRefusedException stopped(StatusRuntimeException e) {
+    return new RecoveryRefusedException(name + " stopped answering: " + e.getMessage());
   }
 
   private static FenceCopyReply call(Channel channel, FenceCopyRequest.Builder request) {
