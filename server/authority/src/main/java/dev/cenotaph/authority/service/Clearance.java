@@ -19,10 +19,10 @@ import java.util.function.Function;
  * Whether this process knows that the authority has forgotten nothing. All of its disks may have
  * been put back while it was down, so at first it makes no change that a lost one might forbid.
  *
- * <p>It is cleared by half of the store nodes, which overlap any majority that has {@link Witnesses
- * witnessed} a change; by another member that is cleared, since the start-up gate lets no member
- * fall behind a running one; or by an operator who confirms the holds. Only for its loop, except
- * where it says otherwise.
+ * <p>It is cleared by half of the store nodes and of the {@link Electorate}, which overlap any
+ * majority that has {@link Witnesses witnessed} a change; by another member that is cleared, since
+ * the start-up gate lets no member fall behind a running one; or by an operator who confirms the
+ * holds. Only for its loop, except where it says otherwise.
  */
 final class Clearance {
   /** Running store nodes find a member that has just become ready well within this. */
@@ -40,6 +40,7 @@ final class Clearance {
       new Budget(MAX_WAITING_BYTES, () -> UnavailableException.tooMany("changes"));
   private final Set<String> vouched = new HashSet<>();
   private Set<String> expected = Set.of();
+  private Set<String> electors = Set.of();
   private boolean contactDue;
   private volatile boolean cleared;
 
@@ -57,6 +58,7 @@ final class Clearance {
   /** For when the node has caught up. */
   void begin(View view) {
     expected = view.startedNodes();
+    electors = view.electors();
     loop.schedule(
         FIRST_CONTACT,
         () -> {
@@ -159,8 +161,12 @@ final class Clearance {
             nodes ->
                 nodes.isEmpty()
                     ? contactDue
-                    : 2 * Sets.intersection(nodes, vouched).size() >= nodes.size())
+                    : halfVouch(nodes) && halfVouch(Sets.intersection(nodes, electors)))
         .ifPresent(enough -> clear());
+  }
+
+  private boolean halfVouch(Set<String> nodes) {
+    return 2 * Sets.intersection(nodes, vouched).size() >= nodes.size();
   }
 
   private void ask(Peer peer) {

@@ -66,6 +66,7 @@ public final class Witnesses {
   private final Replica replica;
   private final Clearance clearance;
   private final Credence credence;
+  private final Electorate electorate;
   private final Presence presence;
   private final String clusterId;
   private final long challenge;
@@ -89,6 +90,7 @@ public final class Witnesses {
     this.clearance = clearance;
     this.clusterId = clusterId;
     credence = new Credence(loop, replica, founding);
+    electorate = new Electorate(loop, replica, this::byMajority, this::awaitOnLoop);
     challenge = (Long.rotateLeft(loop.epochMillis(), 32) ^ loop.nanos()) | 1;
     settleSoon = Replica.coalesced(loop, this::settle);
   }
@@ -137,7 +139,7 @@ public final class Witnesses {
   }
 
   private void confirm(long mark, long until, CompletableFuture<Boolean> confirmed) {
-    boolean held = replica.read(view -> byMajority(view.startedNodes()) >= mark).orElse(false);
+    boolean held = replica.read(view -> electorate.confirmed(view) >= mark).orElse(false);
     if (held || loop.nanos() - until >= 0) {
       confirmed.complete(held);
     } else {
@@ -186,6 +188,7 @@ public final class Witnesses {
       answer(call);
     }
     settleSoon.run();
+    electorate.reviewSoon(ready);
     return call.reply;
   }
 

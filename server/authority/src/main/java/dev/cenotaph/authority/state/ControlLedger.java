@@ -3,6 +3,7 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
+import dev.cenotaph.authority.state.v1.Electors;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Recover;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies operators' controls, by handing each to the ledger of its concern. */
@@ -37,19 +39,22 @@ final class ControlLedger {
    * @param append adds entries to the fence log
    * @param revise raises the revision, and gives it
    * @param writeOff stops waiting for a node's copies
+   * @param before the state before the present command
    */
   record Host(
       FenceLog log,
       DirectiveLedger orders,
       BiConsumer<List<Fence>, Intent> append,
       LongSupplier revise,
-      BiFunction<WriteOff, Intent, Outcome.Builder> writeOff) {}
+      BiFunction<WriteOff, Intent, Outcome.Builder> writeOff,
+      Supplier<View> before) {}
 
   /** These are no operator's decisions, and leave the revision as it is. */
   private static final Set<Control.KindCase> BOOKKEEPING =
       Set.of(
           Control.KindCase.AUDITED,
           Control.KindCase.DELIVERED,
+          Control.KindCase.ELECTORS,
           Control.KindCase.ENROL,
           Control.KindCase.LEASES_ENDED);
 
@@ -63,6 +68,7 @@ final class ControlLedger {
   private final Map<String, String> newcomers;
   private final Map<Long, Long> lastTerms;
   private List<RegistryLine> registryLines;
+  private Electors electors;
   private long audited;
   private long reopenings;
   private long recoveredIn;
@@ -84,6 +90,7 @@ final class ControlLedger {
     newcomers = new TreeMap<>(saved.getNewcomersMap());
     lastTerms = new TreeMap<>(saved.getLastTermsMap());
     registryLines = saved.getRegistryLinesList();
+    electors = saved.getElectors();
     audited = saved.getAudited();
     reopenings = saved.getReopenings();
     recoveredIn = saved.getRecoveredIn();
@@ -125,6 +132,7 @@ final class ControlLedger {
               .putAllNewcomers(newcomers)
               .setRecoveredIn(recoveredIn)
               .putAllLastTerms(lastTerms)
+              .setElectors(electors)
               .addAllRegistryLines(registryLines)
               .setMark(mark)
               .setSealKey(seals.key())
@@ -201,6 +209,7 @@ final class ControlLedger {
     recoveredIn = revision;
     recoveredWithKey = seals.exist();
     mark = Mark.newBuilder().setNumber(revision).build();
+    electors = Electors.getDefaultInstance();
     tokens.leap(revision);
     holds.recovered(revision);
     view = null;
@@ -257,6 +266,15 @@ final class ControlLedger {
       case ENROL -> {
         seals = seals.exist() ? seals : new Seals(control.getEnrol().getSealKey());
         records.stamp(ControlView.ENROLLED + control.getEnrol().getCopy(), 1);
+        yield Outcome.newBuilder();
+      }
+      case ELECTORS -> {
+        if (host.before
+            .get()
+            .startedNodes()
+            .equals(Set.copyOf(control.getElectors().getNodesList()))) {
+          electors = control.getElectors();
+        }
         yield Outcome.newBuilder();
       }
       case LEASES_ENDED -> {

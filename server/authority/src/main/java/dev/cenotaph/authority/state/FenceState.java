@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.ControlLedger.Host;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -90,11 +91,8 @@ public final class FenceState {
     registry = new Registry(summary.getStoresList());
     revision = summary.getRevision();
     epoch = new RecoveryEpoch(summary.getRecovered());
-    controls =
-        new ControlLedger(
-            summary.getControls(),
-            table,
-            new ControlLedger.Host(log, orders, this::append, () -> ++revision, this::writeOff));
+    var host = new Host(log, orders, this::append, () -> ++revision, this::writeOff, this::view);
+    controls = new ControlLedger(summary.getControls(), table, host);
     calls = new CallLedger(log, controls, () -> ++revision);
     inspections = new InspectionLedger(records, log, orders, controls);
     nodes = new NodeLedger(summary, log, records, custody, inspections, controls.alerts());

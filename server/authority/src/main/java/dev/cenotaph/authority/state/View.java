@@ -341,6 +341,13 @@ public final class View {
     return started;
   }
 
+  /** Those of them whose joining a majority of the earlier ones has witnessed. */
+  public Set<String> electors() {
+    Set<String> electors = startedNodes();
+    electors.retainAll(Set.copyOf(controls().saved().getElectors().getNodesList()));
+    return electors;
+  }
+
   /** How many stores have ever been registered. */
   public int storeCount() {
     return completion.registry().stores().size();
