@@ -23,7 +23,7 @@ The erasure that has failed most goes first whenever it is due.
 
 ## Cost
 
-None.
+None. That erasure still waits for the pass under way, so on a busy machine the tester's script saw the alert after 40 s.
 
 ## What failed
 

@@ -39,6 +39,22 @@ class ExportTest extends ApiTest {
   }
 
   @Test
+  void aLargeRowThatGoesOnceListedIsLeftOutUnlessItsSubjectWasErased() throws Exception {
+    ScriptedStore documents = api.stores.get("documents");
+    documents.put("ann", "expires", new byte[Limits.VALUE_BYTES + 1]);
+    documents.put("ann", "stays", new byte[Limits.VALUE_BYTES + 1]);
+    documents.beforeGet = () -> documents.rows.removeIf(row -> row.getKey().equals("expires"));
+
+    List<JsonNode> lines =
+        api.get(EXPORT).text().lines().map(line -> new Answer(200, line).json()).toList();
+    assertThat(column(lines, "key")).containsExactly("stays");
+
+    erasePartWay(documents);
+    documents.beforeGet = documents.partWay;
+    assertThat(api.get(EXPORT).json().get("status").asInt()).isEqualTo(409);
+  }
+
+  @Test
   void anErasedSubjectExportsNothing() throws Exception {
     fillLedger(1);
     api.post("/v1/erasures", "{'subject': 'ann'}");

@@ -24,6 +24,9 @@ final class ScriptedStore extends RowsGrpc.RowsImplBase {
   /** Runs before each page but the first. It may throw a status, or change the rows. */
   volatile Runnable partWay = () -> {};
 
+  /** Runs before a value is fetched by itself. */
+  volatile Runnable beforeGet = () -> {};
+
   void put(String subject, String key, byte[] value) {
     rows.add(
         Row.newBuilder()
@@ -57,6 +60,7 @@ final class ScriptedStore extends RowsGrpc.RowsImplBase {
 
   @Override
   public void get(GetRequest request, StreamObserver<Row> replies) {
+    beforeGet.run();
     for (Row row : rows) {
       if (row.getKey().equals(request.getKey())) {
         // The first piece ends inside a base64 group.
