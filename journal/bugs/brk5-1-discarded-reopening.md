@@ -36,5 +36,5 @@ so must a retirement that no audited action follows, unless a store's mark is on
 
 ## What failed
 
-A first fix doubted only reopenings. Two designs were rejected on paper. Undoing commands after a full replay cannot bring back a retired store. Skipping single
+A first fix doubted only reopenings, and its notes called a subject erased whose erasure waited for a hold. Two designs were rejected on paper. Undoing commands after a full replay cannot bring back a retired store. Skipping single
 commands in the replay lowers later revisions, so a call that was overtaken would take effect.

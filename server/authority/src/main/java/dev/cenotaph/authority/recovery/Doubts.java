@@ -109,8 +109,12 @@ final class Doubts {
     return generation >= sparedFrom.getOrDefault(subject, Long.MAX_VALUE);
   }
 
-  /** Refuses unless the ruling covers every doubt, and gives the spared erasures by subject. */
-  Map<String, Intent> settle() {
+  /**
+   * Refuses unless the ruling covers every doubt, and gives the spared erasures by subject.
+   *
+   * @param held the subjects whose erasure a hold keeps out of the log
+   */
+  Map<String, Intent> settle(Set<String> held) {
     List<String> problems = new ArrayList<>();
     for (String subject : Sets.difference(ruling.spared(), reasons.keySet())) {
       problems.add(subject + " is named with --spare, but no erasure of theirs is in doubt");
@@ -123,10 +127,12 @@ final class Doubts {
     }
     RecoveryRefusedException.throwIfAny(problems);
     reasons.forEach(
-        (subject, why) ->
-            notes.add(
-                "%s on the operator's word: %s."
-                    .formatted(spared.containsKey(subject) ? "Spared" : "Erased", why)));
+        (subject, why) -> {
+          String fate = held.contains(subject) ? "To be erased when their holds end," : "Erased";
+          notes.add(
+              "%s on the operator's word: %s."
+                  .formatted(spared.containsKey(subject) ? "Spared" : fate, why));
+        });
     return spared;
   }
 }

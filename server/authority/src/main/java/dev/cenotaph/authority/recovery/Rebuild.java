@@ -148,7 +148,7 @@ final class Rebuild {
         .filter(undone -> !words.judges(undone.subject()))
         .forEach(undone -> redo(undone, holds));
     doubts.reopenedInDoubt(state).forEach((subject, asked) -> erase(subject, asked, holds));
-    Map<String, Intent> spared = doubts.settle();
+    Map<String, Intent> spared = doubts.settle(deferred.keySet());
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
     holds.salvage();

@@ -1,10 +1,10 @@
 package dev.cenotaph.authority.state;
 
-import dev.cenotaph.authority.state.ControlLedger.Host;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.state.Completion.Duty;
+import dev.cenotaph.authority.state.ControlLedger.Host;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.Change;

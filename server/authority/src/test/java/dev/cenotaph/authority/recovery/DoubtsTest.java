@@ -122,7 +122,19 @@ class DoubtsTest {
   }
 
   @Test
-  void norIsItsLiftOfAHold() throws IOException {
+  void theNotesCallNobodyErasedWhoseErasureWaitsForAHold() throws IOException {
+    Timeline leader = now.deposed().reopen("first").hold("first");
+
+    Result result = found.disk("a", leader).store("ledger-0", now).ruling(true).recover();
+
+    assertThat(holds(result).numbers().waiting().size()).isOne();
+    assertThat(result.notes())
+        .anyMatch(note -> note.startsWith("To be erased when their holds end"))
+        .noneMatch(note -> note.startsWith("Erased"));
+  }
+
+  @Test
+  void aDeposedLeadersLiftOfAHoldIsNotApplied() throws IOException {
     Timeline leader = now.hold("bo").deposed().lift("bo");
 
     Result result = found.disk("a", leader).store("ledger-0", now).recover();
