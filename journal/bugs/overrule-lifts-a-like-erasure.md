@@ -20,7 +20,7 @@ if the erasure may have been asked for since something was lost.
 
 ## Test
 
-`LateReopeningsTest.anOverruledReopeningLiftsNoLaterErasureThatHashesLikeItsOwn` and `norUnaskedOneThatWasRepeatedAfterARecovery`. Both were seen to fail.
+`LateReopeningsTest.anOverruledReopeningLiftsNoLaterErasureThatHashesLikeItsOwn` and `norUnaskedOneThatWasRepeatedAfterARecovery`. Both were seen to fail. The random test then passed with 1,000 seeds.
 
 ## Cost
 

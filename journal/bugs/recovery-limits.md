@@ -31,7 +31,7 @@ The developer of the new recovery, by reading, and two independent testers.
 
 ## Test
 
-`DoubtsTest`, `ReorderedFencesTest`, `SurvivingOrdersTest` (its pause that only the stores know of was expected to fail), `ShardChannelTest.andTheLastPauseAndLimit` and `RebuildTest.aChainOfCheckpointsThatCannotGoOnIsNamed`.
+`DoubtsTest`, `ReorderedFencesTest`, `SurvivingOrdersTest` (its pause that only the stores know of was expected to fail), `ShardChannelTest.andTheLastPauseAndLimit` and `RebuildTest.aChainOfCheckpointsThatCannotGoOnIsNamed`, whose last assertion, that both chains go on, is expected to fail.
 
 ## Cost
 

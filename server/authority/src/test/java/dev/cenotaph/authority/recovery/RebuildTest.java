@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
@@ -103,6 +104,8 @@ class RebuildTest {
 
     assertThat(result.audit().name()).isEqualTo("backup");
     assertThat(result.notes()).singleElement().asString().contains("number 1, with the hash bbbb");
+    var kept = result.audit().trail().notes().checkpoints(0, 9);
+    KnownBug.expectedToFail("recovery-limits", () -> assertThat(kept).hasSize(2));
   }
 
   @Test
