@@ -1,5 +1,6 @@
 package dev.cenotaph.cli;
 
+import dev.cenotaph.core.Io;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Mixin;
@@ -12,5 +13,15 @@ public abstract class DocumentCommand extends ClusterCommand {
     destination
         .write(source)
         .ifPresent(file -> print(Map.of("file", file.toString()), "Wrote " + what + " to " + file));
+  }
+
+  /** For a document of several lines, which {@code --json} prints in the other form. */
+  protected final void deliver(String what, byte[] document, Io.Call<Object> asJson)
+      throws IOException {
+    if (json && destination.output == null) {
+      print(asJson.call(), "");
+    } else {
+      deliver(what, out -> out.write(document));
+    }
   }
 }

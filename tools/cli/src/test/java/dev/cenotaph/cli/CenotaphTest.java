@@ -107,6 +107,21 @@ class CenotaphTest {
   }
 
   @Test
+  void aCertificateAndAKeyAreEachOneLineOfJsonIfAsked(@TempDir Path desk) throws Exception {
+    run("erase", "brief", "--yes", "--wait").expect(0);
+    Run certificate = run("certificate", "brief", "--json").expect(0);
+    Run key = run("public-key", "--json").expect(0);
+    assertThat(certificate.out()).hasLineCount(1);
+    assertThat(key.out()).hasLineCount(1);
+
+    Path document = Files.writeString(desk.resolve("certificate.json"), certificate.out());
+    Path pem = Files.writeString(desk.resolve("key.pem"), key.json().get("pem").asText());
+    assertThat(
+            Cenotaph.commandLine().execute("verify", document.toString(), "--key", pem.toString()))
+        .isZero();
+  }
+
+  @Test
   void aPurgeFailsWhileAStoreCannotCarryItOut() throws Exception {
     run("store", "pause", "ledger").expect(0);
     run("erase", "unswept", "--yes").expect(0);

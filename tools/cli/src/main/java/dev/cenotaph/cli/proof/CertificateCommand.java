@@ -1,13 +1,16 @@
 package dev.cenotaph.cli.proof;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cenotaph.cli.DocumentCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.ProofCalls;
+import dev.cenotaph.protocol.Json;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,7 +43,10 @@ public final class CertificateCommand extends DocumentCommand {
     String id = erasure(api);
     ProofCalls calls = new ProofCalls(api);
     byte[] document = html ? calls.certificatePage(id) : calls.certificate(id);
-    deliver("the certificate of erasure " + id, out -> out.write(document));
+    deliver(
+        "the certificate of erasure " + id,
+        document,
+        () -> html ? Map.of("html", new String(document, UTF_8)) : Json.MAPPER.readTree(document));
   }
 
   private String erasure(HttpApi api) throws IOException {

@@ -9,6 +9,7 @@ import dev.cenotaph.proof.NotProvenException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +28,7 @@ public final class PublicKeyCommand extends DocumentCommand {
   @Override
   protected void run() throws IOException {
     String pem = fetch(new ProofCalls(httpApi()));
-    deliver("the public key", out -> out.write(pem.getBytes(UTF_8)));
+    deliver("the public key", pem.getBytes(UTF_8), () -> Map.of("pem", pem));
   }
 
   private String fetch(ProofCalls calls) throws IOException {

@@ -1,0 +1,29 @@
+# `certificate --json` and `public-key --json` did not print one line of JSON
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+They printed an indented certificate, and PEM text.
+
+## Cause
+
+The commands that fetch a document heeded the flag only when they wrote to a file.
+
+## Fix
+
+With the flag and no file, a certificate is one line, which still verifies. A key is `{"pem": ...}`, and a page `{"html": ...}`.
+
+## Test
+
+`CenotaphTest.aCertificateAndAKeyAreEachOneLineOfJsonIfAsked`.
+
+## Cost
+
+A script that passed `--json` and read PEM must drop the flag.
+
+## What failed
+
+Nothing.
