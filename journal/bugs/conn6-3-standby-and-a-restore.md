@@ -20,6 +20,8 @@ what that lacks while it stands by, and in the transaction in which it takes cha
 ## Test
 
 `OldBackupTest.evenByAnAgentThatStoodByDuringTheSweep` and `orThatStoodByWhileADumpWasLoaded`.
+`orThatWasDownDuringTheSweep` is expected to fail: neither that agent nor the backup has ever had the key. Closing it would take a third place for the hashes,
+such as the authority, which was not tried.
 
 ## Cost
 

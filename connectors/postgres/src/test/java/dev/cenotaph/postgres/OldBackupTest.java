@@ -1,7 +1,9 @@
 package dev.cenotaph.postgres;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -121,6 +123,22 @@ class OldBackupTest extends AttachedBank {
     }
 
     assertThat(server.sql("SELECT kind FROM cenotaph.key WHERE subject = 'cy'")).hasSize(1);
+  }
+
+  @Test
+  void orThatWasDownDuringTheSweep(@TempDir Path own) throws Exception {
+    add("CREATE TABLE letters (name text, body text)", LETTERS.formatted(""));
+    server.dump();
+    sql(app, Bank.customer("cy", 0));
+    erase("cy");
+
+    folder = own;
+    restore();
+    erase("cy");
+    Throwable refusal =
+        catchThrowable(() -> sql(app, "INSERT INTO letters VALUES ('name of cy', 'late')"));
+
+    expectedToFail("conn6-3", () -> assertThat(refusal).isNotNull());
   }
 
   @Test
