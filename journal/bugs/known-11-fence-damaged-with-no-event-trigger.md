@@ -28,7 +28,7 @@ Still open:
 
 ## Test
 
-`SecondGuardsTest` and `StaleWritersTest.noWriteIsTakenWhileTheJudgeIsDisabled`. Three tests in `OpenBugsTest` are expected to fail.
+`SecondGuardsTest` and `StaleWritersTest.noWriteIsTakenWhileTheJudgeIsDisabled`. Four tests in `OpenBugsTest` are expected to fail.
 
 ## Cost
 

@@ -27,7 +27,7 @@ Still open: a name of over 128 characters, and an id outside ASCII in a database
 
 ## Test
 
-The `kunde` rows of `SubjectFileTest`, and `InvalidIdsTest`, in which `aLongOneHasAName` is expected to fail.
+The `kunde` rows of `SubjectFileTest`, and `InvalidIdsTest`, in which two tests are expected to fail.
 
 ## Cost
 

@@ -75,6 +75,13 @@ class InvalidIdsTest extends AttachedBank {
   }
 
   @Test
+  void oneOutsideAsciiHasANameInADatabaseOfAnotherEncoding() {
+    boolean nameable = new StoredIds(false).nameable("zo\u00eb");
+
+    expectedToFail("known-30", () -> assertThat(nameable).isTrue());
+  }
+
+  @Test
   void aLongOneHasAName() {
     String flaw = Ids.flaw(Ids.escape("x".repeat(129)));
 

@@ -31,6 +31,15 @@ class OpenBugsTest extends AttachedBank {
   }
 
   @Test
+  void noErasedRowShowsOnceBothPoliciesAreDroppedWithNoEventTrigger() throws Exception {
+    fence("ann", 2);
+    unwatched("DROP POLICY cenotaph_fence ON notes; DROP POLICY cenotaph_twin ON notes");
+    List<String> seen = sql(app, "SELECT body FROM notes");
+
+    expectedToFail("known-11", () -> assertThat(seen).doesNotContain("note on ann"));
+  }
+
+  @Test
   void noErasedRowShowsThroughASuperusersView() throws Exception {
     fence("ann", 2);
     server.sql("CREATE VIEW jotter AS TABLE notes; GRANT SELECT ON jotter TO app");
