@@ -18,8 +18,8 @@ A rebuild takes the primary's backup, which links the damaged file. Nobody read 
 ## Fix
 
 Before it sends a backup to a copy, the primary reads its rows. If they are damaged it asks the third copy to take over, which then
-does the rebuild. If nobody takes over within 5 s, or the shard comes back within ten minutes, no better source is running and it
-sends what it has.
+does the rebuild. If nobody takes over within 5 s, or both others have told the receiver that they are damaged, no better source is running
+and it sends what it has.
 
 ## Test
 
@@ -32,6 +32,9 @@ Each rebuild begins with a read of the primary's whole shard, during which it tr
 error and stays in the set; it is mended by emptying it.
 
 ## What failed
+
+The first fix had the primary send anyway if the shard came back to it within ten minutes. An independent tester (brk6-2) brought it back with
+a clean stop, and the damage reached all three. The receiver now keeps the count, for one rebuild.
 
 Having the receiver refuse would keep it out for good, and with it every erasure partial. Having the primary count itself as lost
 would stop the shard, since the receiver does not count either.

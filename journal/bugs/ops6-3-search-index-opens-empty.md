@@ -28,4 +28,6 @@ None.
 
 ## What failed
 
-Nothing.
+The first fix took any resume point for a checkpoint, but a new epoch writes one without a flush. An independent tester (brk6-1) showed that a
+new search store with three copies never started again after a kill. The check now needs a checkpoint beyond offset 0, and
+`aSearchIndexThatWasRelabelledAndNeverFlushedOpens` covers it.

@@ -75,7 +75,7 @@ public final class JournaledEngine implements Engine, Closeable {
     }
     RowEngine rows = opener.open(folder.resolve(ROWS));
     try {
-      if (rows.openedUnflushed() && !saved.equals(ResumePoint.NONE)) {
+      if (rows.openedUnflushed() && saved.marker().offset() > 0) {
         throw new IOException(folder + " has lost some of its files; empty it or restore a backup");
       }
       return new JournaledEngine(folder, rows, saved, bounds);

@@ -248,6 +248,19 @@ class JournaledEngineTest {
   }
 
   @Test
+  void aSearchIndexThatWasRelabelledAndNeverFlushedOpens() throws IOException {
+    Path data = folder.resolve("search");
+    try (var search = JournaledEngine.open(data, SearchEngine::new)) {
+      search.relabel(7);
+      search.apply(List.of(put(1, "ann", 1, "k", "text")));
+    }
+
+    try (var search = JournaledEngine.open(data, SearchEngine::new)) {
+      assertThat(search.marker()).isEqualTo(new LogMarker(7, 0));
+    }
+  }
+
+  @Test
   void aSearchIndexThatHasLostItsCommitDoesNotOpenEmpty() throws IOException {
     Path data = folder.resolve("search");
     try (var search = JournaledEngine.open(data, SearchEngine::new)) {

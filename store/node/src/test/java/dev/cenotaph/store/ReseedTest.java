@@ -35,6 +35,7 @@ class ReseedTest {
   @TempDir Path dir;
 
   private ThreeCopies shard;
+  private TestNode rotten;
   private int written;
 
   @AfterEach
@@ -103,6 +104,21 @@ class ReseedTest {
   }
 
   @Test
+  void andDoesSoAgainOnceTheShardHasComeBackToIt() throws Exception {
+    TestNode empty = rebuildBesideDamage(false);
+    shard.handTo(rotten);
+    shard.awaitInSync(3);
+    empty.loseDisk();
+    writeUntilTrimmed();
+
+    shard.start(empty);
+    shard.awaitInSync(3);
+
+    shard.handTo(empty);
+    assertThat(empty.keysOf("old")).isEqualTo(keys(0, 5));
+  }
+
+  @Test
   void aCopyIsRebuiltThoughBothOthersAreDamaged() throws Exception {
     TestNode empty = rebuildBesideDamage(true);
 
@@ -121,8 +137,9 @@ class ReseedTest {
     empty.loseDisk();
     writeUntilTrimmed();
     third.store().backup().get();
-    for (TestNode rotten : inBoth ? List.of(primary, third) : List.of(primary)) {
-      TestNode.damage(rotten.layout().data(), "0000300003");
+    rotten = primary;
+    for (TestNode each : inBoth ? List.of(primary, third) : List.of(primary)) {
+      TestNode.damage(each.layout().data(), "0000300003");
     }
     shard.start(empty);
     shard.awaitInSync(3);

@@ -62,7 +62,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     out.start(
         () -> {
           try {
-            if (toCopy) {
+            if (toCopy && !from.getThoughDamaged()) {
               primary.seedCheck().giveWayIfDamaged();
             }
             // A copy gets a new one, which leaves it the least log to catch up on.

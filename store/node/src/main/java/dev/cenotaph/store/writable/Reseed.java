@@ -8,9 +8,12 @@ import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.v1.Position;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +39,10 @@ final class Reseed implements AutoCloseable {
   private final CopyContext context;
   private final ThreadLoop loop = new ThreadLoop("seed");
   private final AtomicBoolean busy = new AtomicBoolean();
+
+  /** The copies that have given way for their damage. On the loop. */
+  private final Set<String> damaged = new HashSet<>();
+
   private volatile @Nullable Request request;
   private volatile @Nullable Fetch fetching;
   private volatile @Nullable Request failed;
@@ -82,11 +89,18 @@ final class Reseed implements AutoCloseable {
       if (closed) {
         keepOnlyFrom(null);
       }
-      Position nothing = Position.newBuilder().setShard(context.identity().shard()).build();
+      Position nothing =
+          Position.newBuilder()
+              .setShard(context.identity().shard())
+              .setThoughDamaged(damaged.size() > 1)
+              .build();
       FolderTransfer.fetch(fetching.channel(), nothing, context.data(), () -> {});
       fetched = true;
     } catch (IOException | StatusRuntimeException e) {
       LOG.warn("Cannot fetch a backup from {}: {}", primary, e.toString());
+      if (Status.fromThrowable(e).getCode() == Status.Code.DATA_LOSS) {
+        damaged.add(primary);
+      }
       failed = new Request(primary, wanted.lineage(), System.nanoTime());
       busy.set(false);
     } finally {

@@ -5,7 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.StoreIncarnation;
-import dev.cenotaph.store.replication.ReplicationException;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +16,9 @@ final class SeedCheck {
   private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** If the shard comes back this soon, the third copy is no better, and the rebuild must go on. */
-  private static final Duration RETURN = Duration.ofMinutes(10);
-
   private final CopyContext context;
   private final StoreIncarnation store;
   private final CopyLog log;
-  private final Stopwatch sinceGivingWay = Stopwatch.createUnstarted();
   private @Nullable String damage;
 
   SeedCheck(CopyContext context, StoreIncarnation store, CopyLog log) {
@@ -31,8 +27,8 @@ final class SeedCheck {
     this.log = log;
   }
 
-  /** Reads all the rows. If they are damaged and another copy takes over, it throws. */
-  synchronized void giveWayIfDamaged() throws ReplicationException {
+  /** Reads all the rows. If they are damaged and another copy takes over, it throws DATA_LOSS. */
+  synchronized void giveWayIfDamaged() {
     if (damage == null) {
       damage = CompletableFuture.supplyAsync(store::damage, context.upkeep()).join();
     }
@@ -40,9 +36,6 @@ final class SeedCheck {
       return;
     }
     LoggerFactory.getLogger(SeedCheck.class).error("This copy's rows are damaged: {}", damage);
-    if (sinceGivingWay.isRunning() && sinceGivingWay.elapsed().compareTo(RETURN) < 0) {
-      return;
-    }
     Stopwatch waited = Stopwatch.createStarted();
     while (context.identity().node().equals(log.primary())) {
       if (waited.elapsed().compareTo(HAND_OVER_PATIENCE) > 0) {
@@ -51,7 +44,6 @@ final class SeedCheck {
       log.giveWay("its rows are damaged");
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
-    sinceGivingWay.reset().start();
-    throw new ReplicationException(ReplicationException.Kind.AWAY, "Its rows are damaged");
+    throw Status.DATA_LOSS.withDescription("Its rows are damaged").asRuntimeException();
   }
 }
