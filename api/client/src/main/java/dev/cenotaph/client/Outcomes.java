@@ -55,7 +55,7 @@ final class Outcomes {
     Refusal refusal = refused.getRefusal();
     RefusalEvent event =
         new RefusalEvent(
-            node,
+            refused.getNode().isEmpty() ? node : refused.getNode(),
             refused.getBootId(),
             refusal.getSequence(),
             refusal.getReason(),

@@ -100,7 +100,7 @@ class Sendings {
     boolean judged =
         outcome instanceof Outcome.Refused refused
             && refused.refusal().reason() != Reason.UNVERIFIED;
-    if (!inDoubt || judged) {
+    if (!inDoubt || judged || rejection.getRefused().getNeverStored()) {
       return outcome;
     }
     return outcome.retryable() ? null : givenUp(outcome);

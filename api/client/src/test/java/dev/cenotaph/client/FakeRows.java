@@ -111,7 +111,7 @@ class FakeRows extends RowsGrpc.RowsImplBase {
       reject(Rejection.newBuilder().setTurnedAway(why));
     }
 
-    private void reject(Rejection.Builder rejection) {
+    void reject(Rejection.Builder rejection) {
       reply(WriteReply.newBuilder().addRejections(rejection.setId(id)));
     }
 

@@ -1,5 +1,7 @@
 package dev.cenotaph.client;
 
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -240,6 +242,22 @@ class WritesTest {
                     key -> client.tryWrite(Write.put("s", 1, key, zeros(bytes))))
                 .get())
         .containsOnly(Outcomes.ACCEPTED);
+  }
+
+  @Test
+  void aResendThatWillNeverBeStoredEndsWithItsFirstEvent() throws Exception {
+    Refused.Builder first = Refused.newBuilder().setNode("other").setNeverStored(true);
+    first.getRefusalBuilder().setReason(Reason.UNVERIFIED);
+    node.script =
+        write -> {
+          node.script = again -> again.reject(Rejection.newBuilder().setRefused(first));
+          write.replies().onError(Status.UNAVAILABLE.asException());
+        };
+
+    Outcome outcome = ledger(OPTIONS).tryWrite(put("a")).get();
+
+    assertThat(((Outcome.Unverified) outcome).refusal().node()).isEqualTo("other");
+    assertThat(node.keys()).containsExactly("a", "a");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.cenotaph.participant;
 
+import org.jspecify.annotations.Nullable;
+import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,7 +9,7 @@ import java.util.concurrent.CompletionStage;
 
 /**
  * A batch of writes, and the store's side of judging them. Each write meets exactly one of {@link
- * #admit}, {@link #refuse}, {@link #turnAway} and {@link #misdirected}. They may be called on any
+ * #admit}, {@link #refuse}, {@link #turnAway}, {@link #misdirected} and a {@link #dismiss} that returns true. They may be called on any
  * thread, and must not block or throw.
  */
 public interface Writes<W extends Claim> {
@@ -40,6 +42,32 @@ public interface Writes<W extends Claim> {
    */
   default CompletionStage<?> confirmInCharge() {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * The event of an earlier sending of this write, if the gate is to answer with that one again in
+   * place of its own verdict. The event need not name the subject. On the gate's loop.
+   *
+   * @param now why the gate would refuse the write, or null if it would admit it
+   */
+  default @Nullable Refused refusedBefore(W write, @Nullable Reason now) {
+    return null;
+  }
+
+  /**
+   * Asked before a write is refused, on the gate's loop. A store may answer it itself and return
+   * true, if it was sent before and a refusal now could contradict what became of it then.
+   */
+  default boolean dismiss(W write, Reason now) {
+    return false;
+  }
+
+  /**
+   * Asked before these writes are refused with these events, on the gate's loop. A store that
+   * answers {@link #refusedBefore} makes them durable here. It must {@link #confirmInCharge} too.
+   */
+  default CompletionStage<?> prepareRefusals(List<W> writes, List<Refused> events) {
+    return confirmInCharge();
   }
 
   /** Answers writes that leave no trace, because {@link #confirmInCharge} failed. */

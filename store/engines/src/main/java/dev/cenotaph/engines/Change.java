@@ -38,7 +38,7 @@ public sealed interface Change {
 
   /**
    * Changes no row, and never reaches a {@link RowEngine}. It stands for a write that was stored
-   * already, or for one that has been purged.
+   * already, or for one that has been purged or refused.
    */
   record Blank(long offset, @Nullable Stamp stamp) implements Change {}
 }

@@ -239,7 +239,7 @@ class FourteenStoresTest {
       channel.shutdownNow();
     }
 
-    KnownBug.expectedToFail(
-        "known-34", () -> assertThat(answers).as("the events named").hasSize(1));
+    assertThat(answers).as("the events named").hasSize(1);
+    assertThat(cluster.audit("resent", "write_refused")).hasSize(1);
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.audit;
 
+import java.util.Iterator;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.participant.calls.AuthorityCalls;
@@ -44,7 +45,7 @@ public final class AuditShipper {
   /** An engine's own client waits 3 s for its refusal to be saved. */
   private static final Duration ADOPTED_PATIENCE = Duration.ofSeconds(1);
 
-  private record Event(Refusal refusal, Consumer<Refused> recorded, Runnable lost) {}
+  private record Event(Refused named, Consumer<Refused> recorded, Runnable lost) {}
 
   private final Loop loop;
   private final AuthorityLink link;
@@ -77,9 +78,22 @@ public final class AuditShipper {
    * the event could be saved nowhere, in which case the write must not be called refused.
    */
   public void add(Refusal.Builder refusal, Consumer<Refused> recorded, Runnable lost) {
-    refusal.setSequence(++sequence).setAtMs(loop.epochMillis());
-    Deque<Event> queue = refusal.getReason() == Reason.UNVERIFIED ? toSpool : toShip;
-    queue.add(new Event(refusal.build(), recorded, lost));
+    add(name(refusal), recorded, lost);
+  }
+
+  /** The same for an event that has its id, perhaps from another node. The log keeps it once. */
+  public void add(Refused named, Consumer<Refused> recorded, Runnable lost) {
+    Deque<Event> queue = named.getRefusal().getReason() == Reason.UNVERIFIED ? toSpool : toShip;
+    queue.add(new Event(named, recorded, lost));
+  }
+
+  /** Gives a refusal its id. */
+  public Refused name(Refusal.Builder refusal) {
+    return Refused.newBuilder()
+        .setNode(source.getNode())
+        .setBootId(source.getBootId())
+        .setRefusal(refusal.setSequence(++sequence).setAtMs(loop.epochMillis()))
+        .build();
   }
 
   public void flush() {
@@ -141,19 +155,29 @@ public final class AuditShipper {
   }
 
   private void answer(List<Event> events, boolean pending) {
-    Refused.Builder refused =
-        Refused.newBuilder().setBootId(source.getBootId()).setAuditPending(pending);
-    events.forEach(event -> event.recorded.accept(refused.setRefusal(event.refusal).build()));
+    events.forEach(
+        event -> event.recorded.accept(event.named.toBuilder().setAuditPending(pending).build()));
   }
 
   private RefusalBatch batch(List<Event> events) {
-    return source.toBuilder().addAllRefusals(events.stream().map(Event::refusal).toList()).build();
+    Refused first = events.get(0).named;
+    return source.toBuilder()
+        .setNode(first.getNode())
+        .setBootId(first.getBootId())
+        .addAllRefusals(events.stream().map(event -> event.named.getRefusal()).toList())
+        .build();
   }
 
+  /** Takes events of the same process as the first. A batch can name only one. */
   private static List<Event> take(Deque<Event> queue) {
+    long bootId = queue.element().named.getBootId();
     List<Event> events = new ArrayList<>();
-    while (events.size() < BATCH_EVENTS && !queue.isEmpty()) {
-      events.add(queue.remove());
+    for (Iterator<Event> rest = queue.iterator(); events.size() < BATCH_EVENTS && rest.hasNext(); ) {
+      Event next = rest.next();
+      if (next.named.getBootId() == bootId) {
+        events.add(next);
+        rest.remove();
+      }
     }
     return events;
   }

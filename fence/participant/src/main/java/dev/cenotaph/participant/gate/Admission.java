@@ -1,5 +1,8 @@
 package dev.cenotaph.participant.gate;
 
+import dev.cenotaph.protocol.v1.Reason;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.ReadFilter;
@@ -87,10 +90,14 @@ public final class Admission {
     Refusing<W> refusing = new Refusing<>(batch);
     for (W write : batch.writes()) {
       Refusal.Builder objection = judge.objection(write);
-      if (objection == null) {
+      if (objection != null && batch.dismiss(write, objection.getReason())) {
+        continue;
+      }
+      Refused event = eventFor(batch, write, objection);
+      if (event == null) {
         passed.add(write);
       } else {
-        open.add(refusing.add(write, objection));
+        open.add(refusing.add(write, event));
       }
     }
     refusing.start();
@@ -109,10 +116,24 @@ public final class Admission {
     List<CompletableFuture<?>> open = new ArrayList<>();
     Refusing<W> refusing = new Refusing<>(batch);
     for (W write : batch.writes()) {
-      open.add(refusing.add(write, judge.unverified(write)));
+      if (!batch.dismiss(write, Reason.UNVERIFIED)) {
+      open.add(refusing.add(write, requireNonNull(eventFor(batch, write, judge.unverified(write)))));
+      }
     }
     refusing.start();
     return allOf(open);
+  }
+
+  /** The event with which the write is refused, or null if it passes. */
+  private <W extends Claim> @Nullable Refused eventFor(
+      Writes<W> batch, W write, Refusal.@Nullable Builder objection) {
+    Refused earlier = batch.refusedBefore(write, objection == null ? null : objection.getReason());
+    if (earlier == null) {
+      return objection == null ? null : audit.name(objection);
+    }
+    Refused.Builder again = earlier.toBuilder();
+    again.getRefusalBuilder().setSubject(write.subject());
+    return again.build();
   }
 
   <T> CompletableFuture<T> read(Function<ReadFilter, CompletionStage<T>> work) {
@@ -182,12 +203,16 @@ public final class Admission {
   private final class Refusing<W extends Claim> {
     private final Writes<W> batch;
     private final List<Consumer<Boolean>> waiting = new ArrayList<>();
+    private final List<W> writes = new ArrayList<>();
+    private final List<Refused> events = new ArrayList<>();
 
     Refusing(Writes<W> batch) {
       this.batch = batch;
     }
 
-    CompletableFuture<?> add(W write, Refusal.Builder refusal) {
+    CompletableFuture<?> add(W write, Refused refusal) {
+      writes.add(write);
+      events.add(refusal);
       CompletableFuture<Void> answered = new CompletableFuture<>();
       long number = refusals++;
       Consumer<Runnable> answer =
@@ -222,7 +247,7 @@ public final class Admission {
         return;
       }
       CompletableFuture<Boolean> inCharge =
-          batch.confirmInCharge().handle((yes, no) -> no == null).toCompletableFuture();
+          batch.prepareRefusals(writes, events).handle((yes, no) -> no == null).toCompletableFuture();
       if (inCharge.isDone()) {
         proceed(inCharge.join());
       } else {

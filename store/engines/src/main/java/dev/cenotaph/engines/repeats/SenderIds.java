@@ -1,5 +1,6 @@
 package dev.cenotaph.engines.repeats;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.format.SavedSender;
 import dev.cenotaph.protocol.v1.Sender;
@@ -102,6 +103,14 @@ final class SenderIds {
     if (id >= floor) {
       stored.set((int) (id - firstBit));
     }
+  }
+
+  boolean isSettled(long id) {
+    return id < floor;
+  }
+
+  void forgetThrough(long id) {
+    floor = Math.max(floor, LongMath.saturatedAdd(id, 1));
   }
 
   long startedAtMs() {

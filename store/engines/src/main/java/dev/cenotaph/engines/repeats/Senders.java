@@ -44,6 +44,11 @@ final class Senders {
     return perhapsForgotten(sender) ? SenderIds.judgeUnknown(sender, id, stragglers) : Verdict.NEW;
   }
 
+  boolean isSettled(Sender sender, long id) {
+    SenderIds ids = find(sender);
+    return ids != null && ids.isSettled(id);
+  }
+
   long restartAtMs(Sender sender) {
     SenderIds ids = find(sender);
     return Math.max(
@@ -51,17 +56,38 @@ final class Senders {
   }
 
   void add(Sender sender, long id) {
-    SenderIds ids = find(sender);
-    if (ids == null) {
-      ids = new SenderIds(sender, perhapsForgotten(sender));
-      put(sender.getId(), ids);
-    }
+    SenderIds ids = enrol(sender);
     if (sender.getResent() || ids.passesOver(id)) {
       stragglers.add(sender, id);
     }
     bytes -= ids.bytes();
     ids.add(sender, id, bounds.idsPerSender());
     bytes += ids.bytes();
+    makeRoom();
+  }
+
+  SenderIds enrol(Sender sender) {
+    SenderIds ids = find(sender);
+    if (ids == null) {
+      ids = new SenderIds(sender, perhapsForgotten(sender));
+      put(sender.getId(), ids);
+      makeRoom();
+    }
+    return ids;
+  }
+
+  /** Nothing more is known of the sender's writes up to this one. */
+  void forgetThrough(long sender, long id) {
+    SenderIds ids = idlestFirst.get(sender);
+    if (ids != null) {
+      ids.forgetThrough(id);
+    }
+    // The look-up has made that sender the most recent, so the latest may be the next to go.
+    latestId = sender;
+    latest = ids;
+  }
+
+  private void makeRoom() {
     while (bytes > bounds.senderBytes() && idlestFirst.size() > 1) {
       forgetIdlest();
     }

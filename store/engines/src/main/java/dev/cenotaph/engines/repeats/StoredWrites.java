@@ -1,5 +1,9 @@
 package dev.cenotaph.engines.repeats;
 
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.engines.format.SavedRefusal;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import dev.cenotaph.core.Contents;
 import dev.cenotaph.engines.format.SavedKey;
@@ -32,16 +36,19 @@ public final class StoredWrites {
   private final Bounds bounds;
   private final Senders senders;
   private final RecentKeys keys;
+  private final RefusedWrites refusals;
 
   public StoredWrites(Bounds bounds) {
     this.bounds = bounds;
     senders = new Senders(bounds);
     keys = new RecentKeys(bounds.keys());
+    refusals = new RefusedWrites(bounds);
   }
 
   public StoredWrites(Bounds bounds, SavedTable saved) {
     this(bounds);
     senders.load(saved.head());
+    saved.head().getRefusalsList().forEach(one -> addRefusal(one.getSender(), one.getId(), one.getEvent()));
     saved.keys().forEachRemaining(keys::load);
     if (saved.head().getYoungKeysDropped()) {
       keys.noteYoungDropped();
@@ -75,11 +82,37 @@ public final class StoredWrites {
   }
 
   public void add(Stamp stamp) {
-    if (stamp.sender() != null) {
-      senders.add(stamp.sender(), stamp.id());
+    Sender sender = stamp.sender();
+    if (sender != null) {
+      long settled = Math.min(sender.getSettledBelow(), stamp.id()) - 1;
+      refusals.dropThrough(sender.getId(), settled);
+      if (stamp.refusal() == null) {
+        senders.add(sender, stamp.id());
+      } else {
+        senders.enrol(sender).forgetThrough(settled);
+        addRefusal(sender.getId(), stamp.id(), stamp.refusal());
+      }
     }
     if (stamp.key() != null) {
       keys.add(stamp.key());
+    }
+  }
+
+  /** Whether nothing is remembered any more of this write, which is behind its sender's others. */
+  public boolean isSettled(Sender sender, long id) {
+    return senders.isSettled(sender, id) && refusals.get(sender, id) == null;
+  }
+
+  /** The event with which an earlier sending of this write was refused, if it is remembered. */
+  public @Nullable Refused refusalOf(Sender sender, long id) {
+    return refusals.get(sender, id);
+  }
+
+  /** A write that was called never stored must not pass for new once its event is dropped. */
+  private void addRefusal(long sender, long id, Refused event) {
+    SavedRefusal dropped = refusals.add(sender, id, event);
+    if (dropped != null && dropped.getEvent().getRefusal().getReason() == Reason.UNVERIFIED) {
+      senders.forgetThrough(dropped.getSender(), dropped.getId());
     }
   }
 
@@ -97,6 +130,7 @@ public final class StoredWrites {
     StoredWrites copy = new StoredWrites(bounds);
     senders.copyTo(copy.senders);
     keys.copyTo(copy.keys);
+    refusals.copyTo(copy.refusals);
     return copy;
   }
 
@@ -105,6 +139,7 @@ public final class StoredWrites {
     Iterable<SavedKey> saved = keys.toSave();
     SavedWrites.Builder head = SavedWrites.newBuilder().setYoungKeysDropped(keys.lacksYoung());
     senders.save(head);
+    refusals.save(head);
     return out -> new SavedTable(head.build(), saved.iterator()).writeTo(out);
   }
 }

@@ -25,6 +25,7 @@ public final class RecordCodec {
   private static final int ACK = 4;
   private static final int DEAD_LETTER = 5;
   private static final int BLANK = 6;
+  private static final int REFUSED = 7;
   private static final int TYPE_MASK = 0x0f;
 
   private RecordCodec() {}
@@ -54,6 +55,9 @@ public final class RecordCodec {
     } else if (change instanceof Change.DeadLetter dead) {
       begin(DEAD_LETTER, distance, out);
       out.writeUInt64NoTag(dead.jobId());
+    } else if (stamp != null && stamp.refusal() != null) {
+      begin(REFUSED, distance, stamp, out);
+      out.writeMessageNoTag(stamp.refusal());
     } else {
       begin(BLANK, distance, stamp, out);
     }
@@ -135,6 +139,10 @@ public final class RecordCodec {
     if (type == BLANK) {
       return false;
     }
+    if (type == REFUSED) {
+      in.skipRawBytes(in.readRawVarint32());
+      return false;
+    }
     if (type == ACK || type == DEAD_LETTER) {
       in.readUInt64();
       return false;
@@ -172,6 +180,7 @@ public final class RecordCodec {
             case ACK -> new Change.Ack(offset, in.readUInt64());
             case DEAD_LETTER -> new Change.DeadLetter(offset, in.readUInt64());
             case BLANK -> new Change.Blank(offset, stamps.stamp(type));
+            case REFUSED -> new Change.Blank(offset, stamps.readRefusal(in));
             default -> throw new IOException("Log record " + offset + " has unknown type " + type);
           });
     }

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import dev.cenotaph.protocol.v1.Refused;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.engines.repeats.IdempotencyKey;
@@ -93,6 +94,11 @@ final class StampCodec {
   /** The stamp of the current record, which has no row. */
   @Nullable Stamp stamp(int flags) {
     return sender == null ? null : new Stamp(sender, id, (flags & NEXT) != 0, null);
+  }
+
+  /** The stamp of the current record, which is of a refused write. */
+  Stamp readRefusal(CodedInputStream in) throws IOException {
+    return new Stamp(sender, id, false, null, Refused.parseFrom(in.readBytes()));
   }
 
   /** The stamp of the current record, once its subject, generation and key have been read. */

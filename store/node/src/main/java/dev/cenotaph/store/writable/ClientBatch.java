@@ -1,5 +1,7 @@
 package dev.cenotaph.store.writable;
 
+import org.jspecify.annotations.Nullable;
+import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.repeats.Stamp;
@@ -28,6 +30,7 @@ public record ClientBatch(
     Answers answers,
     GroupCommit log,
     Repeats repeats,
+    LoggedRefusals refusals,
     Supplier<CompletableFuture<Void>> leading)
     implements Writes<Write> {
   /** A staged value is charged too, which bounds how many of them can wait. */
@@ -64,7 +67,7 @@ public record ClientBatch(
 
   @Override
   public void refuse(Write write, Refused refused) {
-    answers.refuse(write, refused);
+    answers.refuse(write, refusals.answer(write, refused));
   }
 
   @Override
@@ -77,6 +80,27 @@ public record ClientBatch(
     return log.isClosed()
         ? CompletableFuture.failedFuture(new NotPrimaryException())
         : leading.get();
+  }
+
+  @Override
+  public @Nullable Refused refusedBefore(Write write, @Nullable Reason now) {
+    return refusals.before(write, now);
+  }
+
+  @Override
+  public boolean dismiss(Write write, Reason now) {
+    TurnedAway why = refusals.insteadOfRefusing(write, now);
+    if (why != null) {
+      answers.turnAway(List.of(write), why);
+    }
+    return why != null;
+  }
+
+  /** A commit shows that this copy still leads. */
+  @Override
+  public CompletionStage<?> prepareRefusals(List<Write> refused, List<Refused> events) {
+    CompletableFuture<Void> committed = refusals.commit(refused, events);
+    return committed == null ? confirmInCharge() : committed;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Sender;
 import com.google.common.base.Suppliers;
 import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
@@ -30,6 +33,10 @@ public final class Repeats {
       because(
           Cause.OUTCOME_UNKNOWN,
           "The shard has stored later writes of this sender, or no longer knows of this one");
+  private static final TurnedAway NOT_YET =
+      because(
+          Cause.OVERLOADED,
+          "An earlier sending is logged, and cannot be confirmed without the authority. Try again");
   private static final TurnedAway KEY_REUSED =
       because(
           Cause.INVALID,
@@ -98,6 +105,56 @@ public final class Repeats {
       previous = write;
     }
     return sorted;
+  }
+
+  /** See {@link dev.cenotaph.participant.Writes#refusedBefore}. */
+  @Nullable Refused refusedBefore(Write write, @Nullable Reason now) {
+    Sender sender = write.sender();
+    Refused earlier = sender == null ? null : logged.get().refusalOf(sender, write.id());
+    if (earlier == null) {
+      return null;
+    }
+    // A write that may be stored must be accepted or refused for good, or its sender never knows.
+    boolean stands =
+        neverStored(write)
+            || now == Reason.UNVERIFIED
+            || (now != null && earlier.getRefusal().getReason() != Reason.UNVERIFIED);
+    return stands ? earlier : null;
+  }
+
+  /** The answer to a write that must get no audit event now, or null if it may be refused. */
+  @Nullable TurnedAway insteadOfRefusing(Write write, Reason now) {
+    Sender sender = write.sender();
+    if (sender == null) {
+      return null;
+    }
+    if (logged.get().isSettled(sender, write.id())) {
+      return TOO_LATE;
+    }
+    return now == Reason.UNVERIFIED && verdictOn(write) == Verdict.STORED ? NOT_YET : null;
+  }
+
+  private Verdict verdictOn(Write write) {
+    return logged.get().judge(new Stamp(write.sender(), write.id(), false, null));
+  }
+
+  /** Whether no sending is stored, and the sender understands being told so. */
+  boolean neverStored(Write write) {
+    Sender sender = write.sender();
+    if (sender == null || !sender.getRestarts()) {
+      return false;
+    }
+    Verdict verdict = verdictOn(write);
+    return verdict == Verdict.NEW || verdict == Verdict.OVERTAKEN;
+  }
+
+  /** Notes the refusal of a write that has a sender. The caller must queue it for the log. */
+  Stamp refuse(Write write, Refused event) {
+    Refused.Builder kept = event.toBuilder();
+    kept.getRefusalBuilder().clearSubject();
+    var stamp = new Stamp(write.sender(), write.id(), false, null, kept.build());
+    logged.get().add(stamp);
+    return stamp;
   }
 
   private static @Nullable TurnedAway objection(Verdict verdict, StoredWrites table, Stamp stamp) {

@@ -123,12 +123,9 @@ public final class WritableCopy implements NodeRole {
     if (log == null || log.isClosed()) {
       answers.notPrimary(sound);
     } else {
-      now.store()
-          .fencing()
-          .gate()
-          .write(
-              new ClientBatch(
-                  sound, answers, log, now.repeats(log), now.log()::confirmUnlessAlone));
+      Repeats repeats = now.repeats(log);
+      var refusals = new LoggedRefusals(log, repeats, now.store()::opened);
+      now.store().fencing().gate().write(new ClientBatch(sound, answers, log, repeats, refusals, now.log()::confirmUnlessAlone));
     }
   }
 

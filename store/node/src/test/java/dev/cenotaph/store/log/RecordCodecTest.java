@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import dev.cenotaph.protocol.v1.Refused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -99,6 +100,11 @@ class RecordCodecTest {
         log.add(new Change.DeadLetter(log.size() + 1, random.nextLong(1000)));
       }
       long firstId = random.nextLong(1L << 40);
+      if (random.nextInt(4) == 0) {
+        Refused event = Refused.newBuilder().setNode("main-0").setBootId(firstId).build();
+        Sender refused = Sender.newBuilder().setId(3).build();
+        log.add(new Change.Blank(log.size() + 1, new Stamp(refused, firstId, false, null, event)));
+      }
       Sender sender =
           random.nextInt(3) == 0
               ? null

@@ -1,5 +1,6 @@
 package dev.cenotaph.bench.check;
 
+import dev.cenotaph.protocol.v1.Reason;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.bench.history.Event;
@@ -66,8 +67,8 @@ record RefusalRules(CheckContext context, Timeline timeline) {
 
   /**
    * A write whose answer was lost may have been refused, once. One that met a fault may also have
-   * been refused once for each time that the client reported sending it again. A refusal must be
-   * deserved even if nobody heard it.
+   * been refused as unverified, by a node that was starting, once for each time that the client
+   * reported sending it again. A refusal must be deserved even if nobody heard it.
    */
   private void blameUnanswered(Iterable<Audited> unclaimed, List<Event> events) {
     Multiset<Cause> unanswered = HashMultiset.create();
@@ -88,7 +89,7 @@ record RefusalRules(CheckContext context, Timeline timeline) {
       Refusal refusal = audited.refusal();
       Cause cause = new Cause(context.stores().storeOf(refusal.node()), refusal.observed());
       boolean resent =
-          disturbed.contains(cause) && (!context.countsResends() || resends.remove(cause));
+          disturbed.contains(cause) && (!context.countsResends() || (refusal.reason() == Reason.UNVERIFIED && resends.remove(cause)));
       if (!resent && !unanswered.remove(cause)) {
         report(Violation.AUDIT_WITHOUT_REFUSAL, refusal, audited);
       } else if (!deserved(refusal, Event.NEVER)) {

@@ -196,8 +196,10 @@ class CopiesCheckerTest extends TinyHistories {
     Write write = write(SEARCH, 1, 10, ACCEPTED);
     Audited erased = new Audited(ANN, new Refusal(FIRST, -5, 1, Reason.ERASED, 2, 1));
     disturbances.add(new Disturbance(SEARCH, 0, 100));
-    passes(write, RESENT, ERASE, INTENT, erased);
-    breaks(Violation.LIVE_WRITE_REFUSED, write, row(SEARCH, write), RESENT, erased);
+    Write unanswered = write(SEARCH, 1, 10, UNKNOWN);
+    passes(unanswered, RESENT, ERASE, INTENT, erased);
+    breaks(Violation.LIVE_WRITE_REFUSED, unanswered, RESENT, erased);
+    breaks(Violation.AUDIT_WITHOUT_REFUSAL, write, RESENT, ERASE, INTENT, erased);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.checks;
 
+import dev.cenotaph.simulation.store.Row;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.AuditEvent;
 import dev.cenotaph.core.Io;
@@ -26,6 +27,8 @@ public final class AuditChecks {
   private final World world;
   private final Map<EventId, Refusal> committed = new HashMap<>();
   private final Map<EventId, Verdict.Declined> told = new LinkedHashMap<>();
+  private final Map<Row, EventId> finalEvents = new HashMap<>();
+  private boolean logWasLost;
 
   public AuditChecks(World world, RaftGroup auditGroup) {
     this.world = world;
@@ -37,7 +40,7 @@ public final class AuditChecks {
     Refused refused = verdict.refused();
     Refusal event = refused.getRefusal();
     StoreProcess process = verdict.by();
-    EventId id = new EventId(process.host().name(), refused.getBootId(), event.getSequence());
+    EventId id = new EventId(refused.getNode(), refused.getBootId(), event.getSequence());
     if (refused.getAuditPending()) {
       world.count("state: refusal spooled");
     }
@@ -52,7 +55,33 @@ public final class AuditChecks {
     world.require(durable, Promise.REFUSAL_IS_AUDITED, "%s was answered but is on no disk", id);
     world.require(
         truthful, Promise.REFUSAL_IS_AUDITED, "%s is recorded as %s", verdict.row(), event);
-    world.require(told.put(id, verdict) == null, Promise.REFUSAL_IS_AUDITED, "%s is reused", id);
+    Verdict.Declined earlier = told.putIfAbsent(id, verdict);
+    world.require(
+        earlier == null || earlier.row().equals(verdict.row()),
+        Promise.REFUSAL_IS_AUDITED,
+        "%s is reused",
+        id);
+    if (earlier != null) {
+      world.count(
+          earlier.by() == process
+              ? "state: resend gets its earlier event"
+              : "state: resend gets another process's event");
+    }
+    if (event.getReason() != Reason.UNVERIFIED || refused.getNeverStored()) {
+      EventId first = finalEvents.putIfAbsent(verdict.row(), id);
+      world.require(
+          first == null || first.equals(id) || logWasLost,
+          Promise.REFUSAL_IS_AUDITED,
+          "%s has two events, %s and %s",
+          verdict.row(),
+          first,
+          id);
+    }
+  }
+
+  /** The refusals that the shard had logged may be gone with its writes. */
+  void acceptLoss() {
+    logWasLost = true;
   }
 
   /** Checks the whole log as an auditor lists it, and gives an event that has yet to reach it. */

@@ -1,5 +1,7 @@
 package dev.cenotaph.simulation.checks;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cenotaph.protocol.v1.Reason;
@@ -24,6 +26,7 @@ public final class RowChecks {
   private final AuditChecks audit;
   private final ListMultimap<String, Row> acceptedByShard = ArrayListMultimap.create();
   private final Set<Row> declined = new HashSet<>();
+  private final Map<Row, Long> firstSent = new HashMap<>();
 
   public RowChecks(World world, History history, AuditChecks audit) {
     this.world = world;
@@ -33,24 +36,27 @@ public final class RowChecks {
 
   /** To be called as writes are sent. The result judges their verdicts. */
   public Consumer<Verdict> writing(StoreHost node, String subject) {
-    return judge(node, subject, declined::add);
+    return judge(node, subject, history.generation(subject), declined::add);
   }
 
-  /** The same, for writes that may arrive more than once. A refusal says nothing of the others. */
-  public Consumer<Verdict> resending(StoreHost node, String subject) {
-    return judge(node, subject, row -> {});
+  /** The same, for writes that may arrive more than once. A refusal may be that of the first sending. */
+  public Consumer<Verdict> resending(StoreHost node, Row first) {
+    String subject = first.subject();
+    long knownAtFirst = firstSent.computeIfAbsent(first, row -> history.generation(subject));
+    return judge(node, subject, knownAtFirst, row -> {});
   }
 
   /** Expects none of the writes so far to survive. */
   void acceptLoss() {
     acceptedByShard.clear();
+    audit.acceptLoss();
   }
 
   private static String shardOf(StoreHost node) {
     return node.store() + "/" + node.identity().shard();
   }
 
-  private Consumer<Verdict> judge(StoreHost node, String subject, Consumer<Row> leftNothing) {
+  private Consumer<Verdict> judge(StoreHost node, String subject, long knownAtFirst, Consumer<Row> leftNothing) {
     long known = history.generation(subject);
     return verdict -> {
       Row row = verdict.row();
@@ -75,7 +81,7 @@ public final class RowChecks {
         Reason reason = refusal.refused().getRefusal().getReason();
         world.note("write refused: " + reason, node, row);
         boolean innocent =
-            row.generation() == known && known % 2 == 1 && history.untouched(subject, known);
+            row.generation() == knownAtFirst && knownAtFirst % 2 == 1 && history.untouched(subject, knownAtFirst);
         world.require(
             !innocent || reason == Reason.UNVERIFIED,
             Promise.BYSTANDERS_WRITE,
@@ -83,7 +89,10 @@ public final class RowChecks {
             node,
             row,
             reason);
-        audit.told(refusal, known);
+        audit.told(refusal, knownAtFirst);
+        if (refusal.refused().getNeverStored()) {
+          declined.add(row);
+        }
       }
     };
   }

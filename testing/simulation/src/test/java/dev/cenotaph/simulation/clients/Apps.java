@@ -45,7 +45,7 @@ public final class Apps {
   /** Sends writes that may have been sent before, and are to be stored once. */
   void send(StoreHost node, List<Row> batch, Sender sender, Consumer<List<Verdict>> answered) {
     long sentAt = world.now();
-    Consumer<Verdict> judge = rows.resending(node, batch.get(0).subject());
+    Consumer<Verdict> judge = rows.resending(node, batch.get(0));
     caller.ask(
         node.anyProcess(),
         process -> process.write(batch, sender, () -> disks.serving(process, sentAt)),

@@ -1,5 +1,7 @@
 package dev.cenotaph.simulation.store;
 
+import dev.cenotaph.store.writable.LoggedRefusals;
+import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -20,8 +22,7 @@ final class SimWrites implements Writes<Write>, Outcomes {
   private final World world;
   private final StoreProcess process;
   private final List<Write> writes;
-  private final GroupCommit log;
-  private final Repeats repeats;
+  private final ClientBatch batch;
   private final Runnable admitting;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final CompletableFuture<List<Verdict>> answer = new CompletableFuture<>();
@@ -33,12 +34,12 @@ final class SimWrites implements Writes<Write>, Outcomes {
       GroupCommit log,
       Repeats repeats,
       Runnable admitting) {
-    this.repeats = repeats;
     this.world = world;
     this.process = process;
-    this.log = log;
     this.admitting = admitting;
     this.writes = writes;
+    var refusals = new LoggedRefusals(log, repeats, process.data()::opened);
+    batch = new ClientBatch(writes, new Answers(this), log, repeats, refusals, () -> CompletableFuture.completedFuture(null));
   }
 
   CompletableFuture<List<Verdict>> answer() {
@@ -59,14 +60,27 @@ final class SimWrites implements Writes<Write>, Outcomes {
   public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
     admitting.run();
 
-    return new ClientBatch(
-            writes, new Answers(this), log, repeats, () -> CompletableFuture.completedFuture(null))
-        .admit(admitted, fencePosition);
+    return batch.admit(admitted, fencePosition);
+  }
+
+  @Override
+  public Refused refusedBefore(Write write, Reason now) {
+    return batch.refusedBefore(write, now);
+  }
+
+  @Override
+  public boolean dismiss(Write write, Reason now) {
+    return batch.dismiss(write, now);
+  }
+
+  @Override
+  public CompletionStage<?> prepareRefusals(List<Write> refused, List<Refused> events) {
+    return batch.prepareRefusals(refused, events);
   }
 
   @Override
   public void refuse(Write write, Refused refused) {
-    refused(write, refused);
+    batch.refuse(write, refused);
   }
 
   @Override
