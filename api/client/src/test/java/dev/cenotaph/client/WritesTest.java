@@ -1,7 +1,5 @@
 package dev.cenotaph.client;
 
-import dev.cenotaph.protocol.v1.Refused;
-import dev.cenotaph.protocol.v1.Rejection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,6 +9,8 @@ import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import io.grpc.Status;
 import java.io.IOException;

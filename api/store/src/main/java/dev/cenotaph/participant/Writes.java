@@ -1,16 +1,16 @@
 package dev.cenotaph.participant;
 
-import org.jspecify.annotations.Nullable;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch of writes, and the store's side of judging them. Each write meets exactly one of {@link
- * #admit}, {@link #refuse}, {@link #turnAway}, {@link #misdirected} and a {@link #dismiss} that returns true. They may be called on any
- * thread, and must not block or throw.
+ * #admit}, {@link #refuse}, {@link #turnAway}, {@link #misdirected} and a {@link #dismiss} that
+ * returns true. They may be called on any thread, and must not block or throw.
  */
 public interface Writes<W extends Claim> {
   List<W> writes();

@@ -44,6 +44,7 @@ public final class JournaledEngine implements Engine, Closeable {
   private final StampFile stamps;
   private final Object resumePointLock = new Object();
   private volatile LogMarker marker;
+  private volatile boolean sweepsToRedo;
 
   private JournaledEngine(
       Path folder, RowEngine rows, ResumePoint saved, StoredWrites.Bounds bounds)
@@ -53,7 +54,15 @@ public final class JournaledEngine implements Engine, Closeable {
     marker = saved.marker();
     stamps = new StampFile(folder, bounds);
     journal =
-        new SweepJournal(folder.resolve(JOURNAL), saved.cut(), targets -> redo(rows, targets));
+        new SweepJournal(
+            folder.resolve(JOURNAL),
+            saved.cut(),
+            targets -> {
+              if (!targets.isEmpty()) {
+                sweepsToRedo = true;
+              }
+              redo(rows, targets);
+            });
   }
 
   /**
@@ -129,10 +138,16 @@ public final class JournaledEngine implements Engine, Closeable {
     return journal.bytes();
   }
 
+  /** Whether a start would redo any sweep, and so remove unseen a row that was planted since. */
+  public boolean hasSweepsToRedo() {
+    return sweepsToRedo;
+  }
+
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
     long[] removed = rows.sweep(targets, limit);
     orHalt(JOURNAL_FAILED, () -> journal.add(targets));
+    sweepsToRedo = true;
     return removed;
   }
 
@@ -166,6 +181,7 @@ public final class JournaledEngine implements Engine, Closeable {
    */
   public synchronized void checkpoint(long offset, LongSupplier logId) throws IOException {
     try {
+      sweepsToRedo = false;
       SweepJournal.Cut cut = journal.cut();
       stamps.saveAfter(rows::flush, folder);
       synchronized (resumePointLock) {

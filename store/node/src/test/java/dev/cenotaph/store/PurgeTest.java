@@ -14,11 +14,15 @@ import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.contract.Residue;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.data.Tuning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +38,20 @@ class PurgeTest {
       ByteString.copyFromUtf8(MARKER.repeat(Limits.VALUE_BYTES / 8));
 
   @TempDir Path dir;
+
+  @Test
+  void anIdleNodeTakesACheckpointOfItsSweeps() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.KEY_VALUE)) {
+      node.serve(new Tuning(8192, Long.MAX_VALUE, Long.MAX_VALUE, Duration.ZERO, Long.MAX_VALUE));
+      Path checkpoint = new DataFolder(node.layout().data()).current().resolve("checkpoint");
+      byte[] before = Files.readAllBytes(checkpoint);
+      node.erased.add("ann");
+
+      node.sweep();
+
+      TestNode.until(() -> !Arrays.equals(Files.readAllBytes(checkpoint), before));
+    }
+  }
 
   @Test
   void keepsEveryOffsetForABackupAnEmptyFolderAndAReplicaThatWasAway() throws Exception {

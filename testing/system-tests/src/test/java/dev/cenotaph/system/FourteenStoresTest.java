@@ -10,7 +10,6 @@ import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.client.Write;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreSpec;

@@ -1,6 +1,5 @@
 package dev.cenotaph.participant.audit;
 
-import java.util.Iterator;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.participant.calls.AuthorityCalls;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -172,7 +172,8 @@ public final class AuditShipper {
   private static List<Event> take(Deque<Event> queue) {
     long bootId = queue.element().named.getBootId();
     List<Event> events = new ArrayList<>();
-    for (Iterator<Event> rest = queue.iterator(); events.size() < BATCH_EVENTS && rest.hasNext(); ) {
+    for (Iterator<Event> rest = queue.iterator();
+        events.size() < BATCH_EVENTS && rest.hasNext(); ) {
       Event next = rest.next();
       if (next.named.getBootId() == bootId) {
         events.add(next);

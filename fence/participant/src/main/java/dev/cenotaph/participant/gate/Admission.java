@@ -1,8 +1,7 @@
 package dev.cenotaph.participant.gate;
 
-import dev.cenotaph.protocol.v1.Reason;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.ReadFilter;
@@ -10,6 +9,7 @@ import dev.cenotaph.participant.Writes;
 import dev.cenotaph.participant.audit.AuditShipper;
 import dev.cenotaph.participant.saga.SweepBudget;
 import dev.cenotaph.participant.saga.SweepCounts;
+import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.Refused;
 import io.micrometer.core.instrument.Counter;
@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the requests that have finished waiting, because their barrier passed or their deadline
@@ -117,7 +118,8 @@ public final class Admission {
     Refusing<W> refusing = new Refusing<>(batch);
     for (W write : batch.writes()) {
       if (!batch.dismiss(write, Reason.UNVERIFIED)) {
-      open.add(refusing.add(write, requireNonNull(eventFor(batch, write, judge.unverified(write)))));
+        open.add(
+            refusing.add(write, requireNonNull(eventFor(batch, write, judge.unverified(write)))));
       }
     }
     refusing.start();
@@ -247,7 +249,10 @@ public final class Admission {
         return;
       }
       CompletableFuture<Boolean> inCharge =
-          batch.prepareRefusals(writes, events).handle((yes, no) -> no == null).toCompletableFuture();
+          batch
+              .prepareRefusals(writes, events)
+              .handle((yes, no) -> no == null)
+              .toCompletableFuture();
       if (inCharge.isDone()) {
         proceed(inCharge.join());
       } else {

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param refusal if the write was not stored but refused, its audit event less the subject
  */
 public record Stamp(
-    @Nullable Sender sender, long id, boolean continues, @Nullable IdempotencyKey key, @Nullable Refused refusal) {
+    @Nullable Sender sender,
+    long id,
+    boolean continues,
+    @Nullable IdempotencyKey key,
+    @Nullable Refused refusal) {
   /** Of a write that is stored. */
   public Stamp(@Nullable Sender sender, long id, boolean continues, @Nullable IdempotencyKey key) {
     this(sender, id, continues, key, null);

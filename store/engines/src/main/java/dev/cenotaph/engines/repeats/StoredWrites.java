@@ -1,16 +1,16 @@
 package dev.cenotaph.engines.repeats;
 
-import dev.cenotaph.protocol.v1.Refused;
-import dev.cenotaph.protocol.v1.Reason;
-import dev.cenotaph.engines.format.SavedRefusal;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import dev.cenotaph.core.Contents;
 import dev.cenotaph.engines.format.SavedKey;
+import dev.cenotaph.engines.format.SavedRefusal;
 import dev.cenotaph.engines.format.SavedWrites;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stamps of a shard's recent writes. Adding one again does no harm, so a saved table may be
@@ -48,7 +48,10 @@ public final class StoredWrites {
   public StoredWrites(Bounds bounds, SavedTable saved) {
     this(bounds);
     senders.load(saved.head());
-    saved.head().getRefusalsList().forEach(one -> addRefusal(one.getSender(), one.getId(), one.getEvent()));
+    saved
+        .head()
+        .getRefusalsList()
+        .forEach(one -> addRefusal(one.getSender(), one.getId(), one.getEvent()));
     saved.keys().forEachRemaining(keys::load);
     if (saved.head().getYoungKeysDropped()) {
       keys.noteYoungDropped();

@@ -250,7 +250,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
     boolean old = System.nanoTime() - checkpointNanos >= tuning.checkpointInterval().toNanos();
     if (records >= dueShare * tuning.checkpointRecords()
         || engine.journalBytes() >= JOURNAL_BYTES
-        || (old && records > 0)) {
+        || (old && (records > 0 || engine.hasSweepsToRedo()))) {
       checkpoint();
     }
   }

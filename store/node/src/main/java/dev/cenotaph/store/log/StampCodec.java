@@ -1,10 +1,10 @@
 package dev.cenotaph.store.log;
 
-import dev.cenotaph.protocol.v1.Refused;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
+import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,11 @@
 package dev.cenotaph.store.writable;
 
-import org.jspecify.annotations.Nullable;
-import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Write;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's writes on their way through the gate and into the log.

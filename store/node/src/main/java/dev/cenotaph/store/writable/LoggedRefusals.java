@@ -1,10 +1,10 @@
 package dev.cenotaph.store.writable;
 
-import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.log.Append;
 import dev.cenotaph.store.log.GroupCommit;
@@ -46,7 +46,9 @@ public final class LoggedRefusals {
     return opened.getAsBoolean() ? repeats.insteadOfRefusing(write, now) : null;
   }
 
-  /** Completes once the events are committed, or is null if they are not logged. On the gate's loop. */
+  /**
+   * Completes once the events are committed, or is null if they are not logged. On the gate's loop.
+   */
   @Nullable CompletableFuture<Void> commit(List<Write> writes, List<Refused> events) {
     if (!opened.getAsBoolean() || writes.stream().anyMatch(write -> write.sender() == null)) {
       return null;

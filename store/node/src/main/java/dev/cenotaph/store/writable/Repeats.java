@@ -1,13 +1,13 @@
 package dev.cenotaph.store.writable;
 
-import dev.cenotaph.protocol.v1.Refused;
-import dev.cenotaph.protocol.v1.Reason;
-import dev.cenotaph.protocol.v1.Sender;
 import com.google.common.base.Suppliers;
 import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.engines.repeats.Verdict;
+import dev.cenotaph.protocol.v1.Reason;
+import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.TurnedAway.Cause;
 import dev.cenotaph.store.Write;

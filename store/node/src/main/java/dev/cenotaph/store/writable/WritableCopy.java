@@ -125,7 +125,12 @@ public final class WritableCopy implements NodeRole {
     } else {
       Repeats repeats = now.repeats(log);
       var refusals = new LoggedRefusals(log, repeats, now.store()::opened);
-      now.store().fencing().gate().write(new ClientBatch(sound, answers, log, repeats, refusals, now.log()::confirmUnlessAlone));
+      now.store()
+          .fencing()
+          .gate()
+          .write(
+              new ClientBatch(
+                  sound, answers, log, repeats, refusals, now.log()::confirmUnlessAlone));
     }
   }
 

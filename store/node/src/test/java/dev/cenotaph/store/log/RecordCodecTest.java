@@ -1,6 +1,5 @@
 package dev.cenotaph.store.log;
 
-import dev.cenotaph.protocol.v1.Refused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.cenotaph.bench.check;
 
-import dev.cenotaph.protocol.v1.Reason;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.bench.history.Event;
@@ -11,6 +10,7 @@ import dev.cenotaph.bench.history.Event.Refused;
 import dev.cenotaph.bench.history.Event.Resent;
 import dev.cenotaph.bench.history.Event.Write;
 import dev.cenotaph.bench.history.Manifest.Disturbance;
+import dev.cenotaph.protocol.v1.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -89,7 +89,9 @@ record RefusalRules(CheckContext context, Timeline timeline) {
       Refusal refusal = audited.refusal();
       Cause cause = new Cause(context.stores().storeOf(refusal.node()), refusal.observed());
       boolean resent =
-          disturbed.contains(cause) && (!context.countsResends() || (refusal.reason() == Reason.UNVERIFIED && resends.remove(cause)));
+          disturbed.contains(cause)
+              && (!context.countsResends()
+                  || (refusal.reason() == Reason.UNVERIFIED && resends.remove(cause)));
       if (!resent && !unanswered.remove(cause)) {
         report(Violation.AUDIT_WITHOUT_REFUSAL, refusal, audited);
       } else if (!deserved(refusal, Event.NEVER)) {

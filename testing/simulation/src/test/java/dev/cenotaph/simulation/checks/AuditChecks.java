@@ -1,6 +1,5 @@
 package dev.cenotaph.simulation.checks;
 
-import dev.cenotaph.simulation.store.Row;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.AuditEvent;
 import dev.cenotaph.core.Io;
@@ -9,6 +8,7 @@ import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.simulation.authority.RaftGroup;
+import dev.cenotaph.simulation.store.Row;
 import dev.cenotaph.simulation.store.StoreProcess;
 import dev.cenotaph.simulation.store.Verdict;
 import dev.cenotaph.simulation.world.Promise;

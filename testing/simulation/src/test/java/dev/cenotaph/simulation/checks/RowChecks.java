@@ -1,7 +1,5 @@
 package dev.cenotaph.simulation.checks;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cenotaph.protocol.v1.Reason;
@@ -11,8 +9,10 @@ import dev.cenotaph.simulation.store.Verdict;
 import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.World;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -39,7 +39,10 @@ public final class RowChecks {
     return judge(node, subject, history.generation(subject), declined::add);
   }
 
-  /** The same, for writes that may arrive more than once. A refusal may be that of the first sending. */
+  /**
+   * The same, for writes that may arrive more than once. A refusal may be that of the first
+   * sending.
+   */
   public Consumer<Verdict> resending(StoreHost node, Row first) {
     String subject = first.subject();
     long knownAtFirst = firstSent.computeIfAbsent(first, row -> history.generation(subject));
@@ -56,7 +59,8 @@ public final class RowChecks {
     return node.store() + "/" + node.identity().shard();
   }
 
-  private Consumer<Verdict> judge(StoreHost node, String subject, long knownAtFirst, Consumer<Row> leftNothing) {
+  private Consumer<Verdict> judge(
+      StoreHost node, String subject, long knownAtFirst, Consumer<Row> leftNothing) {
     long known = history.generation(subject);
     return verdict -> {
       Row row = verdict.row();
@@ -81,7 +85,9 @@ public final class RowChecks {
         Reason reason = refusal.refused().getRefusal().getReason();
         world.note("write refused: " + reason, node, row);
         boolean innocent =
-            row.generation() == knownAtFirst && knownAtFirst % 2 == 1 && history.untouched(subject, knownAtFirst);
+            row.generation() == knownAtFirst
+                && knownAtFirst % 2 == 1
+                && history.untouched(subject, knownAtFirst);
         world.require(
             !innocent || reason == Reason.UNVERIFIED,
             Promise.BYSTANDERS_WRITE,

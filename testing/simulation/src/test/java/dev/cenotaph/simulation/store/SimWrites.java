@@ -1,8 +1,7 @@
 package dev.cenotaph.simulation.store;
 
-import dev.cenotaph.store.writable.LoggedRefusals;
-import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.simulation.world.World;
@@ -11,6 +10,7 @@ import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.writable.ClientBatch;
+import dev.cenotaph.store.writable.LoggedRefusals;
 import dev.cenotaph.store.writable.Repeats;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,14 @@ final class SimWrites implements Writes<Write>, Outcomes {
     this.admitting = admitting;
     this.writes = writes;
     var refusals = new LoggedRefusals(log, repeats, process.data()::opened);
-    batch = new ClientBatch(writes, new Answers(this), log, repeats, refusals, () -> CompletableFuture.completedFuture(null));
+    batch =
+        new ClientBatch(
+            writes,
+            new Answers(this),
+            log,
+            repeats,
+            refusals,
+            () -> CompletableFuture.completedFuture(null));
   }
 
   CompletableFuture<List<Verdict>> answer() {
