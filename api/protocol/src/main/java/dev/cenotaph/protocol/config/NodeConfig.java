@@ -66,7 +66,22 @@ public record NodeConfig(
       List<Grant> grants,
       @Nullable Tls tls,
       @Nullable Folders folders) {
-    this(format, name, cluster, bind, token, grants, tls, folders, List.of(), null, null);
+    this(format, name, cluster, bind, token, grants, tls, folders, List.of(), null);
+  }
+
+  /** With no seal key, as a store node has. */
+  public NodeConfig(
+      int format,
+      String name,
+      ClusterMap cluster,
+      String bind,
+      String token,
+      List<Grant> grants,
+      @Nullable Tls tls,
+      @Nullable Folders folders,
+      List<Webhook> webhooks,
+      @Nullable String relay) {
+    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, null);
   }
 
   public NodeConfig withWebhooks(List<Webhook> others) {

@@ -32,7 +32,10 @@ final class SegmentFile implements AutoCloseable, Framing {
   static final int ALIGNMENT = 8;
 
   private static final int MAGIC = 0x43454e4c;
-  private static final int VERSION = 1;
+
+  /** Version 1 has no records of refused writes, until this release appends to its last segment. */
+  private static final int VERSION = 2;
+
   private static final int FRAME_MAGIC = 0xf7a3e0c1;
   private static final int JOINED_FRAME_MAGIC = 0xf7a3e0c2;
   private static final int LENGTH_AT = 4;
@@ -121,8 +124,9 @@ final class SegmentFile implements AutoCloseable, Framing {
       throw damagedAt(0);
     }
     int version = header.getInt();
-    if (version != VERSION) {
-      throw new IOException(path() + ": this release reads format " + VERSION + ", not " + version);
+    if (version < 1 || version > VERSION) {
+      throw new IOException(
+          path() + ": this release reads formats 1 to " + VERSION + ", not " + version);
     }
     if (header.getLong() != logId || header.getLong() != sequence) {
       throw new LogDamagedException(path() + " does not belong at this place in this log");

@@ -19,7 +19,6 @@ final class SeedCheck {
   private final CopyContext context;
   private final StoreIncarnation store;
   private final CopyLog log;
-  private @Nullable String damage;
 
   SeedCheck(CopyContext context, StoreIncarnation store, CopyLog log) {
     this.context = context;
@@ -28,10 +27,9 @@ final class SeedCheck {
   }
 
   /** Reads all the rows. If they are damaged and another copy takes over, it throws DATA_LOSS. */
-  synchronized void giveWayIfDamaged() {
-    if (damage == null) {
-      damage = CompletableFuture.supplyAsync(store::damage, context.upkeep()).join();
-    }
+  void giveWayIfDamaged() {
+    // A purge can fail a reading of sound rows.
+    String damage = read() == null ? null : read();
     if (damage == null) {
       return;
     }
@@ -45,5 +43,9 @@ final class SeedCheck {
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
     throw Status.DATA_LOSS.withDescription("Its rows are damaged").asRuntimeException();
+  }
+
+  private @Nullable String read() {
+    return CompletableFuture.supplyAsync(store::damage, context.upkeep()).join();
   }
 }

@@ -280,9 +280,9 @@ class WriteLogTest {
   @Test
   void anUnknownFormatIsAClearError() throws IOException {
     try (FileChannel file = FileChannel.open(segments().get(0), WRITE)) {
-      file.write(ByteBuffer.allocate(4).putInt(0, 2), 4);
+      file.write(ByteBuffer.allocate(4).putInt(0, 3), 4);
     }
-    assertThatThrownBy(() -> open()).hasMessageContaining("format 1, not 2");
+    assertThatThrownBy(() -> open()).hasMessageContaining("formats 1 to 2, not 3");
   }
 
   @Test
