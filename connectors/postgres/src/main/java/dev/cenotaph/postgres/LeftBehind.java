@@ -159,13 +159,19 @@ final class LeftBehind {
 
   /**
    * Whether a foreign key may have set the join to null with no record of the owner. Before the
-   * join was attached, that matters only if it may have been an erasure's doing.
+   * join was attached, that matters only if it may have been an erasure's doing, or the column
+   * named the subject.
    */
   private boolean wasCutUnnoted(
       Link.Via link, Schema.@Nullable Entry was, Map<String, Column> stored) {
     boolean nulled = LooseRows.isNulled(link, link.table().rule);
     if (was == null || !was.has(link)) {
-      return nulled && anyErased && (was != null || format == 1);
+      boolean wasSubject =
+          was != null
+              && link.columns().stream()
+                  .map(Column::name)
+                  .anyMatch(was.rule().listed().subject()::contains);
+      return nulled && (wasSubject || (anyErased && (was != null || format == 1)));
     }
     return (nulled || LooseRows.isNulled(link, was.rule()))
         && LooseRows.standIn(link)

@@ -74,6 +74,27 @@ class NulledJoinsTest extends AttachedBank {
   }
 
   @Test
+  void aSubjectColumnThatAKeyClearsIsAFaultUntilTheTableIsListedByThatJoin() throws Exception {
+    add(REVIEWS + KEY, "{\"name\": \"public.reviews\", \"subject\": \"author\"}");
+    assertThat(faults()).singleElement().asString().contains("public.reviews", "author", "via");
+
+    add("", BY_AUTHOR.formatted(""));
+    assertThat(faults()).isEmpty();
+    sql(app, CY_LEAVES);
+    erase("cy");
+    assertThat(server.sql("TABLE reviews")).isEmpty();
+  }
+
+  @Test
+  void andTheRowsThatItClearedMeanwhileAreFound() throws Exception {
+    add(REVIEWS + KEY, "{\"name\": \"public.reviews\", \"subject\": \"author\"}");
+    sql(app, CY_LEAVES);
+
+    add("", BY_AUTHOR.formatted(""));
+    assertOwnerlessUntilDeleted();
+  }
+
+  @Test
   void soAreThoseThatHaveLostTheAddedColumn() throws Exception {
     add(REVIEWS + KEY, BY_AUTHOR.formatted(""));
     sql(app, CY_LEAVES);
