@@ -15,8 +15,8 @@ After a find, a backup counted as clean if its date was later than the purge's. 
 
 ## Fix
 
-A node reports its backups before it reports a purge. The authority dates the purge later than every backup that it knows of by
-then.
+A node reports its backups before it reports a purge. The authority keeps, with the purge, the latest date on any backup that it knows of by then.
+Only a backup of a later date counts as clean.
 
 ## Test
 
@@ -24,9 +24,11 @@ then.
 
 ## Cost
 
-While a node has a backup that is dated in the future, its purges are dated there too. That is later than the truth, and never
-earlier.
+Eight bytes for each range that is purged.
 
 ## What failed
+
+The first fix moved the purge's own date past the backups'. An independent tester (brk6-3) got a certificate whose `purged_at` was a day after its
+`issued_at`.
 
 Having the node distrust any backup from the future would miss a step that fell between two listings. It was not built.

@@ -77,6 +77,9 @@ final class AttachScript {
             Stream.concat(
                 Schema.presentNames(earlier), schema.tables.stream().map(table -> table.name))));
     sharedScripts().forEach(name -> script.append(Sql.resource(name)).append('\n'));
+    if (format > 0) {
+      script.append(StoredIds.unescapeFences(sql));
+    }
     if (format > 1) {
       // No agent may have seen the fault that this mends.
       script.append(Surveyor.NOTE_REPAIR + " AND " + Faults.MAY_HOLD_ERASED_ROWS + ";\n");

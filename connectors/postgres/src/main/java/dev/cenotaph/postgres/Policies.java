@@ -131,7 +131,8 @@ final class Policies {
         ;
         CREATE POLICY cenotaph_shared ON %1$s AS RESTRICTIVE FOR SELECT
         USING (CASE WHEN (SELECT current_setting('transaction_isolation') LIKE 'read %%committed') OR %2$s THEN true
-          WHEN %1$s.xmax = 0 OR NOT cenotaph_private.overtaken(%1$s.xmax) THEN true
+          WHEN %1$s.xmax = 0 THEN true
+          WHEN NOT (cenotaph_private.overtaken(%1$s.xmax) OR cenotaph_private.replaced(%1$s.tableoid, %1$s.ctid)) THEN true
           ELSE %3$s END)"""
         .formatted(MEMBER, UNWRITTEN, TableFunctions.requireUnshared(table, MEMBER));
   }

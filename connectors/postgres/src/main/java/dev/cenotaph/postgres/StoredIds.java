@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import dev.cenotaph.protocol.Ids;
 import java.net.URLDecoder;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +20,19 @@ record StoredIds(boolean unicode) {
 
   String[] stored(String... ids) {
     return Stream.of(ids).map(this::unescape).toArray(String[]::new);
+  }
+
+  /** The statements that mend the fences which 0.2.0 installed under their escaped names. */
+  static String unescapeFences(Sql sql) throws SQLException {
+    StoredIds ids = of(sql);
+    List<String> names =
+        sql.texts("SELECT subject FROM cenotaph.fence WHERE starts_with(subject, ?)", Ids.ESCAPED);
+    return Quote.join(
+        names,
+        "",
+        name ->
+            "UPDATE cenotaph.fence SET subject = %s WHERE subject = %s;\n"
+                .formatted(Quote.text(ids.unescape(name)), Quote.text(name)));
   }
 
   /** Whether an erasure of its escaped form would reach it. */

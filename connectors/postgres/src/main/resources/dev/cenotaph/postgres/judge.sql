@@ -165,6 +165,13 @@ CREATE OR REPLACE FUNCTION cenotaph_private.overtaken(changer xid) RETURNS boole
 RETURN NOT pg_visible_in_snapshot(cenotaph_private.widen(changer), pg_current_snapshot())
   AND cenotaph_private.committed(changer);
 
+-- Whether a row has a newer version. It also sees an update whose xmax stands for several transactions.
+CREATE OR REPLACE FUNCTION cenotaph_private.replaced(relation oid, place tid) RETURNS boolean STABLE
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN currtid2(relation::regclass::text, place) <> place;
+END $$;
+
 -- Whether the best claim to a row is an erased subject's.
 CREATE OR REPLACE FUNCTION cenotaph_private.dead(claim jsonb) RETURNS boolean IMMUTABLE
 RETURN (claim -> 'live' = 'false') IS TRUE;
@@ -204,11 +211,11 @@ DECLARE
 BEGIN
   RETURN code ~* '\mmerge\M' AND EXISTS (
     SELECT FROM regexp_split_to_table(
-        regexp_replace(code, '--[^\n]*|/\*([^*]|\*+[^*/])*\*+/|''[^'']*''', ' ', 'g'), ';') WITH ORDINALITY s (statement, n),
+        regexp_replace(code, '--[^\n]*|/\*([^*]|\*+[^*/])*\*+/|\m[eE]''(\\.|[^''\\]|'''')*''|''[^'']*''', ' ', 'g'), ';') WITH ORDINALITY s (statement, n),
       regexp_split_to_table(statement, '\mwhen\s+(not\s+)?matched\M', 'i') branch,
       substring(branch FROM '(?i)\mthen\s+update\s+set\M(.*)') assignments
     WHERE assignments IS NOT NULL GROUP BY n
-    HAVING count(DISTINCT assignments ~* format('(^|[,(])\s*"?%s"?\s*[=,)]', regexp_replace(column_name, '(\W)', '\\\1', 'g'))) = 2);
+    HAVING count(DISTINCT assignments ~* format('(^|,)\s*("?%1$s"?|\(([^()]*,)?\s*"?%1$s"?\s*(,[^()]*)?\))\s*=', regexp_replace(column_name, '(\W)', '\\\1', 'g'))) = 2);
 END $$;
 
 -- Fires only for an UPDATE that sets a generation column, and notes that for observed(). Otherwise

@@ -82,6 +82,24 @@ class InvalidIdsTest extends AttachedBank {
   }
 
   @Test
+  void aFenceThatAnEarlierReleaseInstalledUnderTheEscapedNameHoldsAfterAttach() throws Exception {
+    fence("invalid:two+words", 2);
+    server.sql(
+        "UPDATE cenotaph.fence SET subject = 'invalid:two+words' WHERE subject = 'two words'");
+
+    add("", "");
+
+    assertFails("CE001", app, "INSERT INTO notes VALUES ('two words')");
+  }
+
+  @Test
+  void aStoredIdThatLooksLikeAnEscapedNameHasANameOfItsOwn() {
+    boolean nameable = new StoredIds(true).nameable("invalid:a+b");
+
+    expectedToFail("pg7-4", () -> assertThat(nameable).isTrue());
+  }
+
+  @Test
   void aLongOneHasAName() {
     String flaw = Ids.flaw(Ids.escape("x".repeat(129)));
 

@@ -79,6 +79,21 @@ class ReopeningTest extends AttachedBank {
         "SELECT cenotaph.carry('ann', 3);" + around.formatted(merge.formatted(3, "")));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"greatest(cenotaph_generation, seen)::text", "'other'"})
+  void neitherReadingTheColumnNorAnEscapedQuoteStatesIt(String name) throws Exception {
+    reopenAnn();
+
+    assertFails(
+        "CE001",
+        app,
+        """
+        MERGE INTO accounts USING (SELECT 1 AS seen, E'o\\'neil' AS who) job ON customer = 'ann'
+        WHEN MATCHED AND seen > 1 THEN UPDATE SET (name, cenotaph_generation) = ('new', seen)
+        WHEN MATCHED THEN UPDATE SET name = %s"""
+            .formatted(name));
+  }
+
   @Test
   void aForeignKeysActionNeedNot() throws Exception {
     reopenAnn();

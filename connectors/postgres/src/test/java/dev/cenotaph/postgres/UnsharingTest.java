@@ -91,6 +91,19 @@ class UnsharingTest extends AttachedBank {
         .hasSize(1);
   }
 
+  @Test
+  void soDoesOneWhoseRowWasLockedAndUpdatedByTwoTransactions() throws Exception {
+    Connection gifts = snapshot();
+    sql(
+        app,
+        "BEGIN; SELECT FROM gifts FOR UPDATE; SAVEPOINT nested; UPDATE gifts SET card = card; COMMIT");
+
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+
+    assertFails("40001", gifts, GIFTS);
+  }
+
   private Connection snapshot() throws Exception {
     Connection connection = connect("app");
     sql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");

@@ -252,13 +252,15 @@ final class CustodyLedger {
     PositionSet claimed = seen.getPurged().getPositions();
     Positions before = node.kept().purged();
     Positions fresh = Positions.from(claimed).intersect(node.confirmed()).minus(before);
-    // Only a backup of a later date counts as purged of a find. Those that are known by now are
-    // not, though the node's clock may have been set back since.
-    long atMs =
+    // A node reports its backups before its purge. Its clock may have been set back since them.
+    long backupsThroughMs =
         next.getBackups().getBackupsList().stream()
-            .mapToLong(backup -> ErasureHistories.cleansedAtMs(backup) + 1)
-            .reduce(seen.getAtMs(), Math::max);
-    fresh.forEachRange((first, last) -> records.putPurge(member.number(), first, last, atMs));
+            .mapToLong(ErasureHistories::cleansedAtMs)
+            .max()
+            .orElse(0);
+    fresh.forEachRange(
+        (first, last) ->
+            records.putPurge(member.number(), first, last, seen.getAtMs(), backupsThroughMs));
     Positions purged = before.plus(fresh);
     next.setPurged(purged.toMessage())
         .setLastPurgeAtMs(seen.getAtMs())

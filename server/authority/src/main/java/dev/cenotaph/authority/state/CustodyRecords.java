@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.v1.LapseNumbers;
 import dev.cenotaph.authority.storage.Table;
@@ -7,6 +8,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.Recheck;
 import dev.cenotaph.protocol.v1.RestoreRecord;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,20 +33,29 @@ final class CustodyRecords {
   }
 
   /** A range can be purged again after a restore or a lapse, so this overwrites and splits. */
-  void putPurge(int node, long first, long last, long atMs) {
-    long before = purgedAtMs(node, first - 1);
-    if (before != 0) {
-      table.put(ProgressTable.key(PURGE, node, first - 1), Longs.toByteArray(before));
+  void putPurge(int node, long first, long last, long atMs, long backupsThroughMs) {
+    byte[] before = records.atOrAfter(PURGE, node, first - 1);
+    if (before != null) {
+      table.put(ProgressTable.key(PURGE, node, first - 1), before);
     }
+    byte[] purge = Bytes.concat(Longs.toByteArray(atMs), Longs.toByteArray(backupsThroughMs));
     List<Long> ends = new ArrayList<>(List.of(last));
     records.scan(PURGE, node, first, (end, value) -> end < last && ends.add(end));
-    ends.forEach(end -> table.put(ProgressTable.key(PURGE, node, end), Longs.toByteArray(atMs)));
+    ends.forEach(end -> table.put(ProgressTable.key(PURGE, node, end), purge));
   }
 
   /** Means something only for a position that the node has purged. */
   long purgedAtMs(int node, long position) {
     byte[] value = records.atOrAfter(PURGE, node, position);
     return value == null ? 0 : Longs.fromByteArray(value);
+  }
+
+  /** The latest date on any backup that the node had at that purge. Format 2 did not keep it. */
+  long backupsAtPurgeThroughMs(int node, long position) {
+    byte[] value = records.atOrAfter(PURGE, node, position);
+    return value == null || value.length == Long.BYTES
+        ? 0
+        : ByteBuffer.wrap(value).getLong(Long.BYTES);
   }
 
   void addLapse(int node, Lapse lapse) {

@@ -148,7 +148,12 @@ final class ErasureHistories {
       out.setCleanPatrol(kept.getLastPass().toBuilder().clearClean());
     }
     if (off.getWipedAtMs() == 0) {
-      kept.getBackups().getBackupsList().forEach(backup -> addBackup(out, backup, position));
+      long cleanFromMs =
+          Math.max(
+              out.getPurgedAtMs(), custody.backupsAtPurgeThroughMs(member.number(), position) + 1);
+      kept.getBackups()
+          .getBackupsList()
+          .forEach(backup -> addBackup(out, backup, position, cleanFromMs));
     }
     return out.build();
   }
@@ -157,7 +162,8 @@ final class ErasureHistories {
     return Math.max(backup.getTakenAtMs(), backup.getScrubbedAtMs());
   }
 
-  private static void addBackup(Aftermath.Builder out, BackupRecord backup, long position) {
+  private static void addBackup(
+      Aftermath.Builder out, BackupRecord backup, long position, long cleanFromMs) {
     boolean predates = !Positions.from(backup.getSwept()).contains(position);
     // A backup's own record knows nothing of rows that came back, or were kept, after the first
     // purge.
@@ -167,7 +173,7 @@ final class ErasureHistories {
             || left.getWithdrawalsCount() > 0
             || left.getRetentionEndedAtMs() != 0;
     boolean mayHoldFind =
-        outlived && (out.getPurgedAtMs() == 0 || cleansedAtMs(backup) < out.getPurgedAtMs());
+        outlived && (out.getPurgedAtMs() == 0 || cleansedAtMs(backup) < cleanFromMs);
     boolean purged =
         !mayHoldFind
             && left.getRetainedCount() == 0

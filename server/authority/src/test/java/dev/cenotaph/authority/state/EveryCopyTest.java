@@ -112,6 +112,7 @@ class EveryCopyTest extends CopiesFixture {
     assertThat(aftermath(id).getBackupsList())
         .extracting(HeldBackup::getId)
         .containsExactly("ahead");
+    assertThat(progress(id).getPurgedAtMs()).isEqualTo(now);
   }
 
   @Test
