@@ -63,7 +63,8 @@ RETURN (hashtextextended(name COLLATE "C", 0) & 1048575) + 1;
 
 -- Past its share of the server's locks, a writer lists them here. Nobody else can see these rows before
 -- it ends, but whoever inserts an equal one has to wait. The agent deletes those that it can see.
-CREATE UNLOGGED TABLE IF NOT EXISTS cenotaph.listed (writer integer, hash integer, PRIMARY KEY (writer, hash));
+-- It is logged, because a prepared transaction outlasts a crash.
+CREATE TABLE IF NOT EXISTS cenotaph.listed (writer integer, hash integer, PRIMARY KEY (writer, hash));
 ALTER TABLE cenotaph.listed ENABLE ROW LEVEL SECURITY;
 
 CREATE OR REPLACE FUNCTION cenotaph.listing(name text) RETURNS integer IMMUTABLE

@@ -13,6 +13,7 @@ DECLARE
   -- On a busy machine, either side may be late.
   margin interval := looks_after * 0.3;
   deadline timestamptz := clock_timestamp() + '20 s';
+  insists_from timestamptz := clock_timestamp() + '12 s';
   patience interval;
   this_database oid := (SELECT oid FROM pg_database WHERE datname = current_database());
   -- The transactions that had the first table when the last try gave up on it.
@@ -38,7 +39,10 @@ BEGIN
                 THEN waits.waitstart + looks_after - margin - clock_timestamp() END))
             INTO patience FROM locks waits JOIN locks held USING (pid)
             WHERE NOT waits.granted AND held.granted AND held.database = this_database;
-            IF patience < '1 ms' THEN
+            IF clock_timestamp() > insists_from THEN
+              -- Short waits have not outlasted the readers. One that goes on to a held table may now meet a deadlock.
+              patience := '2s';
+            ELSIF patience < '1 ms' THEN
               RAISE;
             END IF;
           END IF;

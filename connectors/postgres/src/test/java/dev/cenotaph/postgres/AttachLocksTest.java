@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.sql.Connection;
@@ -69,6 +70,34 @@ class AttachLocksTest extends AttachedBank {
     sql(app, "COMMIT");
 
     attach.get(1, MINUTES);
+  }
+
+  @Test
+  void itGetsTwoTablesThatAreEachAlwaysBeingRead() throws Exception {
+    store.close();
+    for (int i = 0; i < 6; i++) {
+      Connection client = connect("app");
+      String read =
+          "BEGIN; LOCK %s IN ACCESS SHARE MODE; SELECT pg_sleep(1.2); COMMIT"
+              .formatted(i % 2 == 0 ? "accounts" : "notes");
+      Future<?> unused =
+          start(
+              () -> {
+                while (busy) {
+                  sql(client, read);
+                }
+                return true;
+              });
+      Thread.sleep(200);
+    }
+
+    try {
+      new Attachment(config).attach();
+    } finally {
+      busy = false;
+    }
+
+    assertThat(server.sql("SELECT count(*) FROM cenotaph.attached")).doesNotContain("0");
   }
 
   private Future<?> takeInTurn(String first, String second) throws SQLException {

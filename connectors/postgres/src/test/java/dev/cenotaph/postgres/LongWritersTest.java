@@ -122,6 +122,25 @@ class LongWritersTest extends AttachedBank {
   }
 
   @Test
+  void whatAPreparedOneListedOutlastsACrash() throws Exception {
+    sql(
+        app,
+        "BEGIN; INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 100) n; PREPARE TRANSACTION 'bulk'");
+    server.kill();
+    server.boot();
+    try {
+      assertThat(
+              server.sql(
+                  """
+          SELECT cenotaph_private.has_listed(objid::integer, ARRAY[cenotaph.listing('u90')])::text FROM pg_locks
+          WHERE locktype = 'advisory' AND classid = 'cenotaph.listed'::regclass"""))
+          .containsExactly("true");
+    } finally {
+      server.sql("ROLLBACK PREPARED 'bulk'");
+    }
+  }
+
+  @Test
   void aWriterOfManySubjectsTakesFewLocks() throws Exception {
     sql(app, "BEGIN; INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 20000) n");
 

@@ -49,6 +49,7 @@ public final class Mirror {
 
   private long installed;
   private boolean busy;
+  private boolean justConcealed;
   private boolean failing;
   private boolean revoked;
   private volatile long grantedUntil;
@@ -195,20 +196,23 @@ public final class Mirror {
     }
     busy = true;
     revoked &= !grant;
+    // Erasures may have been acknowledged while the engine was closed. Concealing those can outlast
+    // this lease, and then the next is granted at once, or new erasures would keep it closed.
+    boolean concealsFirst = grant && !leased() && !justConcealed;
+    justConcealed = grant ? concealsFirst : justConcealed;
     worker.run(
         () -> {
           if (last >= first) {
             engine.install(fences.read(first, last), fences.headAt(last));
           }
-          if (grant && !leased()) {
-            // Erasures may have been acknowledged while the engine was closed.
+          if (concealsFirst) {
             engine.conceal();
           }
           if (grant) {
             engine.grant(() -> end.left(loop));
             grantedUntil = end.nanos();
           }
-          if (serving) {
+          if (serving && leased()) {
             engine.conceal();
           }
         },

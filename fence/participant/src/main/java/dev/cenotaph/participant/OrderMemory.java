@@ -29,8 +29,13 @@ final class OrderMemory {
               .setVersion(now.getVersion())
               .setPaused(now.getPaused())
               .setRowsPerS(now.getRowsPerS())
+              .setPauseChangedAtMs(now.getPauseChangedAtMs())
+              .setLimitChangedAtMs(now.getLimitChangedAtMs())
               .build(),
-          now.getPaused() != old.getPaused() || now.getRowsPerS() != old.getRowsPerS());
+          now.getPaused() != old.getPaused()
+              || now.getRowsPerS() != old.getRowsPerS()
+              || now.getPauseChangedAtMs() != old.getPauseChangedAtMs()
+              || now.getLimitChangedAtMs() != old.getLimitChangedAtMs());
     }
   }
 }

@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -78,6 +79,23 @@ class MirrorTest {
 
     assertThat(database.leased()).isTrue();
     assertThat(database.concealedWhileClosed).isEqualTo(1);
+  }
+
+  @Test
+  void erasuresThatKeepComingDoNotKeepItClosed() {
+    List<Boolean> open = new ArrayList<>();
+    database.whileConcealing =
+        () -> {
+          open.add(database.leased());
+          if (!database.leased()) {
+            authority.fence("s" + open.size());
+            loop.spend(Duration.ofSeconds(10));
+          }
+        };
+    start();
+    loop.pass(Duration.ofSeconds(25));
+
+    assertThat(open).contains(true);
   }
 
   @Test
@@ -252,6 +270,7 @@ class MirrorTest {
     int sweeps;
     long concealedUnreported;
     long concealedWhileClosed;
+    Runnable whileConcealing = () -> {};
 
     boolean leased() {
       return leaseEndsAt - loop.nanos() > 0;
@@ -282,6 +301,7 @@ class MirrorTest {
 
     @Override
     public void conceal() {
+      whileConcealing.run();
       if (!leased()) {
         concealedWhileClosed = head.getPosition();
       }

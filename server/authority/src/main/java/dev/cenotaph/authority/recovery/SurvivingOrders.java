@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -46,29 +47,40 @@ record SurvivingOrders(
 
   /** A node is believed only about its own store, whose sweeps it could hold up anyway. */
   private void askNodes(String store) {
-    long latestOnDisk =
-        Stream.concat(Stream.of(state), forks.stream())
-            .mapToLong(image -> directives(image.asLoaded(), store).getVersion())
-            .max()
-            .orElseThrow();
-    nodes.stream()
-        .filter(node -> StoreSpec.storeOfNode(node.name()).equals(store))
-        .map(Chain::orders)
-        .filter(heard -> heard.getVersion() > latestOnDisk)
-        .max(comparingLong(Directives::getVersion))
-        .ifPresent(heard -> follow(store, heard));
-  }
-
-  private void follow(String store, Directives heard) {
     Directives now = directives(state.view(), store);
     SweepControl.Builder control = SweepControl.newBuilder().setStore(store);
-    if (heard.getPaused() != now.getPaused()) {
-      apply(new Order(control.setPaused(heard.getPaused()).build(), System.currentTimeMillis()));
-    }
-    if (heard.getRowsPerS() != now.getRowsPerS()) {
-      apply(
-          new Order(control.setRowsPerS(heard.getRowsPerS()).build(), System.currentTimeMillis()));
-    }
+    laterThanDisks(store, Directives::getPauseChangedAtMs)
+        .filter(heard -> heard.getPaused() != now.getPaused())
+        .ifPresent(
+            heard ->
+                apply(
+                    new Order(
+                        control.setPaused(heard.getPaused()).build(),
+                        heard.getPauseChangedAtMs())));
+    laterThanDisks(store, Directives::getLimitChangedAtMs)
+        .filter(heard -> heard.getRowsPerS() != now.getRowsPerS())
+        .ifPresent(
+            heard ->
+                apply(
+                    new Order(
+                        control.setRowsPerS(heard.getRowsPerS()).build(),
+                        heard.getLimitChangedAtMs())));
+  }
+
+  /** Versions are counted in each history, so only times can be compared. */
+  private Optional<Directives> laterThanDisks(
+      String store, ToLongFunction<Directives> changedAtMs) {
+    long latestOnDisk =
+        Stream.concat(Stream.of(state), forks.stream())
+            .map(image -> directives(image.asLoaded(), store))
+            .mapToLong(changedAtMs)
+            .max()
+            .orElseThrow();
+    return nodes.stream()
+        .filter(node -> StoreSpec.storeOfNode(node.name()).equals(store))
+        .map(Chain::orders)
+        .filter(heard -> changedAtMs.applyAsLong(heard) > latestOnDisk)
+        .max(comparingLong(changedAtMs));
   }
 
   private static Directives directives(View view, String store) {

@@ -45,6 +45,9 @@ public final class SurvivorService extends SurvivorGrpc.SurvivorImplBase {
   public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
     Callers.requireAuthority(config.cluster());
     require(replication.started(), Status.ABORTED, "It is loading its state");
+    if (!replication.waiting()) {
+      replication.awaitRecovery();
+    }
     reply.onNext(
         SurveyReply.newBuilder().setBootId(bootId).setWaiting(replication.waiting()).build());
     reply.onCompleted();

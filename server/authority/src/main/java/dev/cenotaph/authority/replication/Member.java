@@ -133,6 +133,10 @@ final class Member implements Group, AutoCloseable {
         });
   }
 
+  void awaitRecovery() {
+    gate.awaitRecovery();
+  }
+
   void parted(String member, PartRequest request) {
     if (request.getBootId() == bootId) {
       gate.parted(member, request.getStartsSeen(), Partings.floorOf(request.getParting()));

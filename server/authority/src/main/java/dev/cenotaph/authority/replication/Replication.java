@@ -62,6 +62,12 @@ public final class Replication implements AutoCloseable {
     return !fence.polled() && !audit.polled();
   }
 
+  /** Makes this node wait after its next start, even if it stops cleanly. */
+  public void awaitRecovery() {
+    fence.awaitRecovery();
+    audit.awaitRecovery();
+  }
+
   /** Gives both gates a recovery's snapshot as their floor. Only once started. */
   public void admit(LogPosition recovered) {
     fence.admit(recovered);

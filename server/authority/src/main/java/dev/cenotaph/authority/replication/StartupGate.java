@@ -57,6 +57,7 @@ public final class StartupGate {
   private final Map<String, Floor> unclaimedPartings = new HashMap<>();
   private final Map<String, Floor> claimedPartings = new HashMap<>();
   private final Set<Long> bootsHeard = new HashSet<>();
+  private boolean recoveryAwaited;
   private long generation;
   private long votingTerm;
   private @Nullable Floor floor;
@@ -110,7 +111,12 @@ public final class StartupGate {
 
   /** Whether this member's own term and log are all that it has ever promised, among three. */
   public synchronized boolean mayPart() {
-    return open && others.size() == 2;
+    return open && others.size() == 2 && !recoveryAwaited;
+  }
+
+  /** A recovery needs this member to wait at its next start, which a parting would prevent. */
+  public synchronized void awaitRecovery() {
+    recoveryAwaited = true;
   }
 
   /** Keeps a member's parting, unless a member has started since it learned of the generation. */

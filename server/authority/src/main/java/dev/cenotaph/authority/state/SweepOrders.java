@@ -23,12 +23,18 @@ record SweepOrders(DirectiveLedger orders, Events events) {
   private static Event.Builder edit(SweepControl control, Directives.Builder next, Intent intent) {
     return switch (control.getKindCase()) {
       case PAUSED -> {
-        next.setPaused(control.getPaused());
+        if (control.getPaused() != next.getPaused()) {
+          next.setPaused(control.getPaused())
+              .setPauseChangedAtMs(Math.max(intent.getAtMs(), next.getPauseChangedAtMs() + 1));
+        }
         yield Events.of(control.getPaused() ? "sweeps_paused" : "sweeps_resumed", intent);
       }
       case ROWS_PER_S -> {
         long rate = control.getRowsPerS();
-        next.setRowsPerS(rate);
+        if (rate != next.getRowsPerS()) {
+          next.setRowsPerS(rate)
+              .setLimitChangedAtMs(Math.max(intent.getAtMs(), next.getLimitChangedAtMs() + 1));
+        }
         yield Events.of("sweeps_limited", intent)
             .putDetails("rows_per_s", rate == 0 ? "unlimited" : Long.toString(rate));
       }

@@ -172,6 +172,16 @@ class SurvivingOrdersTest {
   }
 
   @Test
+  void norDoesOneThatHeardOfMoreOrdersInALostHistory() throws IOException {
+    Timeline lost = order(order(now.copy(), ledger().setPaused(true)), ledger().setPaused(false));
+    found.store("ledger-0", lost);
+
+    Result result = found.disk("a", order(now, ledger().setPaused(true))).recover();
+
+    assertThat(directives(result).getPaused()).isTrue();
+  }
+
+  @Test
   void aStoreThatMissedThePauseDoesNotEndIt() throws IOException {
     found.store("ledger-0", order(now, ledger().setRowsPerS(5)));
 

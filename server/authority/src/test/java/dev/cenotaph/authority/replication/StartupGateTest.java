@@ -78,6 +78,17 @@ class StartupGateTest {
   }
 
   @Test
+  void oneThatARecoveryFoundRunningNeitherLeavesNorTakesAParting() {
+    StartupGate running = opened(new StartupGate(Set.of("b", "c")));
+
+    running.awaitRecovery();
+    running.parted("b", running.inquiry().generation(), new Floor(3, BEST));
+
+    assertThat(running.mayPart()).isFalse();
+    assertThat(running.sawStart("b", 1)).isNull();
+  }
+
+  @Test
   void onlyAnOpenMemberOfThreeParts() {
     assertThat(new StartupGate(Set.of("b", "c")).mayPart()).isFalse();
     assertThat(opened(gate).mayPart()).isFalse();
