@@ -31,9 +31,9 @@ The unchanged workload ran on the two commits in turn, on a 32-core machine that
 
 ## Test
 
-`ReplicationTest.aRestartRepeatsLittleOfWhatWasSlowToApplyAndALaggardStillGetsTheLog`, with the mutant `replay-without-bound`. It
-replaces a marked test in `GateTest`, which asked a gate to hold 9 s of writes. A gate is still bounded, and still answers
-`Overloaded` beyond that, which apps retry.
+`ReplicationTest.aRestartRepeatsLittleOfWhatWasSlowToApplyAndALaggardStillGetsTheLog`, with the mutant `replay-without-bound`. A gate is still bounded, and answers `Overloaded` beyond that, so
+`GateTest.writesOutlastARestartOfTheWholeAuthority` is still expected to fail. I had removed it, and an independent reader pointed out that no test
+in CI counts failed writes through such a restart.
 
 ## Cost
 

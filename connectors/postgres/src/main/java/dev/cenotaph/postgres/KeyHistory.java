@@ -1,5 +1,7 @@
 package dev.cenotaph.postgres;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
@@ -70,7 +72,15 @@ final class KeyHistory {
     was.rule()
         .renamed()
         .forEach((old, later) -> all.putIfAbsent(old, now.getOrDefault(later, later)));
-    schema.joinedColumns(target).forEach(column -> all.remove(column.name()));
+    for (Column column : schema.joinedColumns(target)) {
+      String heir = all.remove(column.name());
+      checkArgument(
+          heir == null || heir.equals(column.name()) || !target.has(heir),
+          "%s has a joined column %s, and the keys recorded under that name are now those of %s. Give it a name that no joined column of the table has had, and attach again",
+          target.name,
+          column.name(),
+          heir);
+    }
     return all;
   }
 

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -9,6 +10,7 @@ import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,9 @@ final class SubjectDrain {
   /** A subject that is forgotten starts again. */
   private static final int MOST_REMEMBERED = 65_536;
 
+  /** Each subject that a writer has listed costs a wait of 20 ms to find, so a round finds few. */
+  private static final int MOST_FOUND_LISTED = 16;
+
   private static final String ANNOUNCED =
       """
       SELECT DISTINCT w.n, lock FROM w, LATERAL (%s) own, cenotaph.announcement(name) lock
@@ -42,6 +47,11 @@ final class SubjectDrain {
     private final Stopwatch age = Stopwatch.createStarted();
     private int rounds;
     private List<String> writers = List.of();
+    private final long position;
+
+    Wait(long position) {
+      this.position = position;
+    }
   }
 
   private final Database.Link link;
@@ -84,13 +94,17 @@ final class SubjectDrain {
     if (byPosition.size() > MOST_REMEMBERED) {
       byPosition.pollFirstEntry();
     }
-    return position == 0 ? new Wait() : byPosition.computeIfAbsent(position, at -> new Wait());
+    return position == 0 ? new Wait(0) : byPosition.computeIfAbsent(position, Wait::new);
   }
 
   private static boolean beginRound(Sql sql, Schema schema, Map<Target, Wait> waits)
       throws SQLException {
     List<Writer> open = Writer.list(sql, schema.tables);
-    List<Target> targets = List.copyOf(waits.keySet());
+    List<Target> targets =
+        waits.entrySet().stream()
+            .sorted(Comparator.comparingLong(each -> -each.getValue().position))
+            .map(Map.Entry::getKey)
+            .toList();
     String names = Announcements.ofSubject(schema);
     sql.followIndexes();
     SetMultimap<Target, Integer> own =
@@ -99,12 +113,15 @@ final class SubjectDrain {
             targets,
             ANNOUNCED.formatted(names),
             open.stream().flatMap(writer -> writer.announced().stream()).toList());
-    SetMultimap<Target, Integer> listers =
-        matches(
-            sql,
-            targets,
-            LISTED.formatted(names),
-            open.stream().map(Writer::lists).filter(number -> number >= 0).toList());
+    List<Integer> listing = open.stream().map(Writer::lists).filter(number -> number >= 0).toList();
+    SetMultimap<Target, Integer> listers = HashMultimap.create();
+    for (List<Target> some : Lists.partition(targets, MOST_FOUND_LISTED)) {
+      if (listers.size() < MOST_FOUND_LISTED) {
+        listers.putAll(matches(sql, some, LISTED.formatted(names), listing));
+      } else {
+        some.forEach(older -> listers.putAll(older, listing));
+      }
+    }
     waits.forEach(
         (target, wait) -> {
           wait.rounds++;

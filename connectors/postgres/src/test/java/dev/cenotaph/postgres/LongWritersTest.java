@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
+import dev.cenotaph.participant.Target;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +122,20 @@ class LongWritersTest extends AttachedBank {
 
     assertThatThrownBy(write::get).hasMessageContaining("write refused: erased");
     assertThat(refusals()).containsExactly("ann ERASED 2 1");
+  }
+
+  @Test
+  void manyErasuresThatWaitForOneDoNotKeepTheConnection() throws Exception {
+    sql(app, "BEGIN; INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 1000) n");
+    List<Target> batch = IntStream.rangeClosed(1, 1000).mapToObj(n -> all("u" + n)).toList();
+    Stopwatch took = Stopwatch.createStarted();
+
+    assertThatIOException()
+        .isThrownBy(() -> store.engine().sweep(batch, 100))
+        .withMessageContaining("Waiting for");
+
+    // Looking for each of them takes 19 s.
+    assertThat(took.elapsed()).isLessThan(Duration.ofSeconds(15));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.cenotaph.participant.Target;
 import java.util.List;
@@ -35,6 +36,25 @@ class RenamedColumnsTest extends AttachedBank {
     assertThat(sql(app, "SELECT id FROM trades")).containsExactly("1");
     erase("di");
     assertThat(server.sql("TABLE trades")).isEmpty();
+  }
+
+  @Test
+  void aJoinedColumnsFormerNameIsNotGivenToAnother() throws Exception {
+    String joined =
+        """
+        {"name": "public.%s", "via": {"table": "public.accounts", "on": {"address": "%s"}}}""";
+    add("CREATE TABLE mails (address text)", joined.formatted("mails", "name"));
+    migrate("ALTER TABLE accounts RENAME name TO login", joined.formatted("mails", "login"), false);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                add(
+                    "ALTER TABLE accounts ADD name text; CREATE TABLE letters (address text)",
+                    joined.formatted("letters", "name")))
+        .withMessageContainingAll("public.accounts", "name", "login");
+
+    add("ALTER TABLE accounts RENAME name TO contact", joined.formatted("letters", "contact"));
   }
 
   @Test

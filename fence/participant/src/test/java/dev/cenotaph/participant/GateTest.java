@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.Refused;
@@ -161,6 +162,26 @@ class GateTest extends Scenario {
     pass(5_000);
     assertThat(authority.audited).hasSize(1);
     assertThat(write(new Row("live", 1)).admitted).hasSize(1);
+  }
+
+  /** A store gets 40 MB a second, as the example's busiest does, and the restart takes 9 s. */
+  @Test
+  void writesOutlastARestartOfTheWholeAuthority() {
+    Row[] tenthOfASecond = new Row[3200];
+    Arrays.fill(tenthOfASecond, new Row("live", 1));
+    Arrays.fill(authority.silent, true);
+    List<Batch> sent = new ArrayList<>();
+    for (int tenth = 0; tenth < 90; tenth++) {
+      sent.add(write(tenthOfASecond));
+      pass(95);
+    }
+    Arrays.fill(authority.silent, false);
+    pass(500);
+
+    assertThat(sent.get(0).admitted).hasSize(tenthOfASecond.length);
+    KnownBug.expectedToFail(
+        "known-21",
+        () -> assertThat(sent.stream().mapToInt(batch -> batch.turnedAway.size()).sum()).isZero());
   }
 
   @Test

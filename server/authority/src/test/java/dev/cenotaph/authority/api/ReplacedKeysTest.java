@@ -80,6 +80,19 @@ class ReplacedKeysTest extends ApiTest {
   }
 
   @Test
+  void aTrueDocumentThatWasNeverRecordedIsNotRejected() throws Exception {
+    ObjectNode body = certificate.deepCopy();
+    body.put("issued_at", "2020-01-01T00:00:00Z").remove("signature");
+    JsonNode issuedByAnEarlierRelease = stolen.sign(DocumentType.CERTIFICATE, body);
+    api.post("/v1/public-key/rotate", "");
+    KeyRing keys = keys("");
+
+    Throwable objection = catchThrowable(() -> verify(issuedByAnEarlierRelease, keys));
+
+    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNull());
+  }
+
+  @Test
   void evenByAKeyFileOfThatRelease() {
     byte[] forged = forged(certificate).toString().getBytes(UTF_8);
     KeyRing keys = new KeyRing(List.of(Signer.generate().publicKey(), stolen.publicKey()));
