@@ -16,7 +16,7 @@ update found the database still closed, and did the same.
 
 ## Fix
 
-The update after such a wait grants its lease first.
+For 5 s after such a wait, an update grants its lease first, and no update waits while the database is closed.
 
 ## Test
 
@@ -28,4 +28,5 @@ Shared rows of erasures that came during the wait are cleared just after the ope
 
 ## What failed
 
-My first version forgot the wait at an update that granted nothing, which the test caught.
+My first version spared only the next grant. It passed the test and not the tester's script: that grant's lease dated from the start of the wait,
+and had run out too.

@@ -25,6 +25,10 @@ public final class Mirror {
   private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
   private static final int FENCES_PER_INSTALL = 16_384;
   private static final long WORTH_RENEWING_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** Time enough for a node whose engine has stalled to claim a lease again, and get it. */
+  private static final long FRESH_LEASE_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
 
   private final MirroredEngine engine;
@@ -49,7 +53,7 @@ public final class Mirror {
 
   private long installed;
   private boolean busy;
-  private boolean justConcealed;
+  private long opensAtOnceUntil;
   private boolean failing;
   private boolean revoked;
   private volatile long grantedUntil;
@@ -63,6 +67,7 @@ public final class Mirror {
     this.report = report;
     loop = worker.home();
     grantedUntil = loop.nanos();
+    opensAtOnceUntil = loop.nanos();
     lease.handOn(() -> installed);
   }
 
@@ -197,9 +202,8 @@ public final class Mirror {
     busy = true;
     revoked &= !grant;
     // Erasures may have been acknowledged while the engine was closed. Concealing those can outlast
-    // this lease, and then the next is granted at once, or new erasures would keep it closed.
-    boolean concealsFirst = grant && !leased() && !justConcealed;
-    justConcealed = grant ? concealsFirst : justConcealed;
+    // this lease, and then the next few are granted at once, or new erasures would keep it closed.
+    boolean concealsFirst = grant && !leased() && began - opensAtOnceUntil >= 0;
     worker.run(
         () -> {
           if (last >= first) {
@@ -219,6 +223,9 @@ public final class Mirror {
         () ->
             done(
                 () -> {
+                  if (concealsFirst && !leased()) {
+                    opensAtOnceUntil = loop.nanos() + FRESH_LEASE_NANOS;
+                  }
                   if (whole) {
                     level(began);
                   }
