@@ -18,7 +18,8 @@ After 12 s of short waits it waits 2 s for each table, as 0.2.0 did.
 
 ## Test
 
-`AttachLocksTest.itGetsTwoTablesThatAreEachAlwaysBeingRead`.
+`AttachLocksTest.itGetsTwoTablesThatAreEachAlwaysBeingRead`. It passed in my one run without the fix, since the readers can leave a gap by chance, so the
+tester's script is the evidence.
 
 ## Cost
 
