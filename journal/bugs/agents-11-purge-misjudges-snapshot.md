@@ -23,7 +23,7 @@ and the purge then asks too.
 ## Test
 
 `PurgeTest.aSnapshotIsRewrittenThoughTheServersCountersWereReset` and `aPurgeAsksWhetherAServerThatLoadedWithoutAFileHasOne`.
-`oneThatWasSavedAsTheServerStartedIsNotPassedOver` replaces a marked test that used made-up figures, and runs a real server.
+`oneThatWasSavedAsTheServerStartedIsNotPassedOver` replaces a marked test that used made-up figures, and runs a real server. `soAPurgeAsksAfterAResetWithNoKnownSave` needs no timing.
 
 ## Cost
 

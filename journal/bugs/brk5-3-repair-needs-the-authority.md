@@ -28,7 +28,7 @@ and the primary finish the repair later by itself. It was not built, because the
 ## Test
 
 `RepairWithoutAuthorityTest`. The tester's script, changed to start the replica before the authority goes down, failed before the fix. It now keeps all 30 rows.
-`ReplicaTest.andDoesSoWhileTheAuthorityIsDown` is expected to fail.
+`ReplicaTest.andDoesSoWhileTheAuthorityIsDown` and `RepairWithoutAuthorityTest.itWorksThoughTheAuthorityHasNotAnsweredSince` are expected to fail.
 
 ## Cost
 

@@ -29,7 +29,7 @@ that meets the row, for anyone and for as long as the lock or fault lasts. Holdi
 
 ## Test
 
-`UnsharingTest`, and the two tests of concealing in `MirrorTest`. Three tests in `OpenBugsTest` are expected to fail.
+`UnsharingTest`, and the two tests of concealing in `MirrorTest`. Four tests in `OpenBugsTest` are expected to fail.
 
 ## Cost
 

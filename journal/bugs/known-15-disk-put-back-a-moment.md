@@ -32,7 +32,7 @@ A lost log of an only copy has no fix either. It held the only bytes of the writ
 ## Test
 
 `DiskIdentityTest.aDiskThatIsPutBackToJustAfterTheLastMarkIsNoticed`, `aWriterThatWasToldMoreRaisesAnAlertThoughTheSpoolWentBackToo`, `PutBackCopiesTest`, and
-`WritesTest.aNewStreamSaysHowFarTheLastOneWasConfirmed`. `DiskIdentityTest.aSpoolThatGoesBackWithItsLogIsNoticedWithNoWriterToTell` is expected to fail.
+`WritesTest.aNewStreamSaysHowFarTheLastOneWasConfirmed`. `DiskIdentityTest.aSpoolThatGoesBackWithItsLogIsNoticedWithNoWriterToTell` and `PutBackCopiesTest.theyDoNotLeadWithoutTheWriteThoughTheSpoolsWentBackToo` are expected to fail.
 
 ## Cost
 

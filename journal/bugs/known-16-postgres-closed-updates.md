@@ -23,10 +23,13 @@ The policy refuses a new row that it finds dead through the same function as the
 What is left cannot be fixed. With the agent down, a write reaches only the database, and a restore puts back the same bytes whether or not it was tried. The agent
 cannot tell those two runs apart, and one needs an event while the other must have none. So the answer is `CE003`, which claims no record, and the app's retry is audited.
 
+Also open, and outside that argument: a server with no connection to spare. A refusal then reaches the agent through sequences, which name a subject by its fence and serve only under a lease. A write to a closed database
+gets `CE003` and never has an event. No fix was tried.
+
 ## Test
 
 `ClosedWritesTest`, in which eight of nine cases failed without the fix. The ninth checks that reads leave no event.
-`OpenBugsTest.aRefusalThatNoAgentHasTakenOutlivesARestore` is expected to fail.
+`OpenBugsTest.aRefusalThatNoAgentHasTakenOutlivesARestore` and `aWriteToAClosedDatabaseWithNoConnectionToSpareIsAudited` are expected to fail.
 
 ## Cost
 

@@ -23,11 +23,11 @@ a right list for another company. The preview shows it, and it erases nobody unl
 The audit trail already wrote an invalid id as `invalid:` and its URL encoding. That is now the subject's name in requests too. The PostgreSQL connector
 turns it back at its edge, so the fence and the sweep compare the stored id, and indexes serve them. The API's refusal of the plain id says so.
 
-Still open: a name of over 128 characters, and an id outside ASCII in a database that is not `UTF8`, where a fence that cannot be stored would close it.
+Still open: a name of over 128 characters, the empty id, one that starts as the fence table's padding does, and an id outside ASCII in a database that is not `UTF8`, where a fence that cannot be stored would close it.
 
 ## Test
 
-The `kunde` rows of `SubjectFileTest`, and `InvalidIdsTest`, in which two tests are expected to fail.
+The `kunde` rows of `SubjectFileTest`, and `InvalidIdsTest`, in which three tests of this bug are expected to fail.
 
 ## Cost
 

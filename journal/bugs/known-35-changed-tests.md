@@ -59,12 +59,39 @@ A second reader, who wrote none of these, asked whether they excuse a lost hold,
 | `DamagedSourceTest`: a replica that is sent a damaged backup | Stricter. The replica must keep and serve its rows, and the old assertion remains for when the operator accepts the loss. |
 | `DamagedSourceTest`: a repair and its own damaged data | Two new cases, and nothing removed. Damaged data is kept only with `--from`. |
 
+### The changes after `d7c51eb0`
+
+A third reader, who wrote none of these, read every change to an existing test, fixture, mutant and model up to `6406ed40`, and the first reader's own.
+
+| Change | Verdict |
+|---|---|
+| The simulation's `AuditChecks`: one final event for each write | One accepted loss switched the rule off for the rest of the run. **Tightened:** a loss forgets only the events before it. The 500 seeds with three copies pass, 41 of them with a loss. |
+| Redis `PurgeTest`, the save at the start | On a slow machine it passed without the fix. **Tightened** by a case that needs no timing. |
+| `AuditChecks`: a write may be told its event twice. `RowChecks`: a resend's refusal is judged as of its first sending | Looser, and right, since a resend gets its first event. No two writes share an event, and an accepted resend is still judged as of its own sending. A resend that is refused afresh is judged more loosely than it need be. |
+| `ErasureRoutesTest`: 400 for an id outside ASCII | Right by the documented limit on ids. `InvalidIdsTest` erases the rows by the escaped name. |
+| `SignatureTest`, `ReplacedKeysTest`, `NotesTest`, `KeptFolderTest`, `ProofTest` | Stricter on forgeries. True documents that were never recorded are no longer accepted, which is known-28. |
+| `OpenBugsTest`, `ReorderedFencesTest`, `LostParentsTest` | Each removed case is plain elsewhere. `NulledJoinsTest` has the guest row that `LostParentsTest` now deletes. |
+| `RandomSourcesTest`, `DoubtsTest`, `RebuildTest`, `Timeline` | Stricter. No refusal is excused, and the hold is required. |
+| `SurvivingOrdersTest` compares the audit trail's lines | Sound. Those lines are what `verify` hashes, and a checkpoint must now sign them. |
+| `ManyKeysTest` | A tighter bound, but still arithmetic. No test measures a heap. |
+| `RefusalRules`, `CopiesCheckerTest`, `FourteenStoresTest`, `StoredWritesTest`, `DiskIdentityTest` | Stricter, or the same scene made plain. |
+| `RepairTest`, `WriteLogTest`, `RightsTest`, `StampFileTest`, `ManualLoop`, the other fixtures, the start-up model and four requoted mutants | They follow a new format, call or name, and lose no assertion. The mutants and the model were not run again. |
+| The script for a change of type | Stricter: five checks beside the exit code, by today's recipe. Not run again. |
+| The script for a lagging subscriber | The same verdicts. Only a printed line differs. Not run again. |
+| The first reader's changes | Each adds or tightens, except the rerun under `--erase-doubtful`, which is gone. |
+
 ### Tests that are expected to fail
 
 Each keeps its set-up outside the mark and asserts on a settled result, and none waits without a limit. Three in `OpenBugsTest` would have taken any wrong result or any
 `IOException` for their bug, and now say which. The README's line on recoveries had no test.
 
-Every line now has one, but a line that lists several cases tests only one. Untested are the other cases of known-10, 11, 12, 15, 16, 24, 25, 28 and 34, and the second chain of checkpoints.
+The third reader added marks for cases that had none: slow clearing (known-10), two of three copies (known-15), a node that has not heard from the authority (brk5-3), and the deleted rows of pg7-4.
+The test of an open writer waited only 1 ms, so it did not show that the writer mattered. It now waits for the pass to end.
+Four open cases had no README line, and now have one and a mark: the rests of pg7-3 and pg7-8, a `CE003` with no connection to spare, and two more ids of known-30.
+
+Still with no mark of their own are Redis's `Unknown` (known-16) and a repair of three copies (brk5-3). The marks of known-30 check one decision, on no real server.
+
+Two arguments claim too much. In known-16, Redis's app could keep a refusal and hand it to the agent later, unless it dies too. In known-10, the acknowledgement could wait: that is a cost, and no proof.
 
 ## Cause
 
@@ -76,8 +103,8 @@ The first table, and the marks below.
 
 ## Test
 
-Newly marked: `StoredWritesTest.norIsOneFromASenderThatCannotRestart` (known-8), and in `SurvivingOrdersTest`, `evenIfTheFirstRestoreHasSinceChangedTheStores` (ops3-6) and
-`aPauseThatOnlyTheStoresKnowOfIsKept` (recovery-limits). The ops3-6 test shows the changed registration, and does not run `verify`. A store tells a recovery nothing of a pause, so that fix must extend the fixture too.
+The first reader marked three tests, which are plain since their fixes: `StoredWritesTest.norIsOneFromASenderThatCannotRestart` (known-8), and in `SurvivingOrdersTest`, `evenIfTheFirstRestoreHasSinceChangedTheStores` (ops3-6) and
+`aPauseThatOnlyTheStoresKnowOfIsKept` (recovery-limits).
 
 ## Cost
 
@@ -88,4 +115,4 @@ Newly marked: `StoredWritesTest.norIsOneFromASenderThatCannotRestart` (known-8),
 A mixed batch with a sender got no rejection from the fake node, so the old `RoutingTest` scene could not simply be given one.
 
 `RandomSourcesTest` was run with 150 seeds, where CI runs 40. Seed 140 fails "no lifted hold returns", with or without the change above, and passes with `HoldMerge` from before the fix of ops3-7. One history lifted a hold, and erased and reopened the subject,
-while the other saved a request under that hold. The fix of ops3-7 keeps the hold on purpose there, and the random test's rule does not know of it. The rule was left as it is.
+while the other saved a request under that hold. The fix of ops3-7 keeps the hold on purpose there, and the random test's rule does not know of it. The rule has since gained `asksUnknownToTrunk`.

@@ -29,4 +29,5 @@ be shared. Not measured.
 
 ## What failed
 
-By reading, such a row that has also been deleted since has no newer version, and is still missed.
+Still open: such a row that has also been deleted since has no newer version, and is missed. `OpenBugsTest.anOlderSnapshotDoesNotReadASharedRowThatWasLockedUpdatedAndDeleted`
+shows it, and is expected to fail. No fix was tried.

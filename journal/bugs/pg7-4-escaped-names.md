@@ -21,7 +21,7 @@ The old fence was installed under the escaped text. In the second case two store
 ## Test
 
 `InvalidIdsTest.aFenceThatAnEarlierReleaseInstalledUnderTheEscapedNameHoldsAfterAttach`.
-`aStoredIdThatLooksLikeAnEscapedNameHasANameOfItsOwn` is expected to fail.
+`aStoredIdThatLooksLikeAnEscapedNameHasANameOfItsOwn` and `erasingSuchAnIdSparesTheSubjectWhoseNameItLooksLike` are expected to fail.
 
 ## Cost
 

@@ -27,5 +27,5 @@ None.
 
 ## What failed
 
-It is still a reading of text and no parser: by reading, `f(x, cenotaph_generation = 1)` in the branch that runs passes for an
-assignment.
+It is still a reading of text and no parser: `f(x, cenotaph_generation = 1)` in the branch that runs passes for an
+assignment. `OpenBugsTest.aComparisonInAMergeDoesNotStateAGeneration` shows it, and is expected to fail. No fix was tried.

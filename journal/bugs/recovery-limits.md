@@ -25,7 +25,7 @@ The developer of the new recovery, by reading, and two independent testers.
    `--erase-doubtful`. For a spared one the disk is replayed up to that command, and the rest is merged as a fork's is.
 2. The fences that the database has keep their positions, and the others follow them. Both orders end at the log's length.
 3. `SurvivingOrders` repeats every source's retirements, and each store's latest pause and limit. Each copy also saves the last that it has heard of
-   (`OrderMemory`), which stands if its version is above every disk's.
+   (`OrderMemory`), which stands if it is [later](brk7-2-recovery-undoes-a-later-pause.md) than every disk's.
 4. No log can extend both chains, so this cannot be fixed. The recovery's notes and its audit event now give the number and hash of
    the checkpoint at which the other chain ends.
 
@@ -38,7 +38,7 @@ The developer of the new recovery, by reading, and two independent testers.
 A recovery may need a second run with the operator's ruling, and one more working copy. Each install of fences in PostgreSQL takes two
 more statements. Neither was timed.
 
-A copy syncs one small file for each change of a pause or limit. [Reordered fences](reordered-fences.md) can still clash on a position.
+A copy syncs one small file for each change of a pause or limit.
 
 ## What failed
 

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Subjects whose stored ids are not valid ones, by their escaped names. */
 class InvalidIdsTest extends AttachedBank {
@@ -81,6 +82,14 @@ class InvalidIdsTest extends AttachedBank {
     expectedToFail("known-30", () -> assertThat(nameable).isTrue());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "padding 1"})
+  void anEmptyOneAndOneLikeTheFencesPaddingHaveNames(String stored) {
+    boolean nameable = new StoredIds(true).nameable(stored);
+
+    expectedToFail("known-30", () -> assertThat(nameable).isTrue());
+  }
+
   @Test
   void aFenceThatAnEarlierReleaseInstalledUnderTheEscapedNameHoldsAfterAttach() throws Exception {
     fence("invalid:two+words", 2);
@@ -97,6 +106,16 @@ class InvalidIdsTest extends AttachedBank {
     boolean nameable = new StoredIds(true).nameable("invalid:a+b");
 
     expectedToFail("pg7-4", () -> assertThat(nameable).isTrue());
+  }
+
+  @Test
+  void erasingSuchAnIdSparesTheSubjectWhoseNameItLooksLike() throws Exception {
+    sql(app, "INSERT INTO notes VALUES ('invalid:a+b'), ('a b')");
+    erase("invalid:a+b");
+    List<String> left = server.sql("SELECT customer FROM notes WHERE customer LIKE '%a_b'");
+
+    expectedToFail("pg7-4", () -> assertThat(left).contains("a b"));
+    assertThat(left).containsExactly("invalid:a+b");
   }
 
   @Test

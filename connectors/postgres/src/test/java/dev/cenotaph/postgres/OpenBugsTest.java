@@ -5,12 +5,15 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The right behaviour, where the README's known issues say that it is lacking. */
 class OpenBugsTest extends AttachedBank {
+  private static final String GIFTS = "SELECT concat(sender, '>', receiver) FROM gifts";
+
   @Test
   void aSharedRowDoesNotShowItsErasedOwnerDuringAFault() throws Exception {
     addGift();
@@ -69,6 +72,20 @@ class OpenBugsTest extends AttachedBank {
     List<String> events = refusals();
 
     expectedToFail("known-16", () -> assertThat(events).containsExactly("ann ERASED 2 1"));
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void aWriteToAClosedDatabaseWithNoConnectionToSpareIsAudited() throws Exception {
+    server.sql(
+        """
+        DO $$ BEGIN EXECUTE format('ALTER ROLE %I CONNECTION LIMIT 0', (SELECT role FROM cenotaph_link.login)); END $$""");
+    store.engine().revoke();
+    assertFails("CE003", app, "INSERT INTO notes VALUES ('bo')");
+    List<String> events = refusals();
+
+    expectedToFail("known-16", () -> assertThat(events).containsExactly("bo UNVERIFIED 1 1"));
+    assertThat(events).isEmpty();
   }
 
   @Test
@@ -78,15 +95,68 @@ class OpenBugsTest extends AttachedBank {
     List<String> seen = giftsOnceAnnIsErased(Duration.ofMinutes(1));
 
     expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
+    assertThat(seen).containsExactly("ann>bo");
+  }
+
+  @Test
+  void aSharedRowThatWaitsForAnOpenWriterDoesNotShowItsErasedOwner() throws Exception {
+    addGift();
+    sql(connect("app"), "BEGIN; INSERT INTO notes VALUES ('ann')");
+    List<String> seen = giftsOnceAnnIsErased(Duration.ofMinutes(1));
+
+    expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
+    assertThat(seen).containsExactly("ann>bo");
   }
 
   @Test
   void aSharedRowThatTakesLongToClearDoesNotShowItsErasedOwner() throws Exception {
     addGift();
-    sql(connect("app"), "BEGIN; INSERT INTO notes VALUES ('ann')");
-    List<String> seen = giftsOnceAnnIsErased(Duration.ofMillis(1));
+    server.sql(
+        """
+        CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END $$;
+        CREATE TRIGGER slow BEFORE UPDATE ON gifts FOR EACH ROW EXECUTE FUNCTION slow()""");
+    sql(connect("app"), "SELECT pg_advisory_lock(7)");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    List<String> seen = giftsOnceAnnIsErased(Duration.ofMillis(500));
 
     expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
+    assertThat(seen).containsExactly("ann>bo");
+  }
+
+  @Test
+  void anOlderSnapshotDoesNotReadASharedRowThatWasLockedUpdatedAndDeleted() throws Exception {
+    addGift();
+    Connection report = connect("app");
+    sql(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    sql(
+        app,
+        "BEGIN; SELECT FROM gifts FOR UPDATE; SAVEPOINT nested; UPDATE gifts SET receiver = receiver; COMMIT");
+    assertThat(giftsOnceAnnIsErased(Duration.ofMinutes(1))).containsExactly(">bo");
+    sql(app, "DELETE FROM gifts");
+    List<String> seen = sql(report, GIFTS);
+
+    expectedToFail("pg7-3", () -> assertThat(seen).doesNotContain("ann>bo"));
+  }
+
+  @Test
+  void aComparisonInAMergeDoesNotStateAGeneration() throws Exception {
+    erase("ann");
+    fence("ann", 3);
+    sql(app, "INSERT INTO accounts VALUES ('ann', 'new', 3)");
+    Throwable refusal =
+        catchThrowable(
+            () ->
+                sql(
+                    app,
+                    """
+                    MERGE INTO accounts USING (SELECT 1 AS seen) job ON customer = 'ann'
+                    WHEN MATCHED AND seen > 1 THEN UPDATE SET cenotaph_generation = seen
+                    WHEN MATCHED THEN UPDATE SET name = concat('stale ', cenotaph_generation = seen)"""));
+
+    expectedToFail("pg7-8", () -> assertThat(refusal).isNotNull());
+    assertThat(server.sql("SELECT name FROM accounts WHERE customer = 'ann'"))
+        .containsExactly("stale f");
   }
 
   private void addGift() throws Exception {
@@ -98,6 +168,6 @@ class OpenBugsTest extends AttachedBank {
   private List<String> giftsOnceAnnIsErased(Duration patience) throws Exception {
     fence("ann", 2);
     store.engine().conceal(patience);
-    return sql(app, "SELECT concat(sender, '>', receiver) FROM gifts");
+    return sql(app, GIFTS);
   }
 }

@@ -88,6 +88,19 @@ class PurgeTest extends CacheFixture {
   }
 
   @Test
+  void soAPurgeAsksAfterAResetWithNoKnownSave(@TempDir Path folder) throws Exception {
+    try (TestRedis reset = new TestRedis(folder, false)) {
+      reset.raw(Jedis::configResetStat);
+
+      try (RedisStore untold = reset.takeCharge()) {
+        assertThatIOException()
+            .isThrownBy(() -> purge(untold))
+            .withMessageContainingAll("counters were reset", "\"snapshot\"");
+      }
+    }
+  }
+
+  @Test
   void aPurgeAsksWhetherAServerThatLoadedWithoutAFileHasOne(@TempDir Path folder) throws Exception {
     try (TestRedis replica = new TestRedis(folder, false)) {
       replica.raw(redis -> redis.configSet("repl-diskless-load", "on-empty-db"));

@@ -5,6 +5,7 @@ import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -77,6 +78,19 @@ class PutBackCopiesTest {
     assertThat(primary.alerts()).contains("WRITES_LOST", "A writer knows");
     until(() -> !third.alerts().isEmpty());
     assertThat(third.alerts()).contains("WRITES_LOST", "This copy knows", "offset 6");
+  }
+
+  @Test
+  void theyDoNotLeadWithoutTheWriteThoughTheSpoolsWentBackToo() throws Exception {
+    startThePairOnOldDisks();
+    until(
+        () ->
+            pair.stream().anyMatch(TestNode::leads)
+                || shard.authority.state().getStoppedBecause().contains("had confirmed writes"));
+    String stopped = shard.authority.state().getStoppedBecause();
+
+    KnownBug.expectedToFail("known-15", () -> assertThat(stopped).contains("had confirmed writes"));
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
   }
 
   private void startThePairOnOldDisks() throws Exception {

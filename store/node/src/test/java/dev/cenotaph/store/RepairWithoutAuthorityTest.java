@@ -5,7 +5,9 @@ import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.StoreShards;
 import java.nio.file.Path;
@@ -68,8 +70,10 @@ class RepairWithoutAuthorityTest {
   }
 
   @Test
-  void itIsRefusedIfTheAuthorityHasNotAnsweredSince() {
-    assertThatThrownBy(() -> primary.repair(RepairOptions.NONE))
-        .hasMessageContaining("The authority does not say which replicas there are");
+  void itWorksThoughTheAuthorityHasNotAnsweredSince() {
+    Throwable refusal = catchThrowable(() -> primary.repair(RepairOptions.NONE));
+
+    KnownBug.expectedToFail("brk5-3", () -> assertThat(refusal).isNull());
+    assertThat(refusal).hasMessageContaining("The authority does not say which replicas there are");
   }
 }

@@ -181,6 +181,7 @@ class SurvivingTokensTest {
     Throwable refusal = catchThrowable(() -> tokens.operator("dpo's"));
 
     KnownBug.expectedToFail("known-25", () -> assertThat(refusal).isNull());
+    assertThat(refusal).hasMessageContaining("operator's token");
   }
 
   private void create(String name) {

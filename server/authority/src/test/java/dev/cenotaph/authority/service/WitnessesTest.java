@@ -77,6 +77,9 @@ class WitnessesTest extends AuthorityFixture {
     loop.pass(Duration.ofSeconds(3));
 
     KnownBug.expectedToFail("known-24", () -> assertThat(erasure).isCompleted());
+    assertThat(erasure).isNotDone();
+    enrol();
+    assertThat(erasure).isCompleted();
   }
 
   @Test
@@ -137,6 +140,7 @@ class WitnessesTest extends AuthorityFixture {
 
     assertThat(erasure).isDone();
     KnownBug.expectedToFail("known-25", () -> assertThat(erasure).isCompleted());
+    assertThatThrownBy(() -> answer(erasure)).hasMessageContaining("cenotaph recover");
   }
 
   @Test

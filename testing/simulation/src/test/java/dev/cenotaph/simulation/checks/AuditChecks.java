@@ -28,7 +28,6 @@ public final class AuditChecks {
   private final Map<EventId, Refusal> committed = new HashMap<>();
   private final Map<EventId, Verdict.Declined> told = new LinkedHashMap<>();
   private final Map<Row, EventId> finalEvents = new HashMap<>();
-  private boolean logWasLost;
 
   public AuditChecks(World world, RaftGroup auditGroup) {
     this.world = world;
@@ -70,7 +69,7 @@ public final class AuditChecks {
     if (event.getReason() != Reason.UNVERIFIED || refused.getNeverStored()) {
       EventId first = finalEvents.putIfAbsent(verdict.row(), id);
       world.require(
-          first == null || first.equals(id) || logWasLost,
+          first == null || first.equals(id),
           Promise.REFUSAL_IS_AUDITED,
           "%s has two events, %s and %s",
           verdict.row(),
@@ -81,7 +80,7 @@ public final class AuditChecks {
 
   /** The refusals that the shard had logged may be gone with its writes. */
   void acceptLoss() {
-    logWasLost = true;
+    finalEvents.clear();
   }
 
   /** Checks the whole log as an auditor lists it, and gives an event that has yet to reach it. */
