@@ -22,7 +22,7 @@ The standby still leaves alone an agent whose heartbeat moves. A store that is o
 ## Test
 
 `UnreadStoresTest`, with the mutant `recovery-skips-unread-stores`, and `ExternalRecoveryTest.oneOfTwoAgentsThatStandByReadsRedisForTheRecovery`.
-The tester's script passes with Redis and with PostgreSQL.
+The tester's script passes with Redis and with PostgreSQL. `UnreadStoresTest.orIfItsFencesMayBeOlderThanTheStores` is expected to fail.
 
 ## Cost
 

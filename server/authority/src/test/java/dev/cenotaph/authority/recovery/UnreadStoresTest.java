@@ -5,6 +5,7 @@ import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.PENDING;
 import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.FenceCopyReply.Reading;
 import java.util.ArrayList;
@@ -40,6 +41,13 @@ class UnreadStoresTest {
     overruled.add("first");
 
     assertThat(problems(agent("first", OUT_OF_REACH, 0))).isEmpty();
+  }
+
+  @Test
+  void orIfItsFencesMayBeOlderThanTheStores() {
+    List<String> problems = problems(agent("first", OUT_OF_REACH, 1));
+
+    KnownBug.expectedToFail("ops6-1", () -> assertThat(problems).isNotEmpty());
   }
 
   private List<String> problems(StoreCopy... agents) {
