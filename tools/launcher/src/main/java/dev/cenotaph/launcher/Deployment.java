@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,10 +58,7 @@ public final class Deployment {
         earlier != null || !Files.exists(KeysFile.in(dir)),
         "%s holds keys.json but no cluster.json; put that file back, or use another folder",
         dir);
-    checkArgument(
-        earlier == null || newKeys || Files.exists(KeysFile.in(dir)),
-        "%s has no keys.json; put it back, or give every node new keys with --new-keys",
-        dir);
+    KeysFile kept = earlier == null ? null : keptKeys(newKeys);
     before =
         earlier == null
             ? new ClusterMap(UUID.randomUUID().toString(), List.of(), List.of())
@@ -69,17 +67,43 @@ public final class Deployment {
     relays = new Relays(placement.topology(), placement.hosts());
     map = placement.after(before);
     tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
-    keys =
-        keys(
-            earlier == null || newKeys ? null : Json.read(KeysFile.in(dir), KeysFile.class),
-            earlier == null ? Secrets.token() : keptSealKey());
+    keys = keys(newKeys ? null : kept, earlier == null ? Secrets.token() : keptSealKey(kept));
   }
 
-  /** Even new keys keep it, or the authority would disbelieve what it told the stores before. */
-  private @Nullable String keptSealKey() {
-    return Files.exists(KeysFile.in(dir))
-        ? Json.read(KeysFile.in(dir), KeysFile.class).sealKey()
-        : null;
+  /** Null if the file is missing or damaged, and is to be replaced. */
+  private @Nullable KeysFile keptKeys(boolean newKeys) {
+    try {
+      return Json.read(KeysFile.in(dir), KeysFile.class);
+    } catch (IllegalArgumentException e) {
+      checkArgument(
+          newKeys,
+          "%s; put a sound copy back, or give every node new keys with --new-keys",
+          e.getMessage());
+      return null;
+    }
+  }
+
+  /**
+   * Even new keys keep it, or the authority would disbelieve what it told the stores before. Each
+   * authority node's bundle has a copy.
+   */
+  private @Nullable String keptSealKey(@Nullable KeysFile kept) {
+    if (kept != null) {
+      return kept.sealKey();
+    }
+    return placement.hosts().stream()
+        .flatMap(host -> before.authority().stream().flatMap(node -> bundledSealKey(host, node)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Stream<String> bundledSealKey(Host host, NodeSpec node) {
+    Path config = NodeFolder.of(bundleOf(host), node.name()).config();
+    try {
+      return Stream.ofNullable(Json.read(config, NodeConfig.class).sealKey());
+    } catch (IllegalArgumentException missingOrDamaged) {
+      return Stream.empty();
+    }
   }
 
   private KeysFile keys(@Nullable KeysFile earlier, @Nullable String sealKey) throws IOException {

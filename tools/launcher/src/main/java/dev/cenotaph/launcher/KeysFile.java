@@ -1,5 +1,7 @@
 package dev.cenotaph.launcher;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.cenotaph.protocol.Formats;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ record KeysFile(
 
   KeysFile {
     Formats.check(format, FORMAT);
+    checkArgument(ca != null && nodeTokens != null, "it needs \"ca\" and \"node_tokens\"");
   }
 
   static Path in(Path dir) {

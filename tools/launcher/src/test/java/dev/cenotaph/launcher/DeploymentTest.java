@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files that init writes. Nothing is started, so the addresses are never called. */
 class DeploymentTest {
@@ -107,7 +109,31 @@ class DeploymentTest {
 
     Files.delete(KeysFile.in(dir));
     init(TOPOLOGY, true);
+    assertThat(config("a.example", "authority-0").sealKey()).isEqualTo(key);
+
+    Files.delete(KeysFile.in(dir));
+    FileTrees.delete(dir.resolve("hosts"));
+    init(TOPOLOGY, true);
     assertThat(config("a.example", "authority-0").sealKey()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"format\": 1, \"ca\": {\"cer", "\0\0\0\0", "{\"format\": 1}"})
+  void newKeysReplaceADamagedKeysFileAndKeepTheSealKey(String damaged) throws IOException {
+    init(TOPOLOGY, false);
+    NodeConfig before = config("a.example", "authority-0");
+    Files.writeString(KeysFile.in(dir), damaged);
+    Files.writeString(dir.resolve("hosts/a.example/nodes/authority-0/node.json"), damaged);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> init(TOPOLOGY, false))
+        .withMessageContainingAll("keys.json", "--new-keys");
+    init(TOPOLOGY, true);
+    init(TOPOLOGY, false);
+
+    NodeConfig after = config("a.example", "authority-0");
+    assertThat(after.token()).isNotEqualTo(before.token());
+    assertThat(after.sealKey()).isNotNull().isEqualTo(before.sealKey());
   }
 
   @Test
