@@ -20,7 +20,8 @@ says to stop all before starting any, which needs no second try.
 
 ## Test
 
-`StartupGateTest.oneThatARecoveryFoundRunningNeitherLeavesNorTakesAParting`.
+`StartupGateTest.oneThatARecoveryFoundRunningNeitherLeavesNorTakesAParting` fails without the gate's rule, but passed when the recovery's survey
+no longer told the gate. `OldDiskTest.thoseThatARecoveryFoundRunningWaitThoughTheyAreRestartedInTurn` surveys and restarts real members, and fails then.
 
 ## Cost
 

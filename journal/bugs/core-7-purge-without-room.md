@@ -26,6 +26,7 @@ of its copy, and before it writes the indexes.
 
 `FailedWritesTest`, which checks the rule and not a full disk. `CompactorTest` gives a purge a figure for the free space, with the mutant
 `purge-fills-the-disk`, and so do `CollectorTest` and `AppendLogEngineTest`, with `log-purge-fills-the-disk`. The testers' scripts use a real one.
+A second reader took out the exception for a compaction, the look before each table file, the log's look and the shared check in `Room`, and saw each of the four tests fail.
 
 ## Cost
 

@@ -80,6 +80,17 @@ A third reader, who wrote none of these, read every change to an existing test, 
 | The script for a lagging subscriber | The same verdicts. Only a printed line differs. Not run again. |
 | The first reader's changes | Each adds or tightens, except the rerun under `--erase-doubtful`, which is gone. |
 
+### The third reader's own changes
+
+A fourth reader checked `9eb53668`, and found no test looser.
+
+| Change | Verdict |
+|---|---|
+| `OpenBugsTest`: an open writer, slow clearing, no connection to spare, a `MERGE` and a multixact | Each fails for its own reason. With only its trigger taken out, four report that the bug no longer shows, and the last gets its `40001`. |
+| Redis `PurgeTest`: a reset with no known save | It fails once the purge ignores the reset. |
+| `PutBackCopiesTest`, `RepairWithoutAuthorityTest`, `InvalidIdsTest`, `WitnessesTest`, `SurvivingTokensTest` | Only added checks. The refusal that became a mark keeps its assertion. The first two have a control beside them. |
+| `AuditChecks` | Stricter, by reading: the rule holds again after a loss. |
+
 ### Tests that are expected to fail
 
 Each keeps its set-up outside the mark and asserts on a settled result, and none waits without a limit. Three in `OpenBugsTest` would have taken any wrong result or any

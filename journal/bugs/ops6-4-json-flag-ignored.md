@@ -18,7 +18,7 @@ With the flag and no file, a certificate is one line, which still verifies. A ke
 
 ## Test
 
-`CenotaphTest.aCertificateAndAKeyAreEachOneLineOfJsonIfAsked`.
+`CenotaphTest.aCertificateAndAKeyAreEachOneLineOfJsonIfAsked`. With the flag ignored again, it fails on the certificate's number of lines.
 
 ## Cost
 

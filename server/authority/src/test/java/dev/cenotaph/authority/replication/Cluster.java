@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.recovery.SurvivorService;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -88,8 +89,9 @@ final class Cluster implements AutoCloseable {
       ListMachine fence = new ListMachine();
       ListMachine audit = new ListMachine();
       Replication replication = new Replication(config(member), fence, audit, snapshots);
-      Server rpc =
-          Servers.start(config(member), new Grants(grants), List.of(replication.service()));
+      var services =
+          List.of(replication.service(), new SurvivorService(config(member), replication));
+      Server rpc = Servers.start(config(member), new Grants(grants), services);
       running.put(member, new Node(replication, rpc, fence, audit));
       replication.start();
     }

@@ -3,9 +3,14 @@ package dev.cenotaph.authority.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.recovery.wire.SurveyRequest;
+import dev.cenotaph.authority.recovery.wire.SurvivorGrpc;
+import dev.cenotaph.protocol.rpc.Channels;
+import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +98,38 @@ class OldDiskTest {
       }
 
       assertThat(cluster.read(restarted)).containsExactly("X", "Y", "Z");
+    }
+  }
+
+  @Test
+  void thoseThatARecoveryFoundRunningWaitThoughTheyAreRestartedInTurn() throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.stop(0);
+      cluster.commit(1, "X");
+      assertThat(waitsForARecovery(cluster, 1)).isFalse();
+      assertThat(waitsForARecovery(cluster, 2)).isFalse();
+
+      for (int member = 1; member < 3; member++) {
+        cluster.stop(member);
+        cluster.start(member);
+        // Time for a parting to let it through its gate.
+        Thread.sleep(2000);
+      }
+
+      assertThat(waitsForARecovery(cluster, 1)).isTrue();
+      assertThat(waitsForARecovery(cluster, 2)).isTrue();
+    }
+  }
+
+  private static boolean waitsForARecovery(Cluster cluster, int member) throws Exception {
+    ManagedChannel channel = Channels.peer(cluster.config(0), cluster.config(member).self().rpc());
+    try {
+      return SurvivorGrpc.newBlockingStub(channel)
+          .withDeadlineAfter(1, TimeUnit.MINUTES)
+          .survey(SurveyRequest.getDefaultInstance())
+          .getWaiting();
+    } finally {
+      channel.shutdownNow();
     }
   }
 
