@@ -28,7 +28,8 @@ and the primary finish the repair later by itself. It was not built, because the
 ## Test
 
 `RepairWithoutAuthorityTest`. The tester's script, changed to start the replica before the authority goes down, failed before the fix. It now keeps all 30 rows.
-`ReplicaTest.andDoesSoWhileTheAuthorityIsDown` and `RepairWithoutAuthorityTest.itWorksThoughTheAuthorityHasNotAnsweredSince` are expected to fail.
+`ReplicaTest.andDoesSoWhileTheAuthorityIsDown`, `RepairWithoutAuthorityTest.itWorksThoughTheAuthorityHasNotAnsweredSince` and, for three copies,
+`StoppedShardTest.aRepairWorksWhileTheAuthorityIsDown` are expected to fail.
 
 ## Cost
 

@@ -147,7 +147,7 @@ final class ScriptedFencing implements Fencing, Gate {
 
   @Override
   public CompletableFuture<Void> recordLoss() {
-    return CompletableFuture.completedFuture(null);
+    return record.reachable ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
   }
 
   @Override

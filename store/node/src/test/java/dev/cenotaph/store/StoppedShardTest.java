@@ -7,9 +7,11 @@ import static dev.cenotaph.store.TestNode.until;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -77,6 +79,24 @@ class StoppedShardTest {
     shard.awaitInSync(3);
     until(() -> second.count("ann") == 11);
     assertThat(keysSetAside(second)).isEqualTo(keys(0, 15));
+  }
+
+  @Test
+  void aRepairWorksWhileTheAuthorityIsDown() throws Exception {
+    shard.close();
+    first.loseDisk();
+    second.loseDisk();
+    shard.start(first, second, third);
+    shard.awaitStopped();
+    third.record.reachable = false;
+
+    Throwable refusal = catchThrowable(() -> acceptLoss(third));
+
+    KnownBug.expectedToFail("brk5-3", () -> assertThat(refusal).isNull());
+    assertThat(refusal).hasMessageContaining("The authority has not recorded the loss");
+    third.record.reachable = true;
+    acceptLoss(third);
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
   }
 
   @Test
