@@ -22,7 +22,12 @@ issued it and rotated the key were over five minutes apart.
 
 So a date no longer decides. The digest of each certificate, audit export and lone checkpoint is committed to the audit group before the document is handed out, and the key file lists the digests of a
 replaced key (`SignedRecords`). A document that a rotation overtakes is signed again. Only the first key that is not marked as replaced vouches for anything else.
-A key file from 0.2.0 marks no key, and auditors' archives rest on such files. With one, a document by any key but the first is called `UNCONFIRMED`, and the exit code stays 0. The upgrade's `rotate-key` ends that.
+
+That left two wrong answers. `verify` rejected a true document with no record as if it were forged, and with a key file from 0.2.0 it exited with 0 for a forgery.
+Nothing can tell those two documents apart, so both now get a third answer, `UNCONFIRMED`, with exit code 8. An export gets it only after every other check has passed.
+
+Still open: a document whose key was made wholly in history that a recovery lost gets exit code 1 from the new key file. A document holds only its key's id, so there is no signature to check.
+To `verify` it is the same as one whose `key_id` was edited, for which the manual promises 1. The message names the older key file, which verifies it.
 
 An export's header has the SHA-256 of its checkpoints' lines, so a thief cannot sign one of those again with another time. A key file lists 250,000 digests at most. All are stored, and `public-key --for` fetches a file with the one that is wanted.
 
@@ -30,10 +35,12 @@ An export's header has the SHA-256 of its checkpoints' lines, so a thief cannot 
 
 `AuthorityBackupTest.aBackupHoldsNoPrivateKey` and `SignatureTest.aReplacedKeyVouchesOnlyForWhatIsListedWithIt`. `ReplacedKeysTest` takes the real key from a running authority, and forges with it.
 It also fetches a certificate and the key file with over 250,000 digests on record. `NotesTest` covers the merge in a recovery.
+`ProofTest` and `KeptFolderTest` check exit code 8. `ReplacedKeysTest.norIsOneWhoseKeyARecoveryLost` is expected to fail.
 
 ## Cost
 
-A true document is rejected by a newer key file if 0.2.0 issued it or a recovery lost its record, because it then looks just like a forgery. The message says to fetch it again, and an older key file still verifies it.
+A true document by a replaced key is unconfirmed if 0.2.0 issued it or a recovery lost its record. A script that checks an archive of those gets 8 where 0.2.0 gave 0, so the changelog has an upgrade step.
+`KeptFolderTest` asserted that 0. It now asserts 8, and 0 with a file that holds only the certificate's key.
 
 Fetching a certificate or a checkpoint is a write to the audit group, whose format is 2, and its digest is kept for good. The key file grows by 33 bytes for each document, up to 8 MB. An export reads its checkpoints twice.
 
@@ -46,3 +53,7 @@ The first version took the time from the rotation's audit event, so old logs rep
 The second fell back on the date wherever a list might be incomplete, to spare true certificates. That let backdated forgeries pass after every recovery.
 
 The third rejected a 0.2.0 certificate with the key file that was saved beside it, which `KeptFolderTest` forbids.
+
+The fourth printed `UNCONFIRMED` for it but exited with 0, which a script takes for proof.
+
+Calling an unknown key unconfirmed was rejected on paper: anyone could then make an unconfirmed document, with no theft.

@@ -80,15 +80,19 @@ public final class ExportCheck {
   public static Result verify(InputStream export, KeyRing keys, @Nullable Point witness)
       throws IOException {
     ExportCheck check = new ExportCheck(export, keys, witness);
+    Result result;
     try {
-      return check.whole();
+      result = check.whole();
     } catch (NotProvenException e) {
       throw new NotProvenException("line " + check.lines.number() + ": " + e.getMessage());
     }
+    // Last, so that an export which was changed is never merely unconfirmed.
+    keys.confirm(result.header);
+    return result;
   }
 
   private Result whole() throws IOException {
-    JsonNode header = keys.verify(line(), DocumentType.AUDIT_EXPORT);
+    JsonNode header = keys.signed(line(), DocumentType.AUDIT_EXPORT);
     Point end = Point.of(header);
     Point at = pass(Point.of(header.path("after")));
     JsonNode last = header;

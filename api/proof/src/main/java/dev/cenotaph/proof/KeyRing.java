@@ -130,24 +130,19 @@ public final class KeyRing {
     return pem.toString();
   }
 
-  /**
-   * Gives the document if the cluster issued it, and as one of these types. A key file of 0.2.0 or
-   * earlier marks no key and lists nothing, so with one of those see {@link #confirms} too.
-   */
+  /** Gives the document if the cluster issued it, and as one of these types. */
   public JsonNode verify(byte[] json, DocumentType... documentTypes) {
     JsonNode document = signed(json, documentTypes);
-    if (!confirms(document) && !(replacedAt.isEmpty() && issued.isEmpty())) {
-      throw new NotProvenException(
-          "its key was replaced, and the key file has no record of issuing it, so it may be forged."
-              + " Fetch it again, or fetch the keys with \"cenotaph public-key --for FILE\"");
-    }
+    confirm(document);
     return document;
   }
 
-  /** Whether a signed document is by the key that signs now, or is listed. */
-  public boolean confirms(JsonNode document) {
-    String keyId = document.path("key_id").asText();
-    return keyId.equals(current) || issued.containsEntry(keyId, digest(document));
+  /** Throws {@link UnconfirmedException} unless it is by the key that signs now, or is listed. */
+  void confirm(JsonNode signed) {
+    String keyId = signed.path("key_id").asText();
+    if (!keyId.equals(current) && !issued.containsEntry(keyId, digest(signed))) {
+      throw new UnconfirmedException();
+    }
   }
 
   /** Checks only the signature, for a document that something else vouches for. */
@@ -183,7 +178,8 @@ public final class KeyRing {
     PublicKey key = byId.get(document.path("key_id").asText());
     checkArgument(
         key != null,
-        "its key, %s, is not in the key file; after a rotation, fetch the public key again",
+        "its key, %s, is not in the key file, so its signature cannot be checked. After a rotation,"
+            + " fetch the public key again. If a recovery lost that key, use the key file from before",
         document.get("key_id"));
     String text = document.path("signature").asText();
     byte[] claimed = Base64.getDecoder().decode(text);

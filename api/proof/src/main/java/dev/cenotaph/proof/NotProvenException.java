@@ -1,7 +1,7 @@
 package dev.cenotaph.proof;
 
-/** A document is not what a key of the cluster signed. The message says how. */
-public final class NotProvenException extends RuntimeException {
+/** A document is not shown to be one that the cluster issued. The message says why. */
+public sealed class NotProvenException extends RuntimeException permits UnconfirmedException {
   public NotProvenException(String why) {
     super(why);
   }

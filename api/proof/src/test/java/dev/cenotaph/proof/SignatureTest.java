@@ -65,10 +65,11 @@ class SignatureTest {
         KeyRing.fromPem(
             new KeyRing(List.of(Signer.generate().publicKey(), signer.publicKey())).toPem());
 
-    JsonNode document = ring.verify(issued("2026-01-01T00:00:00Z"), DocumentType.CERTIFICATE);
+    byte[] document = issued("2026-01-01T00:00:00Z");
 
-    assertThat(ring.confirms(document)).isFalse();
-    assertThat(keys.confirms(document)).isTrue();
+    assertThatThrownBy(() -> ring.verify(document, DocumentType.CERTIFICATE))
+        .isInstanceOf(UnconfirmedException.class);
+    assertThat(keys.verify(document, DocumentType.CERTIFICATE)).isNotEmpty();
   }
 
   private byte[] issued(String at) {
@@ -129,6 +130,7 @@ class SignatureTest {
   }
 
   private void assertRejected(String text) {
-    assertThatThrownBy(() -> verify(text), "%s", text).isInstanceOf(NotProvenException.class);
+    assertThatThrownBy(() -> verify(text), "%s", text)
+        .isExactlyInstanceOf(NotProvenException.class);
   }
 }

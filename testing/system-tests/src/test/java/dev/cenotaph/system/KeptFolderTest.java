@@ -157,12 +157,17 @@ class KeptFolderTest {
         desk.resolve("new.json"), cluster.look("/v1/erasures/5/certificate").expect(200).body());
     Files.writeString(
         desk.resolve("new.jsonl"), cluster.look("/v1/audit/export").expect(200).body());
-    for (String document : List.of("certificate.json", "audit.jsonl", "new.json")) {
+    for (String document : List.of("audit.jsonl", "new.json")) {
       Run.cenotaph(desk, List.of("verify", document, "--key", "key.pem")).expect(0);
     }
     assertThat(
-            Run.cenotaph(desk, List.of("verify", "certificate.json", "--key", "key.pem")).expect(0))
-        .startsWith("UNCONFIRMED certificate");
+            Run.cenotaph(desk, List.of("verify", "certificate.json", "--key", "key.pem")).expect(8))
+        .contains("UNCONFIRMED");
+    String keys = Files.readString(desk.resolve("key.pem"));
+    Files.writeString(desk.resolve("old.pem"), keys.substring(keys.lastIndexOf("-----BEGIN")));
+    assertThat(
+            Run.cenotaph(desk, List.of("verify", "certificate.json", "--key", "old.pem")).expect(0))
+        .startsWith("Valid certificate");
     Run.cenotaph(
             desk,
             List.of("verify", "new.jsonl", "--key", "key.pem", "--extends", "checkpoint.json"))

@@ -93,7 +93,9 @@ class ProofTest extends SharedCluster {
     operate("public-key", "--for", desk.resolve("checkpoint.json").toString(), "-o", "one.pem")
         .expect(0);
     assertThat(verify("checkpoint.json", "one.pem").expect(0)).startsWith("Valid checkpoint");
-    assertThat(verify("old.json", "one.pem").expect(1)).contains("no record");
+    assertThat(verify("old.json", "one.pem").expect(8)).contains("UNCONFIRMED", "no record");
+    assertThat(verify("old.json", "one.pem", "--json").expect(8))
+        .contains("\"valid\":false,\"unconfirmed\":true");
     assertThat(desk.resolve("audit.jsonl"))
         .content()
         .contains("subject_exported", "subject_reopened", "key_rotated", "store_registered");

@@ -62,7 +62,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "4:Refused by the cluster, or not confirmed at the prompt",
       "5:The cluster did not answer; asking again is safe",
       "6:A request is saved but not erased, because of a legal hold",
-      "7:An erasure has done all that it may for now, and a store keeps some rows until they fall due"
+      "7:An erasure has done all that it may for now, and a store keeps some rows until they fall due",
+      "8:A document is rightly signed by a replaced key, and may be true or forged"
     },
     footer = {
       "%nExamples:",

@@ -15,7 +15,9 @@ import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
+import dev.cenotaph.proof.NotProvenException;
 import dev.cenotaph.proof.Signer;
+import dev.cenotaph.proof.UnconfirmedException;
 import dev.cenotaph.protocol.Json;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -89,17 +91,44 @@ class ReplacedKeysTest extends ApiTest {
 
     Throwable objection = catchThrowable(() -> verify(issuedByAnEarlierRelease, keys));
 
-    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNull());
+    assertThat(objection).isInstanceOf(UnconfirmedException.class);
   }
 
   @Test
-  void evenByAKeyFileOfThatRelease() {
+  void norIsOneWhoseKeyARecoveryLost() throws Exception {
+    ObjectNode body = certificate.deepCopy();
+    JsonNode issuedInLostHistory =
+        Signer.generate().sign(DocumentType.CERTIFICATE, body.without("signature"));
+    api.audit.submit(FreshKey.after(1, "recovery").note()).join();
+    KeyRing keys = keys("");
+
+    Throwable objection = catchThrowable(() -> verify(issuedInLostHistory, keys));
+
+    assertThat(objection).hasMessageContaining("use the key file from before");
+    KnownBug.expectedToFail(
+        "known-28", () -> assertThat(objection).isInstanceOf(UnconfirmedException.class));
+  }
+
+  @Test
+  void anUnconfirmedExportThatWasChangedIsRejected() throws Exception {
+    String export = api.get("/v1/audit/export").text();
+    String changed = export.replace("\"ann\"", "\"bob\"");
+    KeyRing keys = new KeyRing(List.of(Signer.generate().publicKey(), stolen.publicKey()));
+
+    assertThatThrownBy(() -> ExportCheck.verify(stream(export), keys, null))
+        .isInstanceOf(UnconfirmedException.class);
+    assertThatThrownBy(() -> ExportCheck.verify(stream(changed), keys, null))
+        .isExactlyInstanceOf(NotProvenException.class);
+  }
+
+  @Test
+  void aKeyFileOfAnEarlierReleasePassesNoForgery() {
     byte[] forged = forged(certificate).toString().getBytes(UTF_8);
     KeyRing keys = new KeyRing(List.of(Signer.generate().publicKey(), stolen.publicKey()));
 
     Throwable objection = catchThrowable(() -> keys.verify(forged, DocumentType.CERTIFICATE));
 
-    KnownBug.expectedToFail("known-28", () -> assertThat(objection).isNotNull());
+    assertThat(objection).isInstanceOf(UnconfirmedException.class);
   }
 
   @Test

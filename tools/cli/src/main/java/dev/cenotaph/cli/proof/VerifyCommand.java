@@ -10,6 +10,7 @@ import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.NotProvenException;
+import dev.cenotaph.proof.UnconfirmedException;
 import dev.cenotaph.protocol.Json;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
@@ -31,7 +32,8 @@ import picocli.CommandLine.Spec;
     name = "verify",
     description = {
       "Check a certificate, a checkpoint or an audit export, with no cluster.",
-      "Exits with 1 if anything in it was changed, or a replaced key signed it off the record."
+      "Exits with 1 if anything in it was changed, or its key is not in the key file.",
+      "Exits with 8 if a replaced key signed it off the record, so that it may be true or forged."
     },
     sortOptions = false,
     footerHeading = "%nExamples:%n",
@@ -42,9 +44,6 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class VerifyCommand implements Callable<Integer> {
   static final int MAX_DOCUMENT_BYTES = 32 << 20;
-  private static final String UNCONFIRMED =
-      "The signature is right, but its key was replaced, and this key file cannot show that the"
-          + " cluster issued it. Run \"cenotaph rotate-key\", and fetch both again.";
 
   @Spec CommandSpec spec;
 
@@ -67,12 +66,10 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the result as one line of JSON.")
   boolean json;
 
-  private record Verdict(boolean valid, boolean confirmed, @Nullable String type, String detail) {
+  private record Verdict(boolean valid, boolean unconfirmed, @Nullable String type, String detail) {
     /** For a document that has passed. The text begins with what kind it is. */
-    static Verdict of(JsonNode document, KeyRing keys, String text) {
-      boolean confirmed = keys.confirms(document);
-      String detail = confirmed ? "Valid " + text : "UNCONFIRMED " + text + "\n" + UNCONFIRMED;
-      return new Verdict(true, confirmed, document.path("type").asText(), detail);
+    static Verdict of(JsonNode document, String text) {
+      return new Verdict(true, false, document.path("type").asText(), "Valid " + text);
     }
   }
 
@@ -83,10 +80,13 @@ public final class VerifyCommand implements Callable<Integer> {
       report(check(in, KeyRing.fromPem(new String(whole(key), ISO_8859_1))));
       return 0;
     } catch (NotProvenException e) {
+      boolean unconfirmed = e instanceof UnconfirmedException;
       if (json) {
-        report(new Verdict(false, false, null, String.valueOf(e.getMessage())));
+        report(new Verdict(false, unconfirmed, null, String.valueOf(e.getMessage())));
       }
-      throw new Failure(Failure.Kind.FAILED, file + " is REJECTED: " + e.getMessage());
+      throw unconfirmed
+          ? new Failure(Failure.Kind.UNCONFIRMED, file + " is UNCONFIRMED: " + e.getMessage())
+          : new Failure(Failure.Kind.FAILED, file + " is REJECTED: " + e.getMessage());
     }
   }
 
@@ -100,9 +100,7 @@ public final class VerifyCommand implements Callable<Integer> {
     if (type.equals(DocumentType.CHECKPOINT.type)) {
       String text = "checkpoint %s, made at %s. It is not a certificate.";
       return Verdict.of(
-          document,
-          keys,
-          text.formatted(document.path("checkpoint"), document.path("at").asText()));
+          document, text.formatted(document.path("checkpoint"), document.path("at").asText()));
     }
     CertificateWords words = new CertificateWords(document);
     List<String> lines = new ArrayList<>();
@@ -113,7 +111,7 @@ public final class VerifyCommand implements Callable<Integer> {
     lines.addAll(words.coverage());
     lines.addAll(words.since());
     lines.addAll(words.backups());
-    return Verdict.of(document, keys, String.join("\n", lines));
+    return Verdict.of(document, String.join("\n", lines));
   }
 
   private Verdict checkExport(InputStream in, KeyRing keys) throws IOException {
@@ -130,7 +128,6 @@ public final class VerifyCommand implements Callable<Integer> {
     long after = header.path("after").path("checkpoint").asLong();
     return Verdict.of(
         header,
-        keys,
         "audit export, made at %s: %d entries from %s to checkpoint %s, with no gap or change."
             .formatted(
                 header.path("at").asText(),

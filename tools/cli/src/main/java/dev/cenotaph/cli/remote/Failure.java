@@ -21,7 +21,8 @@ public final class Failure extends RuntimeException {
     REFUSED(4),
     UNAVAILABLE(5),
     HELD(6),
-    RETAINED(7);
+    RETAINED(7),
+    UNCONFIRMED(8);
 
     public final int exitCode;
 
