@@ -26,17 +26,19 @@ The checker now excuses a resend's event only if it is `Unverified`.
 
 - A node that is starting cannot log a refusal, since its log may be an old one, and a record would make it look longer.
 - The 0.2.0 client would resend a repeated `Unverified` until its deadline, and then report `Unknown`. Its write is accepted instead.
+- The 0.2.0 client names an event after the node that answered. When a new primary answers a resend with the old one's event, the boot id and sequence are right and the node is wrong (brk9-3, found by an independent tester).
+  That client reads no field that could say so. A new event would be a second one, and turning the resend away would make a definite refusal `Unknown`, so neither was built.
 - A shard remembers 32,768 unsettled refusals.
 
 ## Test
 
 `CopiesCheckerTest.oneWriteDoesNotExplainMoreRefusalsThanItHadSendings`, `WritesTest.aResendThatWillNeverBeStoredEndsWithItsFirstEvent`, `FourteenStoresTest.aRefusedWriteThatIsSentAgainHasOneEvent` and
-`RefusedAgainTest`, whose last three are expected to fail. The simulation with three copies checks that no write is told two events, with the mutant `resend-is-judged-afresh`.
+`RefusedAgainTest`, whose last four are expected to fail. The simulation with three copies checks that no write is told two events, with the mutant `resend-is-judged-afresh`.
 
 ## Cost
 
 A sender's refusal waits for a sync of the log, and takes about 70 bytes there. So it hangs if the log's disk does. A write that was `Unverified` and then resent reaches the app as `Unverified`,
-where it could have been accepted. An event of another node that has to be spooled again is not copied to a second spool. The bench's history has format 3. One of format 2 is judged as before.
+where it could have been accepted. The bench's history has format 3. One of format 2 is judged as before.
 
 ## What failed
 

@@ -80,7 +80,7 @@ public final class LiveSpool implements AutoCloseable {
   public CompletableFuture<Void> keep(List<RefusalBatch> batches) {
     return CompletableFuture.runAsync(
         () -> {
-          batches.forEach(spool::keep);
+          batches.forEach(batch -> spool.keep(batch.toBuilder().clearAnsweredAgain().build()));
           shipper.ship();
         },
         loop);

@@ -64,7 +64,9 @@ public final class StoreServer {
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());
       services.add(api.service());
-      services.add(new SpoolService(store.spec().name(), spool));
+      services.add(
+          new SpoolService(
+              store.spec().name(), name -> store.peers().node(name).isPresent(), spool));
       FenceCopyService.Copies participants =
           () -> store.copies().stream().map(copy -> newest.get(copy.shard())).toList();
       services.add(FenceCopyService.ofCopies(node.config().cluster(), node.grants(), participants));

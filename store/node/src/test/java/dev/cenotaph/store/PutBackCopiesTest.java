@@ -33,6 +33,9 @@ class PutBackCopiesTest {
     third = shard.followers().get(1);
     first.put("ann", 0, 5);
     shard.nodes.forEach(node -> node.awaitCaughtUpWith(first));
+    for (TestNode node : pair) {
+      node.store().backup().get();
+    }
     shard.nodes.forEach(node -> node.record.reachable = false);
     pair.forEach(node -> node.snapshot(dir.resolve("old-" + node.name())));
     first.put("ann", 5, 6);
@@ -55,11 +58,25 @@ class PutBackCopiesTest {
 
   @Test
   void aSpoolThatStayedKeepsThemFromLeadingAndTheThirdCopyBringsTheWriteBack() throws Exception {
-    for (TestNode node : pair) {
-      TestNode.copy(node.layout().auditSpool(), dir.resolve("old-" + node.name()).resolve("spool"));
-    }
+    letTheSpoolsStay();
     startThePairOnOldDisks();
     assertThat(shard.awaitStopped()).contains("had confirmed writes up to offset 6");
+
+    shard.start(third);
+
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 6));
+  }
+
+  @Test
+  void theSpoolStillKeepsThemFromLeadingAfterASecondRestart() throws Exception {
+    letTheSpoolsStay();
+    startThePairOnOldDisks();
+    shard.awaitStopped();
+    for (TestNode node : pair) {
+      node.close();
+      shard.start(node);
+      assertThat(node.store().confirmed()).isEqualTo(told);
+    }
 
     shard.start(third);
 
@@ -91,6 +108,12 @@ class PutBackCopiesTest {
 
     KnownBug.expectedToFail("known-15", () -> assertThat(stopped).contains("had confirmed writes"));
     assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
+  private void letTheSpoolsStay() throws Exception {
+    for (TestNode node : pair) {
+      TestNode.copy(node.layout().auditSpool(), dir.resolve("old-" + node.name()).resolve("spool"));
+    }
   }
 
   private void startThePairOnOldDisks() throws Exception {

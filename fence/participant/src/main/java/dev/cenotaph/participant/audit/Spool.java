@@ -65,9 +65,11 @@ public final class Spool implements AutoCloseable {
     return end - file.start();
   }
 
-  /** Saves events as this node's. */
+  /** Saves events that this node answers for. They are its own, unless they name another node. */
   public void add(RefusalBatch events) {
-    keep(fromThisNode(events.toBuilder()));
+    boolean own = events.getNode().isEmpty() || events.getNode().equals(identity.node());
+    keep(
+        own ? fromThisNode(events.toBuilder()) : events.toBuilder().setAnsweredAgain(true).build());
   }
 
   /** Saves events under the name of the node that they give. */
@@ -103,7 +105,7 @@ public final class Spool implements AutoCloseable {
     return base + next >= mark;
   }
 
-  /** The next of this node's refusals that are not shipped yet, in one batch for each boot id. */
+  /** The next unshipped refusals that this node answers for, in one batch for each boot id. */
   Stretch ownRefusalsAfter(long mark) throws IOException {
     Map<Long, RefusalBatch.Builder> byBoot = new LinkedHashMap<>();
     long at = Math.max(next, mark - base);
@@ -113,14 +115,17 @@ public final class Spool implements AutoCloseable {
       if (entry != null && !entry.damaged()) {
         RefusalBatch batch = RefusalBatch.parseFrom(entry.bytes());
         events += batch.getRefusalsCount();
-        if (batch.getNode().equals(identity.node()) && batch.getRefusalsCount() > 0) {
+        if ((batch.getNode().equals(identity.node()) || batch.getAnsweredAgain())
+            && batch.getRefusalsCount() > 0) {
           byBoot
-              .computeIfAbsent(batch.getBootId(), id -> RefusalBatch.newBuilder().setBootId(id))
+              .computeIfAbsent(
+                  batch.getBootId(), id -> batch.toBuilder().clearRefusals().clearActions())
               .addAllRefusals(batch.getRefusalsList());
         }
       }
     }
-    return new Stretch(byBoot.values().stream().map(this::fromThisNode).toList(), base + at);
+    return new Stretch(
+        byBoot.values().stream().map(RefusalBatch.Builder::build).toList(), base + at);
   }
 
   /** Passes over the batch that {@link #oldest} gave last. */

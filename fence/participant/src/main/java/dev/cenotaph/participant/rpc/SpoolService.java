@@ -14,14 +14,17 @@ import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.SpoolsGrpc;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.function.Predicate;
 
 /** Keeps the refusals of the store's other nodes while they cannot reach the authority. */
 public final class SpoolService extends SpoolsGrpc.SpoolsImplBase {
   private final String store;
+  private final Predicate<String> isNodeOfStore;
   private final LiveSpool spool;
 
-  public SpoolService(String store, LiveSpool spool) {
+  public SpoolService(String store, Predicate<String> isNodeOfStore, LiveSpool spool) {
     this.store = store;
+    this.isNodeOfStore = isNodeOfStore;
     this.spool = spool;
   }
 
@@ -30,9 +33,7 @@ public final class SpoolService extends SpoolsGrpc.SpoolsImplBase {
   public void keep(KeepRequest request, StreamObserver<KeepReply> reply) {
     String caller = Callers.require(Role.NODE).name();
     if (!StoreSpec.storeOfNode(caller).equals(store)
-        || request.getBatchesList().stream()
-            .anyMatch(
-                batch -> !batch.getStore().equals(store) || !batch.getNode().equals(caller))) {
+        || !request.getBatchesList().stream().allMatch(batch -> answersFor(caller, batch))) {
       throw Status.PERMISSION_DENIED
           .withDescription("This node keeps only the own refusals of the nodes of " + store)
           .asRuntimeException();
@@ -50,5 +51,11 @@ public final class SpoolService extends SpoolsGrpc.SpoolsImplBase {
         spool.keep(request.getBatchesList()).thenApply(kept -> KeepReply.getDefaultInstance()),
         reply,
         error -> Status.UNAVAILABLE.withDescription(error.toString()));
+  }
+
+  private boolean answersFor(String caller, RefusalBatch batch) {
+    return batch.getStore().equals(store)
+        && (batch.getNode().equals(caller)
+            || (batch.getAnsweredAgain() && isNodeOfStore.test(batch.getNode())));
   }
 }

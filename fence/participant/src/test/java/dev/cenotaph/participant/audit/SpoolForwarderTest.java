@@ -86,6 +86,19 @@ class SpoolForwarderTest implements SpoolPeers {
     assertThat(kept).singleElement().asString().endsWith("cyd");
   }
 
+  @Test
+  void anotherNodesEventThatThisOneAnswersWithKeepsItsNameAndIsSentToo() throws IOException {
+    spool.add(batch("ann").setNode("ledger-2").build());
+    forwarder.forward();
+    loop.pass(Duration.ofSeconds(1));
+
+    assertThat(spool.oldest().orElseThrow().getNode()).isEqualTo("ledger-2");
+    assertThat(spool.ownRefusalsAfter(0).batches())
+        .extracting(RefusalBatch::getNode)
+        .containsExactly("ledger-2");
+    assertThat(kept).containsExactly("ledger-1 ann");
+  }
+
   private void refuse(String subject) {
     spool.add(batch(subject).build());
     forwarder.afterCopy(() -> answered.add(subject + " after " + kept.size() + " kept"));

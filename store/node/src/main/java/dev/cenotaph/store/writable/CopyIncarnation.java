@@ -80,8 +80,8 @@ final class CopyIncarnation implements CopyHost, Closeable {
     replicas = new KnownReplicas(context);
     records = recovered instanceof Recovery.Ready ready ? ready.log() : null;
     confirmed = new ConfirmedMark(context.layout().auditSpool(), context.identity().shard());
-    if (records != null) {
-      records.onCommit(this::committed);
+    if (recovered instanceof Recovery.Ready ready) {
+      ready.log().onCommit(mark -> committed(ready.log().lineage(), mark));
     }
     LogEnvironment env =
         threads.environment(context.tuning().segmentBytes(), context.logSyncNanos());
@@ -101,12 +101,16 @@ final class CopyIncarnation implements CopyHost, Closeable {
     log.start(new CopyLog.Links(store, registry, shard, link, this));
   }
 
-  private void committed(LogMark mark) {
+  /** A start commits the log again from its data on, so only an alert lets the mark go back. */
+  private void committed(Lineage lineage, LogMark mark) {
     LogMark before = confirmed.get();
-    if (before.getEpochId() != mark.getEpochId() || before.getOffset() > mark.getOffset()) {
-      recall(before, "This copy");
+    boolean behind = before.getOffset() > mark.getOffset();
+    if (behind || before.getEpochId() != mark.getEpochId()) {
+      alertIfDropped(lineage, before, "This copy");
     }
-    confirmed.set(mark);
+    if (!behind || lineage.dropped(before)) {
+      confirmed.set(mark);
+    }
   }
 
   /** How far the log is known to be committed. */

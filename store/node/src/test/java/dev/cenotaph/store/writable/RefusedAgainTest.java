@@ -96,6 +96,17 @@ class RefusedAgainTest {
     KnownBug.expectedToFail("known-34", () -> assertThat(noSecondEvent).isTrue());
   }
 
+  /** The 0.2.0 client names an event after the node that answered, whatever the answer says. */
+  @Test
+  void aSenderThatCannotRestartIsToldOnlyOfTheAnsweringNodesEvents() {
+    Sender old = SENDER.toBuilder().setRestarts(false).build();
+    repeats.refuse(write(old, 1), event(ERASED).toBuilder().setNode("former-primary").build());
+
+    Refused again = repeats.refusedBefore(write(old, 1), ERASED);
+    String node = again == null ? null : again.getNode();
+    KnownBug.expectedToFail("known-34", () -> assertThat(node).isNotEqualTo("former-primary"));
+  }
+
   private static Write write(Sender sender, long id) {
     return new Write(id, "ann", 1, "k", null, sender, null);
   }
