@@ -102,6 +102,7 @@ final class AttachScript {
         DELETE FROM cenotaph.impersonal;
         DELETE FROM cenotaph.accepted;
         DELETE FROM cenotaph.left_behind;
+        DELETE FROM cenotaph.cleared;
         CREATE SCHEMA cenotaph_rules;
 
         """);
@@ -128,6 +129,7 @@ final class AttachScript {
     return script
         + KnownRules.noteAttached(config)
         + Sql.resource("privileges.sql")
+        + ClearedRows.NOTE_KEYS + ";\n"
         + """
         UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id);
         INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member;

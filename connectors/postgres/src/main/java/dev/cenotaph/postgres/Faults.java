@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** Reads from the catalogue whatever makes a count of zero prove nothing. */
 final class Faults {
-  private static final String FENCE = Sql.resource("faults.sql");
+  private static final String FENCE = ClearedRows.withNulledColumns(Sql.resource("faults.sql"));
   private static final String LEAKS = Sql.resource("leaks.sql");
 
   /** The condition that the fence is broken in a way that can bring rows back. */
@@ -44,6 +44,7 @@ final class Faults {
                     row.getBoolean(3))));
     faults.addAll(LeftBehind.faults(sql));
     faults.addAll(LooseRows.faults(sql));
+    faults.addAll(ClearedRows.faults(sql));
     faults.addAll(Subscriptions.faults(sql));
     for (Unclassified table : Unclassified.tables(sql)) {
       Kind kind = table.offshoot() ? Kind.COPY : Kind.UNCLASSIFIED_TABLE;

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param parentParts the oids of the parent's partitions that the key covers, or empty for all
  * @param operators each compares a column of the parent with one of the child
  * @param enforced it has been validated, and covers all of the child
- * @param nulls its action sets the child's columns to null, or to their defaults
  */
 record ForeignKey(
     String name,
@@ -24,8 +23,7 @@ record ForeignKey(
     List<String> childColumns,
     List<String> parentColumns,
     List<String> operators,
-    boolean enforced,
-    boolean nulls) {
+    boolean enforced) {
   /** That the child's row refers to the parent's. */
   String refers(String childRow, String parentRow) {
     String joined =

@@ -1,5 +1,7 @@
 package dev.cenotaph.postgres;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
 import java.util.List;
@@ -130,16 +132,7 @@ final class LeftBehind {
           wasCutUnnoted(link, was, stored)
               || (nulledBefore
                   && (table.rule.nulled().isEmpty() || LooseRows.isNulled(link, table.rule)));
-      // Another owner keeps such a row, but the one that it has lost would have had it anonymized.
-      List<Link> deciding =
-          links.stream()
-              .filter(
-                  each ->
-                      !table.anonymizes()
-                          || each.equals(link)
-                          || each.equals(LooseRows.standIn(link).orElse(null)))
-              .toList();
-      if (nulled && hasOwnerless(table, before, deciding, "NOT " + link.present("t"))) {
+      if (nulled && hasCutLoose(link, before, links)) {
         return NOTE.formatted(table.id, true);
       }
       boolean unjudged =
@@ -154,7 +147,42 @@ final class LeftBehind {
               || ((nulled || (orphaned && !schema.enforced(link)))
                   && hasOwnerless(table, before, links, link.present("t")));
     }
-    return found ? NOTE.formatted(table.id, false) : "";
+    return (found ? NOTE.formatted(table.id, false) : "") + stillCleared(table, before, links);
+  }
+
+  /** A noted column that no link has may have been renamed, so all links are then looked at. */
+  private String stillCleared(PersonalTable table, @Nullable Rule before, List<Link> links)
+      throws SQLException {
+    Set<Column> linking = new LinkedHashSet<>();
+    table.listedLinks().forEach(link -> linking.addAll(link.columns()));
+    List<String> noted = format > 2 ? ClearedRows.noted(sql, table) : List.of();
+    if (linking.stream().map(Column::name).toList().containsAll(noted)) {
+      linking.removeIf(column -> !noted.contains(column.name()));
+    }
+    StringBuilder notes = new StringBuilder();
+    for (Column column : linking) {
+      for (Link link : table.listedLinks()) {
+        if (link.columns().contains(column) && hasCutLoose(link, before, links)) {
+          notes.append(ClearedRows.note(table, column));
+          break;
+        }
+      }
+    }
+    return notes.toString();
+  }
+
+  /** Another owner keeps such a row, but the one that it has lost would have had it anonymized. */
+  private boolean hasCutLoose(Link link, @Nullable Rule before, List<Link> links)
+      throws SQLException {
+    List<Link> deciding =
+        links.stream()
+            .filter(
+                each ->
+                    !link.table().anonymizes()
+                        || each.equals(link)
+                        || each.equals(LooseRows.standIn(link).orElse(null)))
+            .toList();
+    return hasOwnerless(link.table(), before, deciding, "NOT " + link.present("t"));
   }
 
   /**

@@ -92,6 +92,15 @@ sealed interface Link {
       return pairs.stream().map(Pair::own).toList();
     }
 
+    /** Whether its key is or includes the id of the target's only owner. */
+    boolean isById() {
+      List<Link> owners = target.listedLinks();
+      return listed
+          && owners.size() == 1
+          && owners.get(0) instanceof Direct owner
+          && pairs.stream().anyMatch(pair -> pair.other().equals(owner.column()));
+    }
+
     /** The target as rules read it. The empty one of {@link LooseRows} needs no view. */
     String targetRows() {
       return listed ? target.rows() : target.name;

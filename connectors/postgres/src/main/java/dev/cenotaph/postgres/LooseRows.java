@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import java.util.Collections;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toMap;
 
@@ -38,13 +39,6 @@ final class LooseRows {
           + " its owner. Give the key another action, or name the columns wherever whole rows of the"
           + " table are copied and list it with \"generation_column\": true. Then attach again";
 
-  private static final String NULLED_SUBJECTS = Sql.resource("nulled-subjects.sql");
-
-  private static final String NEEDS_JOIN =
-      "has a foreign key that sets its subject column %s to null, after which no erasure finds the"
-          + " row. List it with \"via\" to %s in place of that subject, or give the key another action."
-          + " If such rows are nobody's, name the table in \"accept\". Then attach again";
-
   private LooseRows() {}
 
   /** Refuses a new join that would lose its rows' owners. One that is attached is a fault. */
@@ -60,16 +54,7 @@ final class LooseRows {
 
   /** They last until an attach, which looks for the rows that were cut loose meanwhile. */
   static List<StoreFault> faults(Sql sql) throws SQLException {
-    List<StoreFault> faults =
-        new ArrayList<>(
-            sql.list(
-                NULLED_SUBJECTS,
-                row ->
-                    Faults.of(
-                        StoreFault.Kind.COPY,
-                        row.getString(1),
-                        NEEDS_JOIN.formatted(row.getString(2), row.getString(3)),
-                        true)));
+    List<StoreFault> faults = new ArrayList<>();
     for (Schema.Entry entry : Schema.entries(sql)) {
       for (Map<String, String> join : entry.rule().nulled()) {
         List<Column> columns =
@@ -100,10 +85,11 @@ final class LooseRows {
   }
 
   /** The joins whose columns a foreign key can set to null, each as the file's {@code on}. */
-  static List<Map<String, String>> nulledJoins(Schema schema, PersonalTable table) {
+  static List<Map<String, String>> nulledJoins(Sql sql, PersonalTable table) throws SQLException {
+    List<String> nulled = ClearedRows.nulledColumns(sql, table);
     return table.viaLinks().stream()
-        .filter(link -> schema.foreignKeys.stream().anyMatch(key -> key.nulls() && key.backs(link)))
         .map(LooseRows::on)
+        .filter(on -> !Collections.disjoint(on.keySet(), nulled))
         .distinct()
         .toList();
   }

@@ -119,7 +119,7 @@ final class RuleChoice {
     List<Schema.Entry> entries = new ArrayList<>();
     for (PersonalTable table : draft.tables) {
       Schema.Entry was = earlier(table.oid, table.name);
-      List<Map<String, String>> nulled = LooseRows.nulledJoins(draft, table);
+      List<Map<String, String>> nulled = LooseRows.nulledJoins(sql, table);
       Set<Map<String, String>> loose =
           new LinkedHashSet<>(was == null ? List.of() : was.rule().loose());
       if (!nulled.isEmpty() && mayAddColumns(table.rule.listed())) {

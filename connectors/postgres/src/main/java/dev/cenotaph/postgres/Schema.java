@@ -83,8 +83,7 @@ final class Schema {
                     Sql.texts(row, "child_columns"),
                     Sql.texts(row, "parent_columns"),
                     Sql.texts(row, "operators"),
-                    row.getBoolean("enforced"),
-                    row.getBoolean("nulls")),
+                    row.getBoolean("enforced")),
             oids);
     byListedName.values().forEach(table -> link(table, new HashSet<>()));
   }

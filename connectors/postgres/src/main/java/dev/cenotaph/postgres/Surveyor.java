@@ -137,6 +137,7 @@ final class Surveyor {
 
   private Survey tablesAndFaults(Sql sql) throws SQLException {
     LeftBehind.followLostParts(sql);
+    sql.run(ClearedRows.NOTE_KEYS);
     Subscriptions.follow(sql);
     Survey.Builder survey = Survey.newBuilder();
     Schema.entries(sql).stream()

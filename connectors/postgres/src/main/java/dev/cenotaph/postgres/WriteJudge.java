@@ -401,7 +401,7 @@ final class WriteJudge {
             ? "\" shared\""
             : "\" shared\" AND %s AND %s".formatted(UPDATE, unchanged(link));
     return """
-            IF NOT cenotaph_private.admit_joined('%s', jsonb_build_array(%s), ARRAY[%s], %s) THEN
+            IF NOT cenotaph_private.admit_joined('%s', jsonb_build_array(%s), ARRAY[%s], %s, %b) THEN
               %s
             END IF;
         """
@@ -410,6 +410,7 @@ final class WriteJudge {
             Quote.list(table.judgedColumns(), column -> column.in("NEW")),
             Quote.list(link.forms(), form -> form.hash("NEW")),
             excused,
+            link.isById(),
             drop(link));
   }
 

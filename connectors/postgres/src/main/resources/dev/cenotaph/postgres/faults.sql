@@ -49,13 +49,9 @@ WHERE NOT relispartition AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid
 UNION ALL
 SELECT DISTINCT a.relation::text, 'has gained a foreign key that sets its join column to null, which leaves '
   'rows with no owner; attach again', true
-FROM cenotaph.attached a JOIN member m ON m.root = a.relation JOIN pg_constraint k ON conrelid = m.oid
-JOIN member parent ON parent.oid = confrelid, jsonb_array_elements(a.rule #> '{listed,via}') via
-WHERE (confdeltype IN ('n', 'd') OR confupdtype IN ('n', 'd')) AND NOT a.rule -> 'nulled' @> jsonb_build_array(via -> 'on')
-  AND to_regclass(via ->> 'table') = parent.root AND via -> 'on' <@ (
-    SELECT jsonb_object_agg(own.attname, other.attname) FROM unnest(conkey, confkey) pair (own_number, other_number)
-    JOIN pg_attribute own ON own.attrelid = conrelid AND own.attnum = own_number
-    JOIN pg_attribute other ON other.attrelid = confrelid AND other.attnum = other_number)
+FROM cenotaph.attached a JOIN member m ON m.root = a.relation JOIN nulled_column n ON n.relation = m.oid,
+  jsonb_array_elements(a.rule #> '{listed,via}') via
+WHERE via -> 'on' -> n.name IS NOT NULL AND NOT a.rule -> 'nulled' @> jsonb_build_array(via -> 'on')
 UNION ALL
 -- Policies, triggers and views follow a renamed column, while sweeps go by its name.
 SELECT DISTINCT relation::text, format('is fenced by a column that was renamed to %I; '

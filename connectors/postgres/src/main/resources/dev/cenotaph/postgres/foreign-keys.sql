@@ -12,8 +12,7 @@ SELECT DISTINCT ON (k.oid) conname AS name, conrelid::regclass::text AS child_na
   pair.*, convalidated AND conrelid = coalesce(child.root, 0)
     AND (c.relkind = 'p' OR NOT c.relhassubclass)
     -- A subscriber checks no key.
-    AND NOT EXISTS (SELECT FROM pg_subscription_rel JOIN tree t ON t.relation = srrelid WHERE t.root = child.root) AS enforced,
-  confdeltype IN ('n', 'd') OR confupdtype IN ('n', 'd') AS nulls
+    AND NOT EXISTS (SELECT FROM pg_subscription_rel JOIN tree t ON t.relation = srrelid WHERE t.root = child.root) AS enforced
 FROM pg_constraint k JOIN tree parent ON parent.relation = confrelid
 LEFT JOIN tree child ON child.relation = conrelid
 JOIN pg_class c ON c.oid = conrelid JOIN pg_class p ON p.oid = confrelid, LATERAL (

@@ -48,6 +48,9 @@ ALTER TABLE cenotaph.attached ADD fenced_by name[];
 -- The ownerless rows may have null join columns, because a foreign key's action cut them loose.
 ALTER TABLE cenotaph.left_behind ADD nulled boolean NOT NULL DEFAULT false;
 
+-- The subject and join columns that a foreign key may have set to null with no record of the owner.
+CREATE TABLE cenotaph.cleared (attached integer, name text, PRIMARY KEY (attached, name));
+
 -- The search for rows under keys that have changed hands needs no fence, so it runs once.
 ALTER TABLE cenotaph.dating ADD searched boolean NOT NULL DEFAULT false;
 

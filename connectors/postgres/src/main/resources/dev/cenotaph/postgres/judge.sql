@@ -348,8 +348,9 @@ DROP FUNCTION IF EXISTS cenotaph_private.admit_joined(text, jsonb, bytea, boolea
 
 -- The same for a row that has its owners by a join. The question gives the best claim to the row:
 -- a live one if there is any. A dead one is excused if the row is a live owner's by another link.
+-- A join by the subject's id has the same key in every generation, recorded or not.
 CREATE OR REPLACE FUNCTION cenotaph_private.admit_joined(
-  question text, fields jsonb, hashes bytea[], excused boolean)
+  question text, fields jsonb, hashes bytea[], excused boolean, by_id boolean)
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   open boolean := cenotaph.leased() OR cenotaph.sweeping();
@@ -376,7 +377,7 @@ BEGIN
       RETURN false;
     END IF;
     -- A key that its owner also had before an erasure does not say which generation is writing.
-    IF claim -> 'generation' > '1' AND (reopened OR EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = ANY (hashes)
+    IF claim -> 'generation' > '1' AND (by_id OR reopened OR EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = ANY (hashes)
         AND k.subject = claim ->> 'subject' AND k.generation < (claim -> 'generation')::bigint)) THEN
       IF NOT cenotaph_private.admit(claim ->> 'subject',
           cenotaph_private.observed(claim ->> 'subject', (claim -> 'generation')::bigint, NULL, NULL)) THEN

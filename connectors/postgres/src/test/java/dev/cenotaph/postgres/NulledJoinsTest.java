@@ -94,8 +94,41 @@ class NulledJoinsTest extends AttachedBank {
     assertOwnerlessUntilDeleted();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void evenOnceTheKeyHasGone(boolean joined) throws Exception {
+    add(
+        REVIEWS,
+        joined ? BY_AUTHOR.formatted("") : "{\"name\": \"public.reviews\", \"subject\": \"author\"}");
+    server.sql(KEY + CY_LEAVES);
+    assertThat(faults()).hasSize(1);
+
+    server.sql("ALTER TABLE reviews DROP CONSTRAINT by");
+    assertThat(faults()).singleElement().asString().contains("reviews may have rows", "author");
+    add("", "");
+    add("", "");
+    assertThat(faults()).hasSize(1);
+
+    add("DELETE FROM reviews WHERE author IS NULL", "");
+    assertThat(faults()).isEmpty();
+  }
+
   @Test
-  void soAreThoseThatHaveLostTheAddedColumn() throws Exception {
+  void aKeyThatLeadsToAnotherTableThanTheJoinCountsToo() throws Exception {
+    add(
+        REVIEWS + "CREATE TABLE logins (id text PRIMARY KEY); INSERT INTO logins VALUES ('cy')",
+        BY_AUTHOR.formatted("") + ", {\"name\": \"public.logins\", \"subject\": \"id\"}");
+    server.sql(KEY.replace("accounts", "logins"));
+    assertThat(faults()).singleElement().asString().contains("reviews has gained a foreign key");
+
+    add("", "");
+    server.sql("DELETE FROM logins");
+    erase("cy");
+    assertThat(server.sql("TABLE reviews")).isEmpty();
+  }
+
+  @Test
+  void rowsAreFoundThatHaveLostTheAddedColumn() throws Exception {
     add(REVIEWS + KEY, BY_AUTHOR.formatted(""));
     sql(app, CY_LEAVES);
 

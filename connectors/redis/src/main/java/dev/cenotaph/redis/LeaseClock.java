@@ -12,14 +12,17 @@ import java.util.List;
  * which can stand still or be set back. Thread-safe.
  *
  * <p>It reckons what the server's clock would show had it run on, starting from the app's time of
- * day. Any answer moves the reckoning forward. Only a lease that is known to have begun after an
+ * day plus the lead that the server had over the agent. Any answer moves the reckoning forward. Only a lease that is known to have begun after an
  * earlier call moves it back, so a server whose clock is merely behind costs one wait.
  */
 final class LeaseClock {
   /** Long enough for two renewals. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  static final List<String> UNTIMED = List.of("0", "false", "false");
+
   private final Ticker ticker;
+  private boolean first = true;
   private long offsetMs;
 
   /** The fences' serial that a call found, and when that call was sent. */
@@ -38,12 +41,18 @@ final class LeaseClock {
     return NANOSECONDS.toMillis(ticker.read());
   }
 
-  synchronized long serverMs(long ownMs) {
+  /** What {@code app.lua} needs to judge a call that is sent at this time. */
+  synchronized List<String> arguments(long sentMs) {
+    return List.of(
+        Long.toString(serverMs(sentMs)), Boolean.toString(patient()), Boolean.toString(first));
+  }
+
+  private long serverMs(long ownMs) {
     return ownMs + offsetMs;
   }
 
   /** Whether a call should still wait for a renewal of a lease that this clock finds ended. */
-  synchronized boolean patient() {
+  private boolean patient() {
     return !doubting || ownMs() - doubtedSinceMs < PATIENCE.toMillis();
   }
 
@@ -60,6 +69,8 @@ final class LeaseClock {
     long serial = numbers.get(2);
     long leaseSerial = numbers.get(3);
     long leaseBeganMs = numbers.get(4);
+    offsetMs += first ? numbers.get(5) : 0;
+    first = false;
     boolean renewed = leaseSerial > seenSerial;
     if (renewed) {
       offsetMs = Math.min(offsetMs, leaseBeganMs - seenAtMs);

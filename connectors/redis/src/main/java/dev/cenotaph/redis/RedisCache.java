@@ -161,8 +161,7 @@ public final class RedisCache {
     while (true) {
       long sentMs = clock == null ? 0 : clock.ownMs();
       List<String> args = new ArrayList<>(List.of(verb, pattern.toString(), position, subject));
-      args.add(Long.toString(clock == null ? 0 : clock.serverMs(sentMs)));
-      args.add(Boolean.toString(clock != null && clock.patient()));
+      args.addAll(clock == null ? LeaseClock.UNTIMED : clock.arguments(sentMs));
       args.addAll(List.of(more));
       List<String> answer = script.run(redis, List.of(name), args);
       if (clock != null) {

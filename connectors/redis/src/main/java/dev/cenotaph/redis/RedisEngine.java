@@ -92,9 +92,13 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
         "reached", Long.toString(through.getPosition()), through.getHash().toString(ISO_8859_1));
   }
 
-  /** The lease has a start too, so that a clock that is set back before it ends it. */
+  /**
+   * The lease has a start too, so that a clock that is set back before it ends it. Its lead is how
+   * far the server's clock is ahead of the agent's, for apps that start from their own time of day.
+   */
   @Override
   public void grant(Supplier<Duration> left) throws IOException {
+    long ownMs = System.currentTimeMillis();
     List<String> began = server.step("begin_lease");
     String nowMs = began.get(0);
     long tillMs = Long.parseLong(nowMs) + left.get().toMillis();
@@ -104,6 +108,8 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
         nowMs,
         "lease_till",
         Long.toString(tillMs),
+        "lease_lead",
+        Long.toString(Math.max(0, Long.parseLong(nowMs) - ownMs)),
         "lease_began",
         began.get(1) + " " + nowMs);
   }

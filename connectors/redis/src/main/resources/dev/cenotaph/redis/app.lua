@@ -3,11 +3,12 @@ local MAX_QUEUED_REFUSALS = 100000
 local AGENT_PATIENCE_MS = 3000
 local CLOCK_GRAIN_MS = 100
 local KEY = KEYS[OWN_KEYS + 1]
-local verb, pattern, least_position, subject, reckoned, patient = unpack(ARGV, 1, 6)
+local verb, pattern, least_position, subject, reckoned, patient, first = unpack(ARGV, 1, 7)
 
-local version, stored_pattern, node, leased_run, from, till, position, serial, began =
+local version, stored_pattern, node, leased_run, from, till, position, serial, began, lead =
   unpack(redis.call('HMGET', FENCES, 'version', 'pattern', 'node', 'run', 'lease_from',
-    'lease_till', 'position', 'serial', 'lease_began'))
+    'lease_till', 'position', 'serial', 'lease_began', 'lease_lead'))
+lead = lead or '0'
 check_setup(version, stored_pattern, pattern)
 local run, now = run_id(), now_ms()
 if till and (now < tonumber(from) or tonumber(till) <= now) then
@@ -22,8 +23,8 @@ local open = till and leased_run == run and sealed(FENCES_SEAL, serial)
   and tonumber(position) >= tonumber(least_position)
 -- Every answer ends with this, for the app's LeaseClock. The lease must last by that clock too.
 local reading = open
-  and table.concat({digits(now), till, serial, began or serial .. ' ' .. from}, ' ') or ''
-if open and tonumber(reckoned) >= tonumber(till) then
+  and table.concat({digits(now), till, serial, began or serial .. ' ' .. from, lead}, ' ') or ''
+if open and reckoned + (first == 'true' and lead or 0) >= tonumber(till) then
   if patient == 'true' then
     return {'AWAIT_RENEWAL', reading}
   end
@@ -40,7 +41,7 @@ if verb == 'get' then
   return {'HIT', expected, redis.call('HGET', KEY, VALUE), reading}
 end
 
-local observed, fresh_boot_id, ttl_ms, value = unpack(ARGV, 7, 10)
+local observed, fresh_boot_id, ttl_ms, value = unpack(ARGV, 8, 11)
 local reason = not open and 'UNVERIFIED'
   or tonumber(expected) % 2 == 0 and 'ERASED'
   or observed == '0' and 'MISSING_GENERATION'

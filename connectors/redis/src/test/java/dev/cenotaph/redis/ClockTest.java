@@ -42,6 +42,15 @@ class ClockTest extends CacheFixture {
   }
 
   @Test
+  void orAfterAServerThatWasFastAtTheRenewalIsCorrected() {
+    move("lease_lead", HOUR);
+    startApp(Duration.ZERO);
+
+    assertReadsFail();
+    assertReadsFail();
+  }
+
+  @Test
   void orWhoseTimeOfDayIsBehindTheServers() throws Exception {
     startApp(HOUR.multipliedBy(-5));
     assertThat(cache.get("ann", "k")).isPresent();

@@ -19,12 +19,12 @@ import java.util.function.Predicate;
 /** Keeps the refusals of the store's other nodes while they cannot reach the authority. */
 public final class SpoolService extends SpoolsGrpc.SpoolsImplBase {
   private final String store;
-  private final Predicate<String> isNodeOfStore;
+  private final Predicate<String> isNode;
   private final LiveSpool spool;
 
-  public SpoolService(String store, Predicate<String> isNodeOfStore, LiveSpool spool) {
+  public SpoolService(String store, Predicate<String> isNode, LiveSpool spool) {
     this.store = store;
-    this.isNodeOfStore = isNodeOfStore;
+    this.isNode = isNode;
     this.spool = spool;
   }
 
@@ -56,6 +56,6 @@ public final class SpoolService extends SpoolsGrpc.SpoolsImplBase {
   private boolean answersFor(String caller, RefusalBatch batch) {
     return batch.getStore().equals(store)
         && (batch.getNode().equals(caller)
-            || (batch.getAnsweredAgain() && isNodeOfStore.test(batch.getNode())));
+            || (batch.getAnsweredAgain() && isNode.test(batch.getNode()) && StoreSpec.storeOfNode(batch.getNode()).equals(store)));
   }
 }

@@ -120,9 +120,12 @@ final class LateReopenings {
                 && calls.last() < state.era()));
   }
 
-  /** Whether an operator has ever stood in for the stores, who would have noticed old disks. */
+  /**
+   * Whether the state may have run on old disks: a store has seen what it lacks, or an operator has
+   * stood in for the stores, who would have noticed.
+   */
   private boolean putBackUnseen() {
-    return confirmations.get() > recoveries() - (own.controls().holds().unconfirmed() ? 1 : 0);
+    return histories.lacksAMark(own) || confirmations.get() > recoveries() - (own.controls().holds().unconfirmed() ? 1 : 0);
   }
 
   private int recoveries() {

@@ -38,18 +38,16 @@ record SurvivingOrders(
 
   /** For once the state has every store and fence. */
   void repeat() {
-    if (!forks.isEmpty()) {
-      retire();
-      steerSweeps();
-    }
-    state.view().storesInService().forEach(this::askNodes);
+    retire();
+    Map<Target, Order> latest = steerSweeps();
+    state.view().storesInService().forEach(store -> askNodes(store, latest));
   }
 
   /** A node is believed only about its own store, whose sweeps it could hold up anyway. */
-  private void askNodes(String store) {
+  private void askNodes(String store, Map<Target, Order> latest) {
     Directives now = directives(state.view(), store);
     SweepControl.Builder control = SweepControl.newBuilder().setStore(store);
-    laterThanDisks(store, Directives::getPauseChangedAtMs)
+    laterThanDisks(new Target(store, SweepControl.KindCase.PAUSED), Directives::getPauseChangedAtMs, latest)
         .filter(heard -> heard.getPaused() != now.getPaused())
         .ifPresent(
             heard ->
@@ -57,7 +55,7 @@ record SurvivingOrders(
                     new Order(
                         control.setPaused(heard.getPaused()).build(),
                         heard.getPauseChangedAtMs())));
-    laterThanDisks(store, Directives::getLimitChangedAtMs)
+    laterThanDisks(new Target(store, SweepControl.KindCase.ROWS_PER_S), Directives::getLimitChangedAtMs, latest)
         .filter(heard -> heard.getRowsPerS() != now.getRowsPerS())
         .ifPresent(
             heard ->
@@ -69,13 +67,14 @@ record SurvivingOrders(
 
   /** Versions are counted in each history, so only times can be compared. */
   private Optional<Directives> laterThanDisks(
-      String store, ToLongFunction<Directives> changedAtMs) {
+      Target target, ToLongFunction<Directives> changedAtMs, Map<Target, Order> latest) {
+    String store = target.store();
+    // An order that changed nothing is only in the events.
     long latestOnDisk =
         Stream.concat(Stream.of(state), forks.stream())
             .map(image -> directives(image.asLoaded(), store))
             .mapToLong(changedAtMs)
-            .max()
-            .orElseThrow();
+            .reduce(latest.containsKey(target) ? latest.get(target).atMs : 0, Math::max);
     return nodes.stream()
         .filter(node -> StoreSpec.storeOfNode(node.name()).equals(store))
         .map(Chain::orders)
@@ -107,7 +106,8 @@ record SurvivingOrders(
     }
   }
 
-  private void steerSweeps() {
+  /** Returns the latest orders on any disk. */
+  private Map<Target, Order> steerSweeps() {
     Map<Target, Order> own = new HashMap<>();
     read(state, own);
     Map<Target, Order> latest = new HashMap<>(own);
@@ -119,6 +119,7 @@ record SurvivingOrders(
             apply(order);
           }
         });
+    return latest;
   }
 
   /** It keeps its time, so that it outranks no later order if the recovery is redone. */

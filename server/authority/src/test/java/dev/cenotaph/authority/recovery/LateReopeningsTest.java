@@ -60,6 +60,13 @@ class LateReopeningsTest {
   }
 
   @Test
+  void soIsOneOnDisksThatWerePutBackWhileTheStoreWasAway() throws IOException {
+    found.store("ledger-0", now.copy().erase("ann").reopen("ann"));
+
+    assertInDoubt(found.disk("a", now.erase("ann")));
+  }
+
+  @Test
   void anExternalStoreThatMayContinueTheDisksErasesNobodyUnasked() throws IOException {
     now.recover().erase("ann");
     found.mirrors.add(new Database(now.copy().reopen("ann").view()));

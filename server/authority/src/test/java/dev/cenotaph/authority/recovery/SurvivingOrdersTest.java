@@ -182,6 +182,15 @@ class SurvivingOrdersTest {
   }
 
   @Test
+  void aLaterOrderStandsThoughItChangedNothingOnTheDisks() throws IOException {
+    found.store("ledger-0", order(now.copy(), ledger().setPaused(true)));
+
+    Result result = found.disk("a", order(now, ledger().setPaused(false))).recover();
+
+    assertThat(directives(result).getPaused()).isFalse();
+  }
+
+  @Test
   void aStoreThatMissedThePauseDoesNotEndIt() throws IOException {
     found.store("ledger-0", order(now, ledger().setRowsPerS(5)));
 

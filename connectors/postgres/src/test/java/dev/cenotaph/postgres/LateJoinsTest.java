@@ -1,0 +1,44 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.core.KnownBug.expectedToFail;
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A join is attached after cy was erased and reopened, so no sweep has recorded its keys. */
+class LateJoinsTest extends AttachedBank {
+  private static final String LETTERS =
+      """
+      {"name": "public.letters", "via": {"table": "public.people", "on": {"sent_to": "%s"}}}""";
+
+  @BeforeEach
+  void reopenCy() throws Exception {
+    add(
+        "CREATE TABLE people (id text PRIMARY KEY, email text); INSERT INTO people VALUES ('cy', 'cy@')",
+        "{\"name\": \"public.people\", \"subject\": \"id\"}");
+    erase("cy");
+    fence("cy", 3);
+    sql(app, "INSERT INTO people VALUES ('cy', 'cy@', 3)");
+  }
+
+  @Test
+  void aWriteThatJoinsByHerIdMustStateHerGeneration() throws Exception {
+    add("CREATE TABLE letters (sent_to text)", LETTERS.formatted("id"));
+
+    assertFails("CE001", app, "INSERT INTO letters VALUES ('cy')");
+    sql(app, "BEGIN; SELECT cenotaph.carry('cy', 3); INSERT INTO letters VALUES ('cy'); COMMIT");
+    assertThat(server.sql("SELECT sent_to FROM letters")).containsExactly("cy");
+  }
+
+  @Test
+  void soMustOneThatJoinsByAnotherKeyThatSheHadBefore() throws Exception {
+    add("CREATE TABLE letters (sent_to text)", LETTERS.formatted("email"));
+
+    Throwable refusal = catchThrowable(() -> sql(app, "INSERT INTO letters VALUES ('cy@')"));
+
+    expectedToFail("pg8-6", () -> assertThat(refusal).isNotNull());
+  }
+}

@@ -1,0 +1,29 @@
+# A recovery lifted an erasure that was acknowledged on put-back disks
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+Ann was erased and reopened. The authority and one store were put back from a snapshot while the other store was away, and she was erased again. The operator stopped the authority, started that store and ran `recover`, in the runbook's order. She was live, her rows were served, and her erasure showed as complete.
+
+## Cause
+
+A reopening stood unasked if the state had never been recovered and knew of no old disks. A state learns of those only from a store that returns while it runs. The recovery had the stores' marks, and did not ask them.
+
+## Fix
+
+A state that lacks any store's mark may have run on old disks. The reopening then stands only if it is dated later, or if a node that has it had confirmed the tombstone and nobody asked again. Otherwise the operator rules.
+
+## Test
+
+`LateReopeningsTest.soIsOneOnDisksThatWerePutBackWhileTheStoreWasAway`, and the tester's script with and without a repeated request.
+
+## Cost
+
+A restore from an old backup can ask about a subject whose erasure was unconfirmed or repeated at the time of the backup, and who was reopened since.
+
+## What failed
+
+This is the third fix of the kind; see [the first two](recovery-lifts-a-repeated-erasure.md). Each asked whether the state was known to have forked, where it should have asked whether it was known not to have.
