@@ -23,6 +23,9 @@ what that lacks while it stands by, and in the transaction in which it takes cha
 `orThatWasDownDuringTheSweep` is expected to fail: neither that agent nor the backup has ever had the key. Closing it would take a third place for the hashes,
 such as the authority, which was not tried.
 
+So is `evenIfItHasStoodBySinceTheOtherGaveTheKeyBack` (pg8-10, found by an independent tester). A key that is given back has no number, so a standby does not copy it, and a second restore loses it again.
+Numbering such keys was rejected on paper. A standby gives keys back too, beside the other's sweeps, so a higher number could commit first and hide a sweep's keys from every standby.
+
 ## Cost
 
 One more column and index for recorded keys, and a few small queries at each of a standby's looks. Not measured. Keys that were swept while one agent was

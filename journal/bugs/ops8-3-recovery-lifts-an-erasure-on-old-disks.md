@@ -14,7 +14,7 @@ A reopening stood unasked if the state had never been recovered and knew of no o
 
 ## Fix
 
-A state that lacks any store's mark may have run on old disks. The reopening then stands only if it is dated later, or if a node that has it had confirmed the tombstone and nobody asked again. Otherwise the operator rules.
+A state that lacks any store's mark, or that comes from a recovery, may have run on old disks. The reopening then stands only if it is dated later, or if a node that has it had confirmed the tombstone and nobody asked again. Otherwise the operator rules.
 
 ## Test
 
@@ -22,7 +22,7 @@ A state that lacks any store's mark may have run on old disks. The reopening the
 
 ## Cost
 
-A restore from an old backup can ask about a subject whose erasure was unconfirmed or repeated at the time of the backup, and who was reopened since.
+A restore from an old backup can ask about a subject whose erasure was unconfirmed or repeated at the time of the backup, and who was reopened since. A second recovery asks about any such reopening that the first could not see. A test in `RebuildTest` had it stand unasked, and now expects the question: its sources look just like those of this bug after one more recovery.
 
 ## What failed
 

@@ -28,4 +28,4 @@ A write that joins a reopened subject by id needs `cenotaph.carry`, or an earlie
 
 ## What failed
 
-Two ways to close the rest were rejected on paper. Demanding a generation under every key would refuse, for good, the ordinary writes of apps that give a returning customer new keys. Hashing every column of every swept row, in case it is joined one day, would keep a trace of all erased data.
+The first version changed only the slow path of the judge, which this write never reached. Two ways to close the rest were rejected on paper. Demanding a generation under every key would refuse, for good, the ordinary writes of apps that give a returning customer new keys. Hashing every column of every swept row, in case it is joined one day, would keep a trace of all erased data.

@@ -56,6 +56,9 @@ final class AttachScript {
     for (PersonalTable table : schema.tables) {
       Schema.Entry was = choice.earlier(table.oid, table.name);
       LooseRows.requireColumns(table, was);
+      if (was != null && !config.accept().contains(table.name)) {
+        leftBehind.requireOwners(table, was.rule());
+      }
       for (Link.Direct link : table.directLinks()) {
         if (was != null && was.rule().retyped(link.column())) {
           Spellings.requireStillFenced(sql, link);

@@ -147,6 +147,15 @@ final class Claims {
         .formatted(joined(link, row, joined), anyLive(link.target().links, joined));
   }
 
+  /** The same for a join by id, whose parent must be of its subject's first generation. */
+  String joinsNeverErased(Link.Via link, String row) {
+    String joined = alias();
+    Link.Direct owner = (Link.Direct) link.target().listedLinks().get(0);
+    return "(SELECT true %s AND %s AND %s OPERATOR(pg_catalog.=) 1 LIMIT 1) IS TRUE"
+        .formatted(
+            joined(link, row, joined), anyLive(link.target().links, joined), generation(owner, joined));
+  }
+
   /**
    * A query for the link's claims, as (subject, generation, standing). Recorded ones do not stand.
    */

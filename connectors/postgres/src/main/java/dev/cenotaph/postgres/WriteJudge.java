@@ -234,8 +234,10 @@ final class WriteJudge {
           + "NOT EXISTS (SELECT FROM cenotaph_private.fence f WHERE %s)".formatted(fenced);
     }
     Link.Via via = (Link.Via) link;
+    String joinsPlainly =
+        via.isById() ? claims.joinsNeverErased(via, "NEW") : claims.joinsLiveRow(via, "NEW");
     return "(NOT %s OR (%s AND NOT EXISTS (SELECT FROM cenotaph.key k WHERE %s)))"
-        .formatted(link.present("NEW"), claims.joinsLiveRow(via, "NEW"), via.files("k", "NEW"));
+        .formatted(link.present("NEW"), joinsPlainly, via.files("k", "NEW"));
   }
 
   /**

@@ -142,6 +142,31 @@ class OldBackupTest extends AttachedBank {
   }
 
   @Test
+  void evenIfItHasStoodBySinceTheOtherGaveTheKeyBack(@TempDir Path own) throws Exception {
+    add("CREATE TABLE letters (name text, body text)", LETTERS.formatted(""));
+    sql(app, Bank.customer("di", 0));
+    erase("di");
+    try (PostgresStore standby = PostgresStore.open(config, "test", new FolderDisk(own))) {
+      standby.lastBeat();
+    }
+    server.dump();
+    sql(app, Bank.customer("cy", 0));
+    erase("cy");
+    restore();
+    try (PostgresStore standby = PostgresStore.open(config, "test", new FolderDisk(own))) {
+      standby.lastBeat();
+    }
+
+    folder = own;
+    restore();
+    erase("cy");
+    Throwable refusal =
+        catchThrowable(() -> sql(app, "INSERT INTO letters VALUES ('name of cy', 'late')"));
+
+    expectedToFail("conn6-3", () -> assertThat(refusal).isNotNull());
+  }
+
+  @Test
   void aKeyFromTheJoinedTablesOwnSequenceIsFreeAgain() throws Exception {
     add(
         """

@@ -29,6 +29,11 @@ public interface Disk {
 
   long size(String name);
 
+  /** The space that is left for new bytes. A simulated disk has no end. */
+  default long freeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Durably renames a file or folder whose contents are synced. It replaces a file of that name.
    */

@@ -84,6 +84,11 @@ public final class FolderDisk implements Disk {
   }
 
   @Override
+  public long freeBytes() {
+    return folder.toFile().getUsableSpace();
+  }
+
+  @Override
   public void rename(String from, String to) {
     Io.run(() -> DurableFiles.rename(folder.resolve(from), folder.resolve(to)));
   }

@@ -94,7 +94,7 @@ final class LateReopenings {
     Act erasure = Streams.findLast(own.history(subject).stream()).orElseThrow();
     SubjectCalls calls = SubjectCalls.of(own, subject);
     boolean dated = !reopening.by().equals(Merge.UNKNOWN);
-    if (precedesEveryLoss(erasure, calls)
+    if ((state.era() == 0 && !putBackUnseen())
         || (dated && reopening.atMs() > erasure.atMs() && !calls.endInErasureAfter(0))
         || (sources.stream().anyMatch(source -> confirmed(source.name, erasure))
             && !(putBackUnseen() && calls.last() > 0))) {
@@ -109,15 +109,6 @@ final class LateReopenings {
             && !histories.mayBeBehind(state);
     Intent asked = state.intents(erasure.position() - 1, 1).get(0);
     undone.put(subject, new Undone(subject, asked, later));
-  }
-
-  /** Whether nobody has asked for the erasure since the state can first have lost anything. */
-  private boolean precedesEveryLoss(Act erasure, SubjectCalls calls) {
-    return !putBackUnseen()
-        && (state.era() == 0
-            || (recoveries() <= 1
-                && erasure.position() <= own.recoveredAt()
-                && calls.last() < state.era()));
   }
 
   /**

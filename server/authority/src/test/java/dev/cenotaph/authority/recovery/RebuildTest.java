@@ -201,13 +201,14 @@ class RebuildTest {
   }
 
   @Test
-  void itDoesFollowAnErasureFromBeforeTheRecovery() throws IOException {
+  void norUnaskedOneFromBeforeTheRecoveryWhichOldDisksMayHaveMade() throws IOException {
     Timeline lost = now.erase("ann").copy().reopen("ann");
 
-    Result result = found.disk("a", now.recover()).store("ledger-0", lost).recover();
+    assertThatThrownBy(found.disk("a", now.recover()).store("ledger-0", lost)::recover)
+        .hasMessageContaining("erased ann and another reopened them");
+    Result result = found.disk("a", now).ruling(false, "ann").recover();
 
     assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(3);
-    assertThat(holds(result).activeOn("ann")).isEmpty();
   }
 
   @Test

@@ -76,7 +76,7 @@ final class LogPurge {
             sequence, after, last, frame -> RecordCodec.without(frame, tombstones, needed) == null);
     if (!clean) {
       needed.clear();
-      rewrite(sequence, after, last, needed);
+      segments.withRoomToCopy(sequence, () -> rewrite(sequence, after, last, needed));
     }
     // A clean segment needs this too, since a crash may have come between the rewrite and this
     // step.

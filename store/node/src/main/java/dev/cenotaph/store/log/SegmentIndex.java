@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import dev.cenotaph.engines.Room;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.core.Disk;
@@ -197,6 +198,12 @@ final class SegmentIndex {
   /** Starts a file that is to take a segment's place. There is one at a time. */
   SegmentFile draft(long sequence) {
     return SegmentFile.draft(folder, DRAFT, logId, sequence);
+  }
+
+  /** Runs what writes a copy of the segment, or throws if that may not fit. */
+  void withRoomToCopy(long sequence, Room.Writing copying) throws IOException {
+    new Room(folder::freeBytes)
+        .use(folder.size(SegmentFile.name(sequence)), "rewrite the write log", copying);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import dev.cenotaph.engines.Room;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -162,6 +163,21 @@ class WriteLogTest {
       append(running, 9, offset -> put(offset, 1 << 20));
       assertThat(log.durableOffset()).isEqualTo(9);
       assertThat(read(log, 0)).isEqualTo(synced);
+    }
+  }
+
+  @Test
+  void aPurgeWaitsForTheRoomThatAnotherShardHasClaimed() throws IOException {
+    try (Running running = begin()) {
+      WriteLog log = running.log();
+      append(running, 2, offset -> put(offset, 10));
+      Room.Writing purge = () -> log.purge(2, erasing("s1"), Throttle.NONE);
+
+      assertThatThrownBy(() -> new Room(() -> Long.MAX_VALUE).use(1L << 60, "fill it", purge))
+          .hasMessageContaining("No space left to rewrite the write log");
+
+      purge.run();
+      assertThat(read(log, 0)).isEqualTo(synced.subList(1, 2));
     }
   }
 
