@@ -1,4 +1,4 @@
-# Replacing a table's link brought an erased subject's kept row back
+# Replacing a table's link brought an erased subject's kept row back (pg8-8 and pg8-11)
 
 ## Found by
 
@@ -8,22 +8,24 @@ An independent tester of the PostgreSQL connector.
 
 A table with `keep` got a new subject or join column. The owner filled it with an `UPDATE`, and the file named it in place of the old link. The update had not reached Ann's hidden row, which was now nobody's. The app read her passport number.
 
+The same happened with the file unchanged, when the new column took the old one's name. And a new join gave her row to the next holder of her address.
+
 ## Cause
 
 `attach` looked only at the new rule's joins, and only at rows where those were not null. Nothing looked at a link that the file had dropped.
 
 ## Fix
 
-`attach` refuses while a row has a dropped link and no other. If the old column has gone, it refuses for any row with no link in a table that keeps rows, once someone has been erased. The ways on are `attach --after`, which reaches hidden rows, listing both links, and `accept`.
+`attach` refuses while a row has a dropped link and no other. If the old column has gone or been replaced, it refuses for any row with no link, once someone has been erased. When the links of a table that keeps rows change, it also counts the hidden rows under both rules, and refuses if the new one hides fewer. The ways on are `attach --after`, which reaches hidden rows, and `accept`.
 
 ## Test
 
-`ReplacedLinksTest`, and the tester's script.
+`ReplacedLinksTest`, and the tester's three scripts.
 
 ## Cost
 
-One read of the table at an attach that drops a link.
+Up to three reads of the table at an attach that changes its links, one of them under the locks.
 
 ## What failed
 
-A fault, as for other ownerless rows, was rejected: it keeps the erasure partial, and shows the row.
+A fault, as for other ownerless rows, was rejected: it keeps the erasure partial, and shows the row. The first version looked only for nulls under a changed file, and the same tester had two ways past it within minutes.

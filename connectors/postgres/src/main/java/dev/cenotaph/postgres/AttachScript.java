@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import dev.cenotaph.protocol.v1.StoreFault;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.postgres.Unclassified.Impersonal;
@@ -28,7 +29,7 @@ final class AttachScript {
   private final PostgresConfig config;
   private final int format;
   private final List<Schema.Entry> earlier;
-  private final List<String> untouched;
+  private final Migration migration;
   private final Renames.Followed renamed;
   private final RuleChoice choice;
   private final LeftBehind leftBehind;
@@ -39,7 +40,7 @@ final class AttachScript {
     this.sql = sql;
     this.config = config;
     this.format = format;
-    untouched = migration.untouched();
+    this.migration = migration;
     renamed = migration.renames().followedBy(config);
     earlier =
         renamed.in(format == 0 ? List.of() : format == 1 ? format1Tables() : Schema.entries(sql));
@@ -53,11 +54,16 @@ final class AttachScript {
     List<Impersonal> impersonal = impersonal(schema);
     requireClassified(schema, impersonal);
     RuleCheck.require(sql, schema);
+    StringBuilder lastChecks = new StringBuilder();
     for (PersonalTable table : schema.tables) {
       Schema.Entry was = choice.earlier(table.oid, table.name);
       LooseRows.requireColumns(table, was);
       if (was != null && !config.accept().contains(table.name)) {
-        leftBehind.requireOwners(table, was.rule());
+        ChangedLinks.requireOwners(
+            sql, leftBehind, table, was.rule(), migration.renames().replaced(table, renamed));
+        if (keepsRowsByOtherLinks(table, was.rule())) {
+          lastChecks.append(ChangedLinks.requireAsManyHidden(sql, table));
+        }
       }
       for (Link.Direct link : table.directLinks()) {
         if (was != null && was.rule().retyped(link.column())) {
@@ -88,7 +94,7 @@ final class AttachScript {
       script.append(Surveyor.NOTE_REPAIR + " AND " + Faults.MAY_HOLD_ERASED_ROWS + ";\n");
       script.append(
           "SELECT cenotaph_private.take_in(relation, id) FROM cenotaph_private.damaged WHERE relation <> ALL ('{%s}'::oid[]);\n"
-              .formatted(String.join(",", untouched)));
+              .formatted(String.join(",", migration.untouched())));
     }
     if (format > 2) {
       script.append(
@@ -129,7 +135,7 @@ final class AttachScript {
         script.append("SELECT %s(NULL, false);\n".formatted(table.object("find_heirs")));
       }
     }
-    return script
+    return script.append(lastChecks)
         + KnownRules.noteAttached(config)
         + Sql.resource("privileges.sql")
         + ClearedRows.NOTE_KEYS + ";\n"
@@ -143,6 +149,15 @@ final class AttachScript {
         SELECT cenotaph.pad(), cenotaph_private.find_undated(), cenotaph_private.mend();
         SELECT cenotaph_private.bind_views(), cenotaph.renew_link();
         """;
+  }
+
+  /** After a migration, which leaves the fence off, the rows are as the team has made them. */
+  private boolean keepsRowsByOtherLinks(PersonalTable table, Rule was) throws SQLException {
+    PostgresConfig.Listed now = table.rule.listed();
+    return format > 2
+        && was.listed().keep() != null
+        && !(now.subject().equals(was.listed().subject()) && now.via().equals(was.listed().via()))
+        && Faults.ofTheFence(sql).stream().noneMatch(StoreFault::getMayHoldErasedRows);
   }
 
   private List<String> sharedScripts() {

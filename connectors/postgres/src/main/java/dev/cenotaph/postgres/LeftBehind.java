@@ -1,7 +1,5 @@
 package dev.cenotaph.postgres;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import dev.cenotaph.protocol.v1.StoreFault;
@@ -21,11 +19,6 @@ final class LeftBehind {
   private static final String PROBLEM =
       "has rows with no owner, which erasures cannot reach, after a restore, a new join or the loss of their parents; delete"
           + " them, or if they are no erased subject's, name the table in \"accept\", and attach again";
-
-  private static final String LOSES_OWNERS =
-      "%s has rows that only %s gave an owner, and they would become nobody's. They may be erased"
-          + " subjects' hidden rows, which apps cannot update. Fill in the new link with attach"
-          + " --after, or list both links. If they are nobody's, name the table in \"accept\"";
 
   private static final String NOTE = "INSERT INTO cenotaph.left_behind VALUES (%d, %b);\n";
 
@@ -51,7 +44,7 @@ final class LeftBehind {
 
   private final Sql sql;
   private final int format;
-  private final boolean anyErased;
+  final boolean anyErased;
 
   /** For an attach of a database in this format, which is 0 if it is not attached. */
   LeftBehind(Sql sql, int format) throws SQLException {
@@ -193,32 +186,6 @@ final class LeftBehind {
   }
 
   /**
-   * Refuses a rule that drops a link while a row has no other. Such a row would become nobody's,
-   * and show even if it is an erased subject's, which an app's backfill cannot reach. If the link's
-   * column has gone too, only a kept row can be told by nothing, so any row with no link counts.
-   */
-  void requireOwners(PersonalTable table, Rule was) throws SQLException {
-    Map<String, Column> stored = Schema.storedColumns(sql, table.oid);
-    List<Link> links = table.links.stream().filter(link -> isStored(link, stored)).toList();
-    List<Set<String>> dropped = new ArrayList<>();
-    was.listed().subject().forEach(column -> dropped.add(Set.of(column)));
-    was.listed().via().forEach(via -> dropped.add(via.on().keySet()));
-    links.forEach(link -> dropped.removeIf(old -> link.columns().stream().map(Column::name).allMatch(old::contains)));
-    for (Set<String> old : dropped) {
-      boolean gone = !stored.keySet().containsAll(old);
-      String rows =
-          (gone ? "true" : Quote.all(List.copyOf(old), name -> "t." + Quote.name(name) + " IS NOT NULL"))
-              + " AND NOT "
-              + Quote.any(links, link -> "(" + link.present("t") + ")");
-      checkArgument(
-          (gone && !(anyErased && was.listed().keep() != null)) || !hasOwnerless(table, was, List.of(), rows),
-          LOSES_OWNERS,
-          table.name,
-          String.join(", ", old));
-    }
-  }
-
-  /**
    * Whether a foreign key may have set the join to null with no record of the owner. Before the
    * join was attached, that matters only if it may have been an erasure's doing, or the column
    * named the subject.
@@ -240,7 +207,7 @@ final class LeftBehind {
             .isEmpty();
   }
 
-  private static boolean isStored(Link link, Map<String, Column> stored) {
+  static boolean isStored(Link link, Map<String, Column> stored) {
     return stored.containsKey(link.columns().get(0).name());
   }
 
@@ -267,7 +234,7 @@ final class LeftBehind {
   }
 
   /** Whether one of these rows {@code t} has no owner by any of the links. */
-  private boolean hasOwnerless(
+  boolean hasOwnerless(
       PersonalTable table, @Nullable Rule was, List<Link> links, String rows) throws SQLException {
     boolean anonymized = was != null && was.listed().anonymize() != null;
     return sql.holdsPlain(

@@ -30,6 +30,9 @@ final class Renames {
   private static final String PRESENT_NAME =
       "SELECT attname FROM pg_attribute WHERE attrelid = ?::bigint AND attnum = ? AND NOT attisdropped AND attname <> ?";
 
+  private static final String HAS_NAME =
+      "SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = ?::bigint AND attnum = ? AND attname = ?)";
+
   /** The order lets two names change places. */
   private static final String RELINK =
       """
@@ -72,6 +75,19 @@ final class Renames {
       }
     }
     return new Followed(names);
+  }
+
+  /** The fence's columns that have been dropped, or put aside for another of their name. */
+  Set<String> replaced(PersonalTable table, Followed followed) throws SQLException {
+    Set<String> replaced = new HashSet<>();
+    for (Fenced column : fenced) {
+      if (column.table == table.id
+          && !followed.names.contains(table.id, column.name)
+          && !sql.holds(HAS_NAME, column.oid, column.number, column.name)) {
+        replaced.add(column.name);
+      }
+    }
+    return replaced;
   }
 
   /** The present names, by a table's id and the name in its rule. */

@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -35,6 +36,28 @@ class ReplacedLinksTest extends AttachedBank {
 
     assertThat(server.sql("SELECT added FROM checks")).containsExactlyInAnyOrder("cy", "bo");
     assertThat(sql(app, "SELECT added FROM checks")).containsExactly("bo");
+  }
+
+  @Test
+  void orIfTheNewColumnTakesTheOldOnesName() {
+    String swap = "ALTER TABLE checks RENAME holder TO aside; ALTER TABLE checks RENAME added TO holder";
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add(swap, ""))
+        .withMessageContainingAll("public.checks", "holder");
+  }
+
+  @Test
+  void norMayANewJoinGiveTheRowToALiveSubject() throws Exception {
+    new Attachment(config).attachAfter("UPDATE checks SET added = 'name of bo'");
+    String joined =
+        CHECKS.replace(
+            "\"subject\": \"%s\"",
+            "\"via\": {\"table\": \"public.accounts\", \"on\": {\"added\": \"name\"}}");
+
+    assertThatIOException()
+        .isThrownBy(() -> add("", joined))
+        .withMessageContainingAll("public.checks", "live subject");
   }
 
   @Test

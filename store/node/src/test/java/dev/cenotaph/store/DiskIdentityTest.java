@@ -141,6 +141,16 @@ class DiskIdentityTest {
   }
 
   @Test
+  void aHigherMarkInTheSpoolDoesNotHideTheAuthoritysOfAnotherHistory() throws Exception {
+    node.close();
+    node.record.log = Optional.of(LogMark.newBuilder().setEpochId(77).setOffset(3).build());
+
+    node.start(NO_TRIMMING);
+
+    assertThat(node.awaitLoss()).contains("offset 3", "another log");
+  }
+
+  @Test
   void aLossThatWasAcceptedRaisesNoAlert() throws Exception {
     node.store().backup().get();
     node.put("ann", 5, 6);

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.replication;
 
+import java.util.List;
 import dev.cenotaph.participant.LogMarks;
 import dev.cenotaph.protocol.v1.LogMark;
 import java.util.Optional;
@@ -9,6 +10,11 @@ import java.util.concurrent.CompletableFuture;
 public interface LogRegistry {
   /** See {@link LogMarks#atStart}. */
   CompletableFuture<Optional<LogMark>> recordedLog();
+
+  /** Every mark that the log must have reached. Marks of two histories cannot be compared. */
+  default CompletableFuture<List<LogMark>> witnessedMarks() {
+    return recordedLog().thenApply(recorded -> recorded.stream().toList());
+  }
 
   /** See {@link LogMarks#record}. */
   CompletableFuture<Void> recordLog(LogMark mark);

@@ -1,9 +1,10 @@
 package dev.cenotaph.store.replication;
 
+import static java.util.Comparator.comparingLong;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.log.WriteLog;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class LogWitness {
   }
 
   /** Why this is not the log that the authority's record speaks of, or null if it is. */
-  @Nullable String mismatch(Optional<LogMark> recorded) {
+  @Nullable String mismatch(List<LogMark> recorded) {
     if (recorded.isEmpty()) {
       // The node first ran under a release that recorded only its number of starts.
       boolean replaced = !log.predatesMarks() || registry.incarnation() > log.starts();
@@ -33,8 +34,13 @@ final class LogWitness {
           ? "this node has run before, but not with this log, which is empty"
           : null;
     }
-    var mark = new LogMarker(recorded.get().getEpochId(), recorded.get().getOffset());
-    if (mark.equals(LogMarker.NONE) || log.accountsFor(mark)) {
+    LogMarker mark =
+        recorded.stream()
+            .map(each -> new LogMarker(each.getEpochId(), each.getOffset()))
+            .filter(each -> !each.equals(LogMarker.NONE) && !log.accountsFor(each))
+            .max(comparingLong(LogMarker::offset))
+            .orElse(null);
+    if (mark == null) {
       return null;
     }
     return ("this node has run before, with a log that reached offset %d at least. This log ends"

@@ -233,11 +233,11 @@ public final class PrimaryLog implements FeedSource, AutoCloseable {
     private void askAuthority() {
       LOG.info("Rolled forward from offset {} to {}", from, replayer.offset());
       stage = Stage.AWAITING_AUTHORITY;
-      CompletableFuture<Optional<LogMark>> recorded = registry.recordedLog();
+      CompletableFuture<List<LogMark>> recorded = registry.witnessedMarks();
       after(recorded, () -> checkAgainst(recorded.join()));
     }
 
-    private void checkAgainst(Optional<LogMark> recorded) {
+    private void checkAgainst(List<LogMark> recorded) {
       var marks = new LogWitness(log, registry);
       String mismatch = marks.mismatch(recorded);
       if (mismatch == null) {

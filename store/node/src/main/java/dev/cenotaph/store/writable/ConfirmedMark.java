@@ -1,5 +1,7 @@
 package dev.cenotaph.store.writable;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -80,6 +82,14 @@ final class ConfirmedMark implements Closeable {
                     atStart.getOffset() > recorded.map(LogMark::getOffset).orElse(0L)
                         ? Optional.of(atStart)
                         : recorded);
+      }
+
+      @Override
+      public CompletableFuture<List<LogMark>> witnessedMarks() {
+        Optional<LogMark> own = Optional.of(atStart).filter(mark -> mark.getOffset() > 0);
+        return authority
+            .witnessedMarks()
+            .thenApply(marks -> Stream.concat(own.stream(), marks.stream()).toList());
       }
 
       @Override

@@ -1,0 +1,79 @@
+package dev.cenotaph.postgres;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Refuses an attach whose new links would show a row that the old ones hide. An app's backfill
+ * cannot reach such a row, so it may lack the new link, or join its key's next holder by it.
+ */
+final class ChangedLinks {
+  private static final String WAYS_ON =
+      "Mend those rows with attach --after, which reaches them. If they are no erased subject's,"
+          + " name the table in \"accept\"";
+
+  private static final String LOSES_OWNERS =
+      "%s has rows that would become nobody's without its earlier %s. They may be erased subjects'"
+          + " hidden rows, which apps cannot update. "
+          + WAYS_ON;
+
+  private static final String GAINS_OWNERS =
+      " keeps hidden rows that its new links would give to a live subject, or to nobody. " + WAYS_ON;
+
+  private ChangedLinks() {}
+
+  /**
+   * If a link's column has gone, nothing tells which rows it had, so any row with no link counts.
+   *
+   * @param replaced the names that other columns have taken
+   */
+  static void requireOwners(
+      Sql sql, LeftBehind rows, PersonalTable table, Rule was, Set<String> replaced)
+      throws SQLException {
+    Map<String, Column> stored = Schema.storedColumns(sql, table.oid);
+    List<Link> links = table.links.stream().filter(l -> LeftBehind.isStored(l, stored)).toList();
+    List<Set<String>> earlier = new ArrayList<>();
+    was.listed().subject().forEach(column -> earlier.add(Set.of(column)));
+    was.listed().via().forEach(via -> earlier.add(via.on().keySet()));
+    for (Set<String> old : earlier) {
+      boolean gone = !stored.keySet().containsAll(old) || !Collections.disjoint(old, replaced);
+      boolean stays =
+          links.stream()
+              .anyMatch(link -> link.columns().stream().map(Column::name).allMatch(old::contains));
+      if (gone ? rows.anyErased : !stays) {
+        String had = gone ? "true" : Quote.all(old, name -> "t." + Quote.name(name) + " IS NOT NULL");
+        checkArgument(
+            !rows.hasOwnerless(table, was, List.of(), had + " AND NOT " + linked(links)),
+            LOSES_OWNERS,
+            table.name,
+            String.join(", ", old));
+      }
+    }
+  }
+
+  /** For the end of the script. The table's earlier fence must still stand, and be whole. */
+  static String requireAsManyHidden(Sql sql, PersonalTable table) throws SQLException {
+    PersonalTable before =
+        Schema.read(sql).tables.stream().filter(t -> t.id == table.id).findAny().orElseThrow();
+    String check =
+        "BEGIN IF (%s) < %d THEN RAISE '%%', %s; END IF; END"
+            .formatted(
+                countHidden(table), sql.number(countHidden(before)), Quote.text(table.name + GAINS_OWNERS));
+    return "DO " + Quote.body(check) + ";\n";
+  }
+
+  private static String countHidden(PersonalTable table) {
+    return "SELECT count(*) FROM %s t WHERE %s AND (%s) IS NOT TRUE"
+        .formatted(table.name, linked(table.links), new Claims().anyLive(table.links, "t"));
+  }
+
+  private static String linked(List<Link> links) {
+    return Quote.any(links, link -> link.present("t"));
+  }
+}
