@@ -1,9 +1,9 @@
 package dev.cenotaph.postgres;
 
-import dev.cenotaph.protocol.v1.StoreFault;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.postgres.Unclassified.Impersonal;
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,7 +138,8 @@ final class AttachScript {
     return script.append(lastChecks)
         + KnownRules.noteAttached(config)
         + Sql.resource("privileges.sql")
-        + ClearedRows.NOTE_KEYS + ";\n"
+        + ClearedRows.NOTE_KEYS
+        + ";\n"
         + """
         UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id);
         INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member;

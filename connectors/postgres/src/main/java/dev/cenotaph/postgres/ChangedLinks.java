@@ -24,7 +24,8 @@ final class ChangedLinks {
           + WAYS_ON;
 
   private static final String GAINS_OWNERS =
-      " keeps hidden rows that its new links would give to a live subject, or to nobody. " + WAYS_ON;
+      " keeps hidden rows that its new links would give to a live subject, or to nobody. "
+          + WAYS_ON;
 
   private ChangedLinks() {}
 
@@ -47,7 +48,8 @@ final class ChangedLinks {
           links.stream()
               .anyMatch(link -> link.columns().stream().map(Column::name).allMatch(old::contains));
       if (gone ? rows.anyErased : !stays) {
-        String had = gone ? "true" : Quote.all(old, name -> "t." + Quote.name(name) + " IS NOT NULL");
+        String had =
+            gone ? "true" : Quote.all(old, name -> "t." + Quote.name(name) + " IS NOT NULL");
         checkArgument(
             !rows.hasOwnerless(table, was, List.of(), had + " AND NOT " + linked(links)),
             LOSES_OWNERS,
@@ -64,7 +66,9 @@ final class ChangedLinks {
     String check =
         "BEGIN IF (%s) < %d THEN RAISE '%%', %s; END IF; END"
             .formatted(
-                countHidden(table), sql.number(countHidden(before)), Quote.text(table.name + GAINS_OWNERS));
+                countHidden(table),
+                sql.number(countHidden(before)),
+                Quote.text(table.name + GAINS_OWNERS));
     return "DO " + Quote.body(check) + ";\n";
   }
 

@@ -153,7 +153,9 @@ final class Claims {
     Link.Direct owner = (Link.Direct) link.target().listedLinks().get(0);
     return "(SELECT true %s AND %s AND %s OPERATOR(pg_catalog.=) 1 LIMIT 1) IS TRUE"
         .formatted(
-            joined(link, row, joined), anyLive(link.target().links, joined), generation(owner, joined));
+            joined(link, row, joined),
+            anyLive(link.target().links, joined),
+            generation(owner, joined));
   }
 
   /**

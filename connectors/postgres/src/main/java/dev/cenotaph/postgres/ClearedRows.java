@@ -37,7 +37,8 @@ final class ClearedRows {
 
   /** Lets a query read nulled-columns.sql as {@code nulled_column}. */
   static String withNulledColumns(String query) {
-    return "WITH nulled_column AS (\n%s) SELECT * FROM (\n%s\n) q\n".formatted(NULLED_COLUMNS, query);
+    return "WITH nulled_column AS (\n%s) SELECT * FROM (\n%s\n) q\n"
+        .formatted(NULLED_COLUMNS, query);
   }
 
   /** The columns that a key of the table or of its parts can set to null, wherever it leads. */
@@ -59,7 +60,8 @@ final class ClearedRows {
     List<StoreFault> faults =
         sql.list(
             "SELECT relation, name, parent FROM (" + UNKEPT + ") u WHERE is_subject",
-            row -> fault(row.getString(1), NEEDS_JOIN.formatted(row.getString(2), row.getString(3))));
+            row ->
+                fault(row.getString(1), NEEDS_JOIN.formatted(row.getString(2), row.getString(3))));
     faults.addAll(
         sql.list(
             "SELECT relation::text, name FROM cenotaph.cleared JOIN cenotaph.attached ON id = attached",

@@ -1,11 +1,11 @@
 package dev.cenotaph.postgres;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,8 +234,8 @@ final class LeftBehind {
   }
 
   /** Whether one of these rows {@code t} has no owner by any of the links. */
-  boolean hasOwnerless(
-      PersonalTable table, @Nullable Rule was, List<Link> links, String rows) throws SQLException {
+  boolean hasOwnerless(PersonalTable table, @Nullable Rule was, List<Link> links, String rows)
+      throws SQLException {
     boolean anonymized = was != null && was.listed().anonymize() != null;
     return sql.holdsPlain(
         "SELECT EXISTS (SELECT FROM %s t WHERE %s AND %s AND %s)"

@@ -1,12 +1,12 @@
 package dev.cenotaph.postgres;
 
-import java.util.Collections;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toMap;
 
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -99,7 +99,9 @@ class NulledJoinsTest extends AttachedBank {
   void evenOnceTheKeyHasGone(boolean joined) throws Exception {
     add(
         REVIEWS,
-        joined ? BY_AUTHOR.formatted("") : "{\"name\": \"public.reviews\", \"subject\": \"author\"}");
+        joined
+            ? BY_AUTHOR.formatted("")
+            : "{\"name\": \"public.reviews\", \"subject\": \"author\"}");
     server.sql(KEY + CY_LEAVES);
     assertThat(faults()).hasSize(1);
 

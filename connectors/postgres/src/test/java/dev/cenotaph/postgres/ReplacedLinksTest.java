@@ -1,8 +1,8 @@
 package dev.cenotaph.postgres;
 
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.time.Duration;
@@ -40,7 +40,8 @@ class ReplacedLinksTest extends AttachedBank {
 
   @Test
   void orIfTheNewColumnTakesTheOldOnesName() {
-    String swap = "ALTER TABLE checks RENAME holder TO aside; ALTER TABLE checks RENAME added TO holder";
+    String swap =
+        "ALTER TABLE checks RENAME holder TO aside; ALTER TABLE checks RENAME added TO holder";
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> add(swap, ""))

@@ -12,8 +12,9 @@ import java.util.List;
  * which can stand still or be set back. Thread-safe.
  *
  * <p>It reckons what the server's clock would show had it run on, starting from the app's time of
- * day plus the lead that the server had over the agent. Any answer moves the reckoning forward. Only a lease that is known to have begun after an
- * earlier call moves it back, so a server whose clock is merely behind costs one wait.
+ * day plus the lead that the server had over the agent. Any answer moves the reckoning forward.
+ * Only a lease that is known to have begun after an earlier call moves it back, so a server whose
+ * clock is merely behind costs one wait.
  */
 final class LeaseClock {
   /** Long enough for two renewals. */

@@ -56,6 +56,8 @@ public final class SpoolService extends SpoolsGrpc.SpoolsImplBase {
   private boolean answersFor(String caller, RefusalBatch batch) {
     return batch.getStore().equals(store)
         && (batch.getNode().equals(caller)
-            || (batch.getAnsweredAgain() && isNode.test(batch.getNode()) && StoreSpec.storeOfNode(batch.getNode()).equals(store)));
+            || (batch.getAnsweredAgain()
+                && isNode.test(batch.getNode())
+                && StoreSpec.storeOfNode(batch.getNode()).equals(store)));
   }
 }

@@ -116,7 +116,8 @@ final class LateReopenings {
    * stood in for the stores, who would have noticed.
    */
   private boolean putBackUnseen() {
-    return histories.lacksAMark(own) || confirmations.get() > recoveries() - (own.controls().holds().unconfirmed() ? 1 : 0);
+    return histories.lacksAMark(own)
+        || confirmations.get() > recoveries() - (own.controls().holds().unconfirmed() ? 1 : 0);
   }
 
   private int recoveries() {

@@ -47,7 +47,10 @@ record SurvivingOrders(
   private void askNodes(String store, Map<Target, Order> latest) {
     Directives now = directives(state.view(), store);
     SweepControl.Builder control = SweepControl.newBuilder().setStore(store);
-    laterThanDisks(new Target(store, SweepControl.KindCase.PAUSED), Directives::getPauseChangedAtMs, latest)
+    laterThanDisks(
+            new Target(store, SweepControl.KindCase.PAUSED),
+            Directives::getPauseChangedAtMs,
+            latest)
         .filter(heard -> heard.getPaused() != now.getPaused())
         .ifPresent(
             heard ->
@@ -55,7 +58,10 @@ record SurvivingOrders(
                     new Order(
                         control.setPaused(heard.getPaused()).build(),
                         heard.getPauseChangedAtMs())));
-    laterThanDisks(new Target(store, SweepControl.KindCase.ROWS_PER_S), Directives::getLimitChangedAtMs, latest)
+    laterThanDisks(
+            new Target(store, SweepControl.KindCase.ROWS_PER_S),
+            Directives::getLimitChangedAtMs,
+            latest)
         .filter(heard -> heard.getRowsPerS() != now.getRowsPerS())
         .ifPresent(
             heard ->

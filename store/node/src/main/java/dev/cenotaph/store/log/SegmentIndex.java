@@ -1,9 +1,9 @@
 package dev.cenotaph.store.log;
 
-import dev.cenotaph.engines.Room;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.core.Disk;
+import dev.cenotaph.engines.Room;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.cenotaph.store.replication;
 
-import java.util.List;
 import dev.cenotaph.participant.LogMarks;
 import dev.cenotaph.protocol.v1.LogMark;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

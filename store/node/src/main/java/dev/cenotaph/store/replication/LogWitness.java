@@ -1,6 +1,7 @@
 package dev.cenotaph.store.replication;
 
 import static java.util.Comparator.comparingLong;
+
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.log.WriteLog;

@@ -1,6 +1,5 @@
 package dev.cenotaph.store.log;
 
-import dev.cenotaph.engines.Room;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -17,6 +16,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
