@@ -57,6 +57,47 @@ class ExternalRecoveryTest {
   }
 
   @Test
+  void anAgentOnOldFoldersDoesNotStandInForRedis() throws Exception {
+    TestRedis.assumeInstalled();
+    Path config = dir.resolve("cache.json");
+    Path topology =
+        Files.writeString(
+            dir.resolve("topology.json"),
+            "{\"stores\": [{\"name\": \"cache\", \"kind\": \"external\"}]}");
+    try (TestRedis redis = new TestRedis(dir, true);
+        TestCluster cluster = TestCluster.up(dir.resolve("cluster"), Topology.read(topology))) {
+      Json.MAPPER.writeValue(config.toFile(), redis.config());
+      try (AgentProcess agent =
+          new AgentProcess(cluster, CACHE, Cenotaph.class, "redis", "agent", config.toString())) {
+        agent.awaitReady();
+        cluster.awaitComplete(cluster.erase("early"));
+        agent.kill();
+        String log = cluster.layout.folder(CACHE).log().toString();
+        Run.of(dir, List.of("cp", "-a", log, "old")).expect(0);
+        agent.start();
+        agent.awaitReady();
+        eraseAndReopen(cluster);
+        agent.kill();
+        redis.close();
+        loseFences(cluster, CACHE);
+        Run.of(dir, List.of("cp", "-a", "old", log)).expect(0);
+        loseAuthority(cluster, agent::start);
+
+        assertThat(recover(4)).contains("cache-0 has not read its store");
+
+        redis.crash();
+        soon()
+            .until(
+                () ->
+                    cluster.send(CACHE, cluster.tokens.operator(), "GET", "/v1/status", "").status()
+                        == 200);
+        recover(0);
+        assertGenerations(cluster);
+      }
+    }
+  }
+
+  @Test
   void oneOfTwoAgentsThatStandByReadsRedisForTheRecovery() throws Exception {
     TestRedis.assumeInstalled();
     Path config = dir.resolve("cache.json");
@@ -119,8 +160,19 @@ class ExternalRecoveryTest {
     assertThat(cluster.look(path("bo")).text("generation")).isEqualTo("2");
   }
 
-  /** The agent is started once the authority is gone, so that it can fetch nothing. */
   private void recoverFromNothing(TestCluster cluster, Io.Action startAgent) throws IOException {
+    loseAuthority(cluster, startAgent);
+    recover(0);
+    cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
+  }
+
+  private String recover(int exitCode) throws IOException {
+    return Hosts.command(
+        Map.of(), exitCode, dir.resolve("cluster"), "recover", "authority-0", "--yes");
+  }
+
+  /** The agent is started once the authority is gone, so that it can fetch nothing. */
+  private static void loseAuthority(TestCluster cluster, Io.Action startAgent) throws IOException {
     for (String node : List.of("authority-0", "authority-1", "authority-2")) {
       cluster.wipe(node);
     }
@@ -133,7 +185,5 @@ class ExternalRecoveryTest {
         soon().until(() -> cluster.send(node, "", "GET", "/readyz", "").status() != 0);
       }
     }
-    Hosts.command(Map.of(), 0, dir.resolve("cluster"), "recover", "authority-0", "--yes");
-    cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
   }
 }

@@ -135,7 +135,7 @@ public final class AuthorityRecovery implements Closeable {
             state.length() - recovered,
             recovered,
             backupTakenAtMs,
-            rebuild.notes());
+            ImmutableList.copyOf(Iterables.concat(peers.notesOn(survey), rebuild.notes())));
     audit.record(report.toAction(by, order));
     audit.replaceKey(by);
     prepared = new Prepared(survey, state, audit, new LogPosition(number, number));

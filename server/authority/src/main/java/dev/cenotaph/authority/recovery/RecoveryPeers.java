@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.recovery;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.recovery.wire.AdmitRequest;
@@ -59,7 +61,17 @@ final class RecoveryPeers implements Closeable {
   RecoveryPeers(NodeConfig config, Set<String> lost, Set<String> overruled) {
     this.config = config;
     this.lost = lost;
-    unread = new UnreadStores(overruled, StoreCopy::takeCharge);
+    Set<String> shortOfAnAgent =
+        config.cluster().nodes().stream()
+            .filter(node -> lost.contains(node.name()))
+            .map(NodeSpec::identity)
+            .collect(toSet());
+    unread = new UnreadStores(overruled, shortOfAnAgent, StoreCopy::takeCharge);
+  }
+
+  /** What the operator should know of the stores that the survey did not read. */
+  List<String> notesOn(Survey survey) {
+    return unread.notes(survey.stores);
   }
 
   /** Refuses unless exactly the nodes that were not named lost answer. Some may be starting. */

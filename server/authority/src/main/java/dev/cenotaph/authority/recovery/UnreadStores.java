@@ -9,36 +9,64 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The external stores that may hold fences which no agent has shown. Only an agent that is in
  * charge can read its store, and a standby does not take over by itself while the authority is
  * down.
  *
+ * @param shortOfAnAgent the nodes of which an agent is gone for good
  * @param takeCharge asks a standby to take over
  */
-record UnreadStores(Set<String> overruled, Consumer<StoreCopy> takeCharge) {
+record UnreadStores(
+    Set<String> overruled, Set<String> shortOfAnAgent, Consumer<StoreCopy> takeCharge) {
   /** A line for each. They go once an agent has read the store, so the caller should ask again. */
   List<String> problems(List<StoreCopy> copies) {
+    return unread(copies).flatMap(agents -> problem(agents).stream()).toList();
+  }
+
+  /** A line for each store that is down, if there are no problems. */
+  List<String> notes(List<StoreCopy> copies) {
+    return unread(copies)
+        .map(
+            agents ->
+                "%s's store is down, so its agents' fences stand in for it. If an agent's volume was put back from a snapshot, start the store and recover again: until then, subjects whom only it has erased are live."
+                    .formatted(nodeOf(agents.get(0))))
+        .toList();
+  }
+
+  private Stream<List<StoreCopy>> unread(List<StoreCopy> copies) {
     return copies.stream()
-        .collect(groupingBy(copy -> copy.status().getFrom().getNode(), TreeMap::new, toList()))
+        .collect(groupingBy(UnreadStores::nodeOf, TreeMap::new, toList()))
         .values()
         .stream()
-        .filter(agents -> agents.stream().noneMatch(this::settles))
-        .flatMap(agents -> problem(agents).stream())
-        .toList();
+        .filter(agents -> agents.stream().noneMatch(this::settles));
+  }
+
+  private static String nodeOf(StoreCopy agent) {
+    return agent.status().getFrom().getNode();
   }
 
   private boolean settles(StoreCopy agent) {
     return agent.status().getReading() == Reading.READ || overruled.contains(agent.name());
   }
 
-  /** An agent installs only what its own log has, so a store that is down need not be read. */
+  /**
+   * An agent installs only what its own log has. So a store that is down need not be read, if each
+   * of its agents shows the log that it last had.
+   */
+  private boolean standsIn(StoreCopy agent) {
+    return agent.status().getReading() == Reading.STAMPED
+        && agent.length() > 0
+        && !shortOfAnAgent.contains(nodeOf(agent));
+  }
+
   private Optional<String> problem(List<StoreCopy> agents) {
     Optional<StoreCopy> open =
         agents.stream().filter(agent -> agent.status().getReading() == Reading.PENDING).findFirst();
     open.ifPresent(takeCharge);
-    return open.or(() -> agents.stream().filter(agent -> agent.length() == 0).findFirst())
+    return open.or(() -> agents.stream().filter(agent -> !standsIn(agent)).findFirst())
         .map(
             agent ->
                 "%s has not read its store, which may have fences that no other source has; have the store and its first agent running and try again, or give them up with --overrule %1$s"

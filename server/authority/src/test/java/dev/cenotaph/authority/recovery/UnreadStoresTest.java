@@ -3,9 +3,9 @@ package dev.cenotaph.authority.recovery;
 import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.OUT_OF_REACH;
 import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.PENDING;
 import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.READ;
+import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.STAMPED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.FenceCopyReply.Reading;
 import java.util.ArrayList;
@@ -17,6 +17,9 @@ import org.junit.jupiter.api.Test;
 class UnreadStoresTest {
   private final List<String> asked = new ArrayList<>();
   private final Set<String> overruled = new HashSet<>();
+  private final Set<String> shortOfAnAgent = new HashSet<>();
+  private final UnreadStores unread =
+      new UnreadStores(overruled, shortOfAnAgent, agent -> asked.add(agent.name()));
 
   @Test
   void oneOfTwoStandbysIsAskedToTakeOverAndTheRecoveryWaits() {
@@ -31,9 +34,9 @@ class UnreadStoresTest {
   }
 
   @Test
-  void aStoreThatIsDownIsNeededOnlyIfAnAgentHasNoFences() {
-    assertThat(problems(agent("first", OUT_OF_REACH, 5))).isEmpty();
-    assertThat(problems(agent("first", OUT_OF_REACH, 0), agent("second", OUT_OF_REACH, 5)))
+  void aStoreThatIsDownIsNeededIfAnAgentHasNoFences() {
+    assertThat(problems(agent("first", STAMPED, 5))).isEmpty();
+    assertThat(problems(agent("first", STAMPED, 0), agent("second", STAMPED, 5)))
         .singleElement()
         .asString()
         .contains("--overrule first");
@@ -47,11 +50,29 @@ class UnreadStoresTest {
   void orIfItsFencesMayBeOlderThanTheStores() {
     List<String> problems = problems(agent("first", OUT_OF_REACH, 1));
 
-    KnownBug.expectedToFail("ops6-1", () -> assertThat(problems).isNotEmpty());
+    assertThat(problems).isNotEmpty();
+    assertThat(problems(agent("first", STAMPED, 5), agent("second", OUT_OF_REACH, 1))).isNotEmpty();
+  }
+
+  @Test
+  void orIfTheOtherAgentIsLost() {
+    shortOfAnAgent.add("cache-0");
+
+    assertThat(problems(agent("second", STAMPED, 5))).isNotEmpty();
+    assertThat(problems(agent("second", READ, 5))).isEmpty();
+  }
+
+  @Test
+  void aStoreThatWasNotReadIsNamedInTheNotes() {
+    assertThat(unread.notes(List.of(agent("first", READ, 5)))).isEmpty();
+    assertThat(unread.notes(List.of(agent("first", STAMPED, 5))))
+        .singleElement()
+        .asString()
+        .startsWith("cache-0's store is down");
   }
 
   private List<String> problems(StoreCopy... agents) {
-    return new UnreadStores(overruled, agent -> asked.add(agent.name())).problems(List.of(agents));
+    return unread.problems(List.of(agents));
   }
 
   private static StoreCopy agent(String name, Reading reading, long fences) {
