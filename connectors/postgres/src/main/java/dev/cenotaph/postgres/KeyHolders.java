@@ -117,7 +117,10 @@ final class KeyHolders {
     return Quote.join(links, "", link -> statement.apply(link) + ";\n");
   }
 
-  /** An erased subject's own write is left to the judge, which audits it. */
+  /**
+   * An erased subject's own write is left to the judge, which audits it. So is a subscriber's
+   * update that hands on a row with its key.
+   */
   private String refuseIfInUse(Link.Via link) {
     String question = TableFunctions.questionName("in_use", link);
     String key =
@@ -125,12 +128,28 @@ final class KeyHolders {
     return """
         IF (CASE WHEN cenotaph.sees_all() THEN cenotaph_rules.ask_%1$s(%2$s)
             ELSE cenotaph_private.newest('%1$s', %2$s) END)::boolean THEN
-          IF NOT cenotaph_private.dead(%3$s) THEN
+          IF NOT cenotaph_private.dead(%3$s)
+              AND NOT (TG_OP = 'UPDATE' AND %5$s AND cenotaph_private.replicating() AND cenotaph_private.dead(%6$s)) THEN
+            %7$s
             PERFORM cenotaph_private.key_in_use(TG_RELID, %4$s);
           END IF;
         END IF"""
         .formatted(
-            question, key, TableFunctions.bestClaim(table, NEW), Quote.text(link.table().name));
+            question,
+            key,
+            TableFunctions.bestClaim(table, NEW),
+            Quote.text(link.table().name),
+            sameKey(link),
+            TableFunctions.bestClaim(table, OLD),
+            Subscriptions.stall(
+                """
+                SELECT c.subject FROM (SELECT %s) k, LATERAL (
+                  SELECT subject FROM (%s) c UNION SELECT subject FROM cenotaph.key r WHERE %s) c"""
+                    .formatted(link.keyOf(NEW), claims.byJoin(link, "k"), link.files("r", "k"))));
+  }
+
+  private static String sameKey(Link.Via link) {
+    return WriteJudge.same(link.pairs().stream().map(Link.Pair::other).toList());
   }
 
   /**
@@ -171,7 +190,6 @@ final class KeyHolders {
 
   /** It runs before the write, so that the rows which a cascade reaches still have their owners. */
   private String leave(Link.Via link) {
-    String same = WriteJudge.same(link.pairs().stream().map(Link.Pair::other).toList());
     return dropTaken(link, "", OLD)
         + ";\n"
         + noteFormer(
@@ -180,7 +198,7 @@ final class KeyHolders {
             OLD,
             "CASE WHEN TG_OP = 'DELETE' OR NOT %s THEN %s ELSE %s IS NULL END"
                 .formatted(
-                    same,
+                    sameKey(link),
                     schema.enforced(link) ? hasRows(link) : "true",
                     TableFunctions.bestClaim(table, NEW)));
   }

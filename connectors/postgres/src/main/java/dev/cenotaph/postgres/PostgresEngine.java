@@ -86,6 +86,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private final Sweeps sweeps;
   private final AtomicLong published = new AtomicLong();
   private final Drain drain;
+  private final CatchUp catchUp = new CatchUp(published::get);
   private final Unsharing unsharing;
   private long concealedAt;
   private volatile Positions progress = Positions.NONE;
@@ -138,6 +139,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
                     POSITIONS,
                     row -> positions.merge(targets.get(row.getInt(1)), row.getLong(2), Math::max)));
     drain.await(positions);
+    catchUp.await(link, positions);
     return sweeps.sweep(targets, limit);
   }
 
@@ -276,6 +278,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
 
   @Override
   public void conceal() {
+    catchUp.follow(fences);
     conceal(sql -> Duration.ofMillis(sql.number(PATIENCE_MS, MOST_CONCEALING.toMillis())));
   }
 

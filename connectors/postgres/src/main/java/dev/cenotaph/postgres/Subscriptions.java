@@ -111,6 +111,52 @@ final class Subscriptions {
             datesAsNew);
   }
 
+  /** A statement that goes before an error which only a sweep of the query's subjects can end. */
+  static String stall(String subjects) {
+    return "IF cenotaph_private.replicating() THEN PERFORM cenotaph_private.stall(ARRAY(%s)); END IF;"
+        .formatted(subjects);
+  }
+
+  /**
+   * The judge's step for a subscriber's update of a hidden row that is yet to be swept. It may be
+   * from before the erasure, and the updates that follow it count on it. So it is applied if it
+   * leaves the owners as they are, or if it anonymizes the row. Otherwise the step notes that it
+   * has waited, and whether it hands the row to someone else, and the judge goes on.
+   */
+  static String waitingUpdate(Schema schema, PersonalTable table, String anonymize) {
+    String kept = new Retention(schema, new Claims(), false).kept(table, "OLD");
+    return """
+          IF pg_catalog.current_setting('session_replication_role') OPERATOR(pg_catalog.=) 'replica' THEN
+            IF TG_OP OPERATOR(pg_catalog.=) 'UPDATE' AND cenotaph_private.replicating() THEN
+              " claim" := %1$s;
+              " waited" := cenotaph_private.dead(" claim") AND NOT (%2$s AND EXISTS (SELECT FROM cenotaph.erasure e
+                WHERE e.subject = " claim" ->> 'subject' AND e.generation > (" claim" -> 'generation')::bigint));
+            END IF;
+            IF " waited" THEN
+              IF %3$s THEN
+                %4$sRETURN NEW;
+              ELSIF %5$b AND %6$s IS NULL AND NOT %2$s THEN
+                %7$sRETURN NEW;
+              END IF;
+              " handed" := (%6$s ->> 'subject' <> " claim" ->> 'subject') IS TRUE;
+            END IF;
+          END IF;
+        """
+        .formatted(
+            TableFunctions.bestClaim(table, "OLD"),
+            kept,
+            Quote.all(
+                table.links,
+                link ->
+                    TableFunctions.bestClaim(link, "OLD")
+                        + " IS NOT DISTINCT FROM "
+                        + TableFunctions.bestClaim(link, "NEW")),
+            table.rule.stamped() ? "NEW.%1$s := OLD.%1$s; ".formatted(Rule.STAMP.sql()) : "",
+            table.anonymizes(),
+            TableFunctions.bestClaim(table, "NEW"),
+            anonymize);
+  }
+
   static List<String> stoppedBy(Sql sql, Schema schema) throws SQLException {
     boolean choice = sql.holds("SELECT current_setting('server_version_num')::integer >= 160000");
     return sql.texts(

@@ -10,3 +10,12 @@ BEGIN
   RETURN EXISTS (SELECT FROM pg_subscription_rel JOIN cenotaph.member ON relation = srrelid
     WHERE id = ANY (attached) AND srsubstate <> 'r');
 END $$;
+
+-- A sweep waits for the subscriptions (CatchUp.java), so one that fails for want of a sweep must say
+-- whose. This holds that fence's position, because a sequence outlasts the error.
+CREATE UNLOGGED SEQUENCE IF NOT EXISTS cenotaph.stalled_by;
+
+-- The subscription tries again and again, and so comes to name each of the subjects.
+CREATE OR REPLACE FUNCTION cenotaph_private.stall(subjects text[]) RETURNS bigint
+RETURN (SELECT setval('cenotaph.stalled_by', position) FROM (
+  SELECT position FROM cenotaph.fence WHERE subject = ANY (subjects) ORDER BY random() LIMIT 1) f);
