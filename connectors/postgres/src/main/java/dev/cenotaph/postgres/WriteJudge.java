@@ -30,6 +30,8 @@ final class WriteJudge {
         DECLARE
           " observed" pg_catalog.int8;
           " shared" boolean := false;
+          " waited" boolean := false;
+          " handed" boolean := false;
           " context" pg_catalog.text;
           " claim" pg_catalog.jsonb;
         BEGIN
@@ -48,7 +50,9 @@ final class WriteJudge {
         END"""
             .formatted(
                 passMoved(),
-                LooseRows.rejoin(table) + Quote.join(table.links, "", this::keepDeadClaim),
+                LooseRows.rejoin(table)
+                    + Subscriptions.waitingUpdate(schema, table, anonymize())
+                    + Quote.join(table.links, "", this::keepDeadClaim),
                 stamp(),
                 dropOwnerlessCopy(),
                 Quote.all(table.links, this::plainlyLive),
@@ -104,7 +108,7 @@ final class WriteJudge {
 
   /**
    * Only a sweep ends a dead claim. A live owner who changes that link does the sweep's work in the
-   * same update, and any other such update is refused.
+   * same update, and any other such update is refused, unless a subscriber hands the row on.
    */
   private String keepDeadClaim(Link link) {
     String steps = "IF NOT cenotaph_private.admit_claim(\" claim\") THEN RETURN NULL; END IF;";
@@ -134,7 +138,7 @@ final class WriteJudge {
       steps += "END IF;";
     }
     return """
-          IF %s AND %s AND NOT %s
+          IF %s AND %s AND NOT %s AND NOT " handed"
               AND NOT (cenotaph.sweeping() AND pg_catalog.pg_trigger_depth()%s1) THEN
             " claim" := %s;
             IF cenotaph_private.dead(" claim") THEN
@@ -287,7 +291,7 @@ final class WriteJudge {
       steps = judge(direct);
       if (table.links.size() > 1) {
         when.add(
-            "NOT (\" shared\" AND %s AND %s AND NOT cenotaph_private.current(%s, %s))"
+            "NOT (\" shared\" AND NOT \" waited\" AND %s AND %s AND NOT cenotaph_private.current(%s, %s))"
                 .formatted(
                     UPDATE,
                     unchanged(link),
@@ -367,6 +371,7 @@ final class WriteJudge {
             ? ""
             : """
             IF " observed" > 1 AND (%s) < " observed" AND EXISTS (SELECT FROM %s t WHERE %s AND %s = %s) THEN
+                  %s
                   PERFORM cenotaph_private.key_in_use(TG_RELID, %s);
                 END IF;
             """
@@ -376,6 +381,7 @@ final class WriteJudge {
                     link.type().equal(link.column(), "t", link.column().in("NEW")),
                     link.subject("t"),
                     link.subject("NEW"),
+                    Subscriptions.stall("SELECT " + link.subject("NEW")),
                     Quote.text(table.name));
     String taken =
         table.identity().isEmpty()
@@ -401,7 +407,7 @@ final class WriteJudge {
     String excused =
         link.cutBy().isEmpty()
             ? "\" shared\""
-            : "\" shared\" AND %s AND %s".formatted(UPDATE, unchanged(link));
+            : "\" shared\" AND NOT \" waited\" AND %s AND %s".formatted(UPDATE, unchanged(link));
     return """
             IF NOT cenotaph_private.admit_joined('%s', jsonb_build_array(%s), ARRAY[%s], %s, %b) THEN
               %s

@@ -137,7 +137,6 @@ class LaggingSubscriberTest extends SubscribedBank {
 
   @Test
   void aSweepThatTheSubscriptionNeedsGoesAhead() throws Exception {
-    publish("INSERT INTO mails VALUES (1, 'cy@old')");
     stallOnAKeyOfCy();
 
     awaitSweep("cy");
@@ -191,6 +190,7 @@ class LaggingSubscriberTest extends SubscribedBank {
   }
 
   private void stallOnAKeyOfCy(String... later) throws Exception {
+    publish("INSERT INTO mails VALUES (1, 'cy@old')");
     disable();
     publisher.sql(
         """
