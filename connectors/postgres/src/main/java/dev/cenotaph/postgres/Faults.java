@@ -46,6 +46,7 @@ final class Faults {
     faults.addAll(LooseRows.faults(sql));
     faults.addAll(ClearedRows.faults(sql));
     faults.addAll(Subscriptions.faults(sql));
+    faults.addAll(FirstCopies.faults(sql));
     for (Unclassified table : Unclassified.tables(sql)) {
       Kind kind = table.offshoot() ? Kind.COPY : Kind.UNCLASSIFIED_TABLE;
       faults.add(of(kind, table.name(), table.problem(), false));

@@ -47,7 +47,7 @@ final class Policies {
         USING (%1$s OR %2$s OR CASE WHEN %3$s THEN cenotaph_private.admit_claim(%4$s) IS NULL ELSE false END)
         WITH CHECK (cenotaph_private.has_judge(%5$s::regclass) OR cenotaph_private.require_judge(%5$s::regclass, %6$s))"""
             .formatted(
-                shows(),
+                shows() + FirstCopies.hideHeirs(schema, table, UNWRITTEN),
                 VALIDATING,
                 UNWRITTEN,
                 TableFunctions.bestClaim(table, MEMBER),
@@ -86,7 +86,7 @@ final class Policies {
             withheld,
             TableFunctions.bestClaim(table, MEMBER),
             UNWRITTEN,
-            Subscriptions.awaitsOwners(table));
+            FirstCopies.hidesOwnerless(table));
   }
 
   private String insert() {

@@ -3,7 +3,6 @@ package dev.cenotaph.postgres;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Logical subscriptions that apply rows to fenced tables. See subscriptions.sql. */
 final class Subscriptions {
@@ -53,21 +52,10 @@ final class Subscriptions {
 
   /** For the agent. Has every erasure verified again after a first copy, or an undated row. */
   static void follow(Sql sql) throws SQLException {
+    FirstCopies.follow(sql);
     if (!sql.texts(BROUGHT_IN).isEmpty()) {
       sql.run(Surveyor.NOTE_REPAIR);
     }
-  }
-
-  /** That a row of the table which has no owner may only be waiting for one to be copied. */
-  static String awaitsOwners(PersonalTable table) {
-    return "cenotaph_private.copying('{%s}')"
-        .formatted(Quote.list(withTargets(table).distinct().toList(), String::valueOf));
-  }
-
-  private static Stream<Integer> withTargets(PersonalTable table) {
-    return Stream.concat(
-        Stream.of(table.id),
-        table.viaLinks().stream().filter(Link::listed).flatMap(link -> withTargets(link.target())));
   }
 
   /**

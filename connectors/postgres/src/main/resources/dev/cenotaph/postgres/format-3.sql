@@ -92,6 +92,18 @@ CREATE TABLE cenotaph.description (digest text PRIMARY KEY, attached_at_ms bigin
 -- A hash of what subscriptions had brought in past the fence, when the agent last looked.
 ALTER TABLE cenotaph.state ADD subscribed bigint NOT NULL DEFAULT 0;
 
+-- The first copies that the agent has noted. Those from before this format count as rows that attach found.
+CREATE TABLE cenotaph.copied (relation oid, lsn pg_lsn, PRIMARY KEY (relation, lsn));
+INSERT INTO cenotaph.copied SELECT DISTINCT srrelid, srsublsn FROM pg_subscription_rel WHERE srsublsn IS NOT NULL;
+
+-- The tables whose copied rows may have owners that only the publisher knows.
+CREATE TABLE cenotaph.unvouched (
+  attached integer PRIMARY KEY,
+  after_erasure boolean NOT NULL,
+  -- The agent has looked, and the doubt stands.
+  searched boolean NOT NULL DEFAULT false
+);
+
 -- A promoted standby has the mark of a purge, but its own log was never overwritten.
 ALTER TABLE cenotaph.state ADD purged_timeline text NOT NULL DEFAULT '00000001';
 

@@ -1,14 +1,20 @@
 -- A subscription copies its tables side by side, so a joined row can come before its owner's.
 
--- Whether any of these tables has yet to catch up with the rest of its subscription.
-CREATE OR REPLACE FUNCTION cenotaph_private.copying(attached integer[]) RETURNS boolean STABLE LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE VIEW cenotaph_private.unnoted_copy AS SELECT srrelid, srsubstate, srsublsn FROM pg_subscription_rel
+WHERE srsubstate <> 'r' OR (srsublsn IS NOT NULL
+  AND NOT EXISTS (SELECT FROM cenotaph.copied WHERE relation = srrelid AND lsn = srsublsn));
+
+-- Whether any of these tables is being copied, or has a copy that nothing has vouched for. It may be
+-- asked only about copies that came after an erasure. See FirstCopies.java.
+CREATE OR REPLACE FUNCTION cenotaph_private.in_doubt(tables integer[], only_after_erasure boolean) RETURNS boolean
+STABLE LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r') THEN
+  IF NOT EXISTS (SELECT FROM cenotaph_private.unnoted_copy) AND NOT EXISTS (SELECT FROM cenotaph.unvouched) THEN
     RETURN false;
   END IF;
-  RETURN EXISTS (SELECT FROM pg_subscription_rel JOIN cenotaph.member ON relation = srrelid
-    WHERE id = ANY (attached) AND srsubstate <> 'r');
+  RETURN EXISTS (SELECT FROM cenotaph.unvouched WHERE attached = ANY (tables) AND (after_erasure OR NOT only_after_erasure))
+    OR (EXISTS (SELECT FROM cenotaph_private.unnoted_copy JOIN cenotaph.member ON relation = srrelid WHERE id = ANY (tables))
+      AND (NOT only_after_erasure OR EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)));
 END $$;
 
 -- A sweep waits for the subscriptions (CatchUp.java), so one that fails for want of a sweep must say

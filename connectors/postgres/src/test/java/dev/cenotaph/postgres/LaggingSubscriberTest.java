@@ -40,9 +40,11 @@ class LaggingSubscriberTest extends SubscribedBank {
   @Test
   void andSoAreTheRowsThatJoinIt() throws Exception {
     feedCarts();
-    publish("INSERT INTO carts VALUES (1, 'cy'), (2, 'cy'); INSERT INTO items VALUES (1, 1), (2, 2), (3, 2)");
+    publish(
+        "INSERT INTO carts VALUES (1, 'cy'), (2, 'cy'); INSERT INTO items VALUES (1, 1), (2, 2), (3, 2)");
 
-    eraseBehind("UPDATE carts SET who = 'di' WHERE id = 1", "UPDATE items SET cart = 1 WHERE id = 2");
+    eraseBehind(
+        "UPDATE carts SET who = 'di' WHERE id = 1", "UPDATE items SET cart = 1 WHERE id = 2");
     sweepOnceCaughtUp("cy");
 
     assertThat(sql(app, "SELECT id FROM items")).containsExactlyInAnyOrder("1", "2");

@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,66 @@ class SubscriberTest extends SubscribedBank {
     assertThat(sql(app, "TABLE moves")).containsExactly("2");
     assertThat(left("ed")).isEqualTo(1);
     sweepOnceCaughtUp("ed");
+  }
+
+  @Test
+  void aCopiedRowWhoseOwnerOnlyThePublisherKnowsIsHiddenUntilItIsDeleted() throws Exception {
+    copyLetters("");
+
+    assertThat(sql(app, "SELECT email FROM letters")).containsExactly("di@old");
+    assertThat(faults()).singleElement().asString().contains("letters", "leads to no owner");
+    assertThat(sql(app, "SELECT email FROM letters")).containsExactly("di@old");
+
+    server.sql("DELETE FROM letters WHERE email = 'left'");
+    add("", "");
+    assertThat(faults()).isEmpty();
+  }
+
+  @Test
+  void keptRowsThatAreCopiedAfterAnErasureAreHiddenUntilTheTableIsAccepted() throws Exception {
+    erase("ed");
+    copyLetters(", \"keep\": {\"for\": \"5 years\", \"why\": \"law\"}");
+
+    assertThat(sql(app, "SELECT email FROM letters")).isEmpty();
+    assertThat(faults()).singleElement().asString().contains("letters", "after an erasure");
+    assertThat(sql(app, "SELECT email FROM letters")).isEmpty();
+
+    server.sql("DELETE FROM letters WHERE email = 'left'");
+    new Attachment(
+            new PostgresConfig(
+                config.url(),
+                config.tables(),
+                config.impersonal(),
+                List.of("public.letters"),
+                true))
+        .attach();
+    store.engine().grant(() -> Duration.ofMinutes(1));
+    assertThat(faults()).isEmpty();
+    assertThat(sql(app, "SELECT email FROM letters")).containsExactly("di@old");
+  }
+
+  private void copyLetters(String moreRules) throws Exception {
+    String table = "CREATE TABLE letters (email text)";
+    publisher.sql(table + "; INSERT INTO letters VALUES ('left'), ('di@old')");
+    add(
+        table,
+        """
+        {"name": "public.letters", "via": {"table": "public.people", "on": {"email": "email"}}%s}"""
+            .formatted(moreRules));
+    server.sql("ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              stir();
+              return server
+                  .sql("SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'")
+                  .isEmpty();
+            });
+  }
+
+  private List<String> faults() throws Exception {
+    return store.verifier().survey().getFaultsList().stream().map(StoreFault::getDetail).toList();
   }
 
   @Test
