@@ -17,25 +17,37 @@ learns the new key or owner. In the third, the judge gave every applied row its 
 
 ## Fix
 
-The third is fixed. Such a row is new only if the same subscription has brought a row that states the new generation. Otherwise it is
-[undated](../../docs/postgres.md#undated-rows): hidden, not swept, and named in an alert.
+The sweep of a subject who has rows waits until each subscription has caught up with the fence (`CatchUp`). The sign is two keepalives, each seen as its worker's
+last message, that are too close to be answers to pings, or between which the sender has not moved.
 
-The first two are open, and no code was written for them.
+Meanwhile the judge applies a subscriber's update of a hidden row, if it leaves the owners as they are, anonymizes the row, or hands it to a live subject
+(`Subscriptions.waitingUpdate`). A kept row stops changing at its owner's first sweep. A subscription that fails with `CE004` needs a sweep in order to go on, so it names the
+subject in a sequence, and that sweep does not wait.
+
+In the third case, a row is new only if the same subscription has brought a row that states the new generation. Otherwise it is
+[undated](../../docs/postgres.md#undated-rows).
 
 ## Test
 
-`SubscriberTest.aRowWithNoGenerationIsNewOnlyAfterOneThatStatesIt`. `aRowUnderAKeyThatAnErasedSubjectTookInAWaitingUpdateIsHidden` and
-`aRowThatAWaitingUpdateHandsToALiveSubjectIsTheirs` are expected to fail.
+`LaggingSubscriberTest`, and `SubscriberTest.aRowWithNoGenerationIsNewOnlyAfterOneThatStatesIt`. Three tests of the first are expected to fail:
+
+- `aRowWhoseInsertWaitsTooReachesTheLiveSubjectThatItIsHandedTo`. At that insert, a stream in which the row later passes to Bob looks like one in which it does not.
+  Storing it would break the promise that a stale row is refused. The same goes for a key that such a row takes later.
+- `aRowThatAWaitingUpdateHandsToAnErasedSubjectIsHidden`. Applying that update would let a stale write destroy a live subject's row, perhaps after the erasure is complete.
+- `anUpdateThatWaitsBehindAWriteWhichNeedsTheSweepIsApplied`. Letting the first write through could show the erased subject's rows as the key's new holder's.
 
 ## Cost
 
-Where no published table has a generation column, each reopened subject's rows need `cenotaph.rows_are_new` on the subscriber.
+Erasures are partial while a subscription lags or is disabled, and for up to a minute with an idle publisher. So is one whose kept rows fall due, after a restart of the agent.
+Each batch of a sweep makes one more query of the catalogue.
+
+A subscriber cannot tell a waiting update from one that a plain publisher took after the erasure. So until the sweep, such an update of a hidden row is applied and not audited.
 
 ## What failed
 
-Making the sweep wait until the subscriber has caught up was worked out on paper only. It needs three things:
+Waiting alone was not enough. The judge dropped the update that handed the row on. A dropped update also left a unique value in place, so a later insert stopped
+the subscription, for which the sweep was waiting.
 
-- A proof of having caught up. `pg_stat_subscription` does not give the publisher's position, so the publisher would have to send a mark through the stream.
-- Storing stale rows, hidden, until then. If the row's insert is waiting too, it is dropped as stale, and the update is skipped all the same. At that insert, a
-  stream in which the row later passes to Bob looks like one in which it does not. But the promise is that a stale row is refused.
-- Erasures that stay partial while a subscription is disabled. Today they complete.
+Asking the publisher for its position would be exact, but only a superuser can read the subscription's connection string. By reading, keepalives can mislead if the sender spends over 30 s on one transaction and sends none of it,
+or if its `wal_sender_timeout` is so short that it pings while it decodes. Also by reading, shared rows are cleared without waiting, so a waiting update
+that finds one by the cleared columns, or fills them in for a new owner, is lost.

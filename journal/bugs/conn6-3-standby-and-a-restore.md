@@ -34,3 +34,7 @@ down, or in the moment before its next look, are on the other's disk alone, and 
 ## What failed
 
 At first every row of the key table counted for the last number. By reading, an app's write could then have made the standby skip a sweep that had yet to commit.
+
+The remainder was looked at again on paper only, because the subscriber's bugs need no restore and came first. The agent could notice that the store has confirmed erasures
+which its own record lacks, but it cannot learn their keys. It could then only refuse every write under a key that has no owner, or stay closed until the other agent
+returns, which may be never.

@@ -17,8 +17,8 @@ final class FirstCopies {
   private static final String OWNERLESS =
       "has been copied by a subscription, and has rows whose key leads to no owner, or too many"
           + " rows to check. The publisher may know whose they are. Rows with no owner are hidden;"
-          + " delete them, or if they are no subject's, name the table in \"accept\", and attach"
-          + " again";
+          + " give them their owners or delete them, or if they are no subject's, name the table in"
+          + " \"accept\", and attach again";
 
   private static final String HEIRS =
       "has been copied by a subscription after an erasure, so its kept rows may seem to be those of"
@@ -94,14 +94,15 @@ final class FirstCopies {
     }
   }
 
-  /** Under a foreign key, the publisher's own sweep reaches all but the rows that it keeps. */
+  /** Under a foreign key, the publisher's own sweep reaches all but kept and shared rows. */
   private static boolean mayHaveOwnerless(Sql sql, Schema schema, PersonalTable table)
       throws SQLException {
     Claims claims = new Claims();
+    boolean mayStay = mayKeep(schema, table) || table.links.size() > 1;
     for (Link.Via link : table.viaLinks()) {
       String ownerless =
           "%s AND NOT EXISTS (%s)".formatted(link.present("t"), claims.of(link, "t"));
-      if ((!schema.enforced(link) || mayKeep(schema, table)) && mayHaveRow(sql, table, ownerless)) {
+      if ((mayStay || !schema.enforced(link)) && mayHaveRow(sql, table, ownerless)) {
         return true;
       }
     }
@@ -129,6 +130,22 @@ final class FirstCopies {
   /** That a row of the table which has no owner may have one that is yet to come, or unknown. */
   static String hidesOwnerless(PersonalTable table) {
     return inDoubt(withTargets(table).toList(), false);
+  }
+
+  /**
+   * That one of the row's joins may yet lead to a live owner, so the row must not be dropped as an
+   * erased owner's. If none comes, the search finds it.
+   */
+  static String awaitsOwner(PersonalTable table, String row) {
+    return Quote.any(
+        table.viaLinks(),
+        link ->
+            "(%s AND %s AND (%s -> 'live' = 'false') IS NOT TRUE AND %s)"
+                .formatted(
+                    link.present(row),
+                    inDoubt(List.of(table), false),
+                    TableFunctions.bestClaim(link, row),
+                    hidesOwnerless(link.target())));
   }
 
   /** What to add to a policy so that it hides all rows but these, while any may be an heir's. */

@@ -11,6 +11,12 @@ import org.junit.jupiter.api.Test;
 
 /** A logical subscriber gives rows the owners that they have on its publisher. */
 class SubscriberTest extends SubscribedBank {
+  /** Holds up a table's copy while the advisory lock 7 is taken. */
+  private static final String STALL =
+      """
+      CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END';
+      CREATE TRIGGER stall BEFORE INSERT ON %1$s FOR EACH ROW EXECUTE FUNCTION stall(); ALTER TABLE %1$s ENABLE ALWAYS TRIGGER stall""";
+
   @Test
   void aSharedRowKeepsTheOwnerThatAKeysActionCutsOffButNotOneThatTheAppDoes() throws Exception {
     publish("INSERT INTO trades VALUES (1, 'cy', 'di'), (2, 'cy', 'di')");
@@ -41,10 +47,8 @@ class SubscriberTest extends SubscribedBank {
         CREATE TABLE pots (id int, who text); CREATE TABLE moves (pot int);
         INSERT INTO pots VALUES (1, 'ed'), (2, 'di'); INSERT INTO moves VALUES (1), (2)""");
     add(
-        """
-        CREATE TABLE pots (id int, who text); CREATE TABLE moves (pot int);
-        CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END';
-        CREATE TRIGGER stall BEFORE INSERT ON pots FOR EACH ROW EXECUTE FUNCTION stall(); ALTER TABLE pots ENABLE ALWAYS TRIGGER stall""",
+        "CREATE TABLE pots (id int, who text); CREATE TABLE moves (pot int);"
+            + STALL.formatted("pots"),
         """
         {"name": "public.pots", "subject": "who"},
         {"name": "public.moves", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
@@ -69,6 +73,36 @@ class SubscriberTest extends SubscribedBank {
     assertThat(sql(app, "TABLE moves")).containsExactly("2");
     assertThat(left("ed")).isEqualTo(1);
     sweepOnceCaughtUp("ed");
+  }
+
+  @Test
+  void aCopiedRowOfAnErasedOwnerStaysForALiveOneWhoIsCopiedLater() throws Exception {
+    erase("ed");
+    erase("flo");
+    String tables =
+        "CREATE TABLE shops (id int, who text); CREATE TABLE orders (buyer text, shop int);";
+    publisher.sql(
+        tables
+            + "INSERT INTO shops VALUES (1, 'di'), (2, 'flo'); INSERT INTO orders VALUES ('ed', 1), ('ed', 2)");
+    add(
+        tables + STALL.formatted("shops"),
+        """
+        {"name": "public.shops", "subject": "who"},
+        {"name": "public.orders", "subject": "buyer", "via": {"table": "public.shops", "on": {"shop": "id"}}}""");
+    sql(app, "SELECT pg_advisory_lock(7)");
+    try {
+      server.sql("ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+      awaitCopies("srrelid = 'orders'::regclass");
+      assertThat(sql(app, "SELECT shop FROM orders")).isEmpty();
+    } finally {
+      sql(app, "SELECT pg_advisory_unlock(7)");
+    }
+    awaitCopies("true");
+
+    assertThat(faults()).isEmpty();
+    assertThat(sql(app, "SELECT concat(buyer, shop) FROM orders")).containsExactly("1");
+    sweepOnceCaughtUp("flo");
+    assertThat(server.sql("SELECT concat(buyer, shop) FROM orders")).containsExactly("1");
   }
 
   @Test
@@ -116,14 +150,17 @@ class SubscriberTest extends SubscribedBank {
         {"name": "public.letters", "via": {"table": "public.people", "on": {"email": "email"}}%s}"""
             .formatted(moreRules));
     server.sql("ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+    awaitCopies("true");
+  }
+
+  private void awaitCopies(String which) {
+    String left = "SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r' AND " + which;
     await()
         .atMost(Duration.ofMinutes(1))
         .until(
             () -> {
               stir();
-              return server
-                  .sql("SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'")
-                  .isEmpty();
+              return server.sql(left).isEmpty();
             });
   }
 

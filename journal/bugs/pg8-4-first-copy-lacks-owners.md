@@ -1,0 +1,40 @@
+# After a first copy, a subscriber showed erased rows and deleted live ones
+
+This also covers pg8-5 and pg8-7.
+
+## Found by
+
+An independent tester of the PostgreSQL connector.
+
+## How it showed
+
+- pg8-4. A store subscribed after erasures that had kept joined rows with no foreign key. Its app read them as nobody's, or as those of the key's next holder, in whose export one appeared.
+- pg8-5. Ann had changed her address, and a key had cut her ticket loose, before the copy. The subscriber confirmed her later erasure and showed both rows. A row that she shared with Bob went with his erasure.
+- pg8-7. An order of an erased buyer and a live seller was dropped, because the seller's row was copied later.
+
+## Cause
+
+A copy brings rows, but not the record of who had their keys before. And the judge took a join that led nowhere yet for one with no live owner.
+
+## Fix
+
+`FirstCopies`. A copied table is in doubt from the start of its copy until the agent has searched it. If it has a key that leads to no owner, such rows stay hidden and the table is a fault,
+which stops sweeps, confirmations and exports. If it keeps rows with no foreign key and anyone has been erased, all its rows stay hidden until it is accepted.
+
+During the copy, a row with a join that may yet lead to a live owner loses only its erased owner.
+
+## Test
+
+In `SubscriberTest`: `aCopiedRowWhoseOwnerOnlyThePublisherKnowsIsHiddenUntilItIsDeleted`, `keptRowsThatAreCopiedAfterAnErasureAreHiddenUntilTheTableIsAccepted` and
+`aCopiedRowOfAnErasedOwnerStaysForALiveOneWhoIsCopiedLater`.
+
+The tester's scripts for pg8-4 and pg8-5 cannot run to their end unchanged, since they wait for an export or a confirmation, which the fault stops. Without those waits, the app reads no erased row.
+
+## Cost
+
+A live subject's row that has lost its last known owner is hidden too while the fault stands. The team must delete or vouch for such rows after a copy, and for a table that takes over 10 s to search. A table that is already accepted is not searched.
+Each read of a table that keeps rows with no foreign key makes one more query of the catalogue. Not measured.
+
+## What failed
+
+Keeping the publisher's stamps was rejected on paper. A stamp says that a row is older than an erasure, but not whether the erased subject had its key.
