@@ -38,7 +38,7 @@ In the third case, a row is new only if the same subscription has brought a row 
 
 ## Cost
 
-Erasures are partial while a subscription lags or is disabled, and for up to a minute with an idle publisher. So is one whose kept rows fall due, after a restart of the agent.
+Erasures are partial while a subscription lags or is disabled, and for up to 90 s with an idle publisher: two pings and a retry. So is one whose kept rows fall due, after a restart of the agent.
 Each batch of a sweep makes one more query of the catalogue.
 
 A subscriber cannot tell a waiting update from one that a plain publisher took after the erasure. So until the sweep, such an update of a hidden row is applied and not audited.

@@ -54,7 +54,7 @@ final class CatchUp {
 
   private static final String LAGGING =
       "Waiting for the subscription %s to catch up, since it may have updates of this subject's"
-          + " rows to come. If that takes over a minute, look for its errors in the server's log,"
+          + " rows to come. If that takes over 2 minutes, look for its errors in the server's log,"
           + " or drop it";
 
   /** A keepalive that was the last message of its worker. Each time is by its own side's clock. */
