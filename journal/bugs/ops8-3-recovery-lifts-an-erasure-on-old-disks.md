@@ -1,4 +1,4 @@
-# A recovery lifted an erasure that was acknowledged on put-back disks
+# A recovery lifted an erasure that was acknowledged on put-back disks (ops8-3 and ops8-5)
 
 ## Found by
 
@@ -6,19 +6,19 @@ An independent tester of the operator's tools.
 
 ## How it showed
 
-Ann was erased and reopened. The authority and one store were put back from a snapshot while the other store was away, and she was erased again. The operator stopped the authority, started that store and ran `recover`, in the runbook's order. She was live, her rows were served, and her erasure showed as complete.
+Ann was erased and reopened. The authority and one store were put back from a snapshot while the other store was away, and she was erased again. The operator stopped the authority, started that store and ran `recover`, in the runbook's order. She was live, her rows were served, and her erasure showed as complete. The same happened with every folder put back, if only Redis had the reopening.
 
 ## Cause
 
-A reopening stood unasked if the state had never been recovered and knew of no old disks. A state learns of those only from a store that returns while it runs. The recovery had the stores' marks, and did not ask them.
+A reopening stood unasked if the state had never been recovered and knew of no old disks. A state learns of those only from a store that returns while it runs.
 
 ## Fix
 
-A state that lacks any store's mark, or that comes from a recovery, may have run on old disks. The reopening then stands only if it is dated later, or if a node that has it had confirmed the tombstone and nobody asked again. Otherwise the operator rules.
+Any state may have run on old disks. A reopening stands unasked only if nobody asked for the erasure again, and it is dated later or a node that has it had confirmed the tombstone. Otherwise the operator rules.
 
 ## Test
 
-`LateReopeningsTest.soIsOneOnDisksThatWerePutBackWhileTheStoreWasAway`, and the tester's script with and without a repeated request.
+`LateReopeningsTest.soIsOneOnDisksThatWerePutBackWhileTheStoreWasAway`, `orWithEveryMarkPutBackIfOnlyAnExternalStoreHasTheReopening`, and the tester's scripts, with and without a repeated request.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A restore from an old backup can ask about a subject whose erasure was unconfirm
 
 ## What failed
 
-This is the third fix of the kind; see [the first two](recovery-lifts-a-repeated-erasure.md). Each asked whether the state was known to have forked, where it should have asked whether it was known not to have.
+This is the third fix of the kind; see [the first two](recovery-lifts-a-repeated-erasure.md). Each asked whether the state was known to have forked, where it should have asked whether it was known not to have. So did the first version of this one, which looked for a store's mark that the state lacks. Redis keeps no mark.

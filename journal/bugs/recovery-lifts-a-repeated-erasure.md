@@ -17,8 +17,8 @@ searched for erasures that a reopening would undo, and external stores were merg
 
 ## Fix
 
-`LateReopenings` judges each reopening that another source adds after one of the state's own tombstones. It stands if the state
-[can have lost nothing](ops8-3-recovery-lifts-an-erasure-on-old-disks.md), or if a node that has the reopening had confirmed the tombstone, since
+`LateReopenings` judges each reopening that another source adds after one of the state's own tombstones. It [stands](ops8-3-recovery-lifts-an-erasure-on-old-disks.md) if it is dated
+later, or if a node that has the reopening had confirmed the tombstone, since
 a node that is ahead confirms nothing. The subject is erased again if that was asked for after the last recovery, the marks show the
 disks to be whole, and the source cannot be continuing them. In every other case the recovery is refused until the operator rules, so
 nothing is served on a guess.

@@ -151,6 +151,21 @@ class DiskIdentityTest {
   }
 
   @Test
+  void aRepairedLogDoesNotPassForWritesThatTheRealOneTookAfterTheRepair() throws Exception {
+    node.store().backup().get();
+    node.close();
+    delete(node.layout().data());
+    delete(node.layout().log());
+    node.repair(RepairOptions.NONE);
+    node.close();
+    node.record.log = Optional.of(LogMark.newBuilder().setEpochId(77).setOffset(25).build());
+
+    node.start(NO_TRIMMING);
+
+    assertThat(node.awaitLoss()).contains("offset 25");
+  }
+
+  @Test
   void aLossThatWasAcceptedRaisesNoAlert() throws Exception {
     node.store().backup().get();
     node.put("ann", 5, 6);

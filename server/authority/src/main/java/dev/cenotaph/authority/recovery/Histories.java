@@ -171,15 +171,11 @@ record Histories(
 
   /** Whether nothing shows that an image has every command that was committed. */
   boolean mayBeBehind(Image image) {
+    List<Mark> marks = witnessed.stream().filter(mark -> mark.getNumber() != 0).toList();
     return image.isBackup()
         || !image.isWhole()
-        || witnessed.stream().allMatch(mark -> mark.getNumber() == 0)
-        || lacksAMark(image.view());
-  }
-
-  /** Whether a store has seen a command that a state lacks, be it merely old or forked. */
-  boolean lacksAMark(View view) {
-    return witnessed.stream().anyMatch(m -> m.getNumber() != 0 && !view.controls().applied(m));
+        || marks.isEmpty()
+        || !marks.stream().allMatch(image.view().controls()::applied);
   }
 
   /**

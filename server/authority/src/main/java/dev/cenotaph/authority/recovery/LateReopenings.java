@@ -94,10 +94,9 @@ final class LateReopenings {
     Act erasure = Streams.findLast(own.history(subject).stream()).orElseThrow();
     SubjectCalls calls = SubjectCalls.of(own, subject);
     boolean dated = !reopening.by().equals(Merge.UNKNOWN);
-    if ((state.era() == 0 && !putBackUnseen())
-        || (dated && reopening.atMs() > erasure.atMs() && !calls.endInErasureAfter(0))
-        || (sources.stream().anyMatch(source -> confirmed(source.name, erasure))
-            && !(putBackUnseen() && calls.last() > 0))) {
+    if (!calls.endInErasureAfter(0)
+        && ((dated && reopening.atMs() > erasure.atMs())
+            || sources.stream().anyMatch(source -> confirmed(source.name, erasure)))) {
       return;
     }
     boolean later =
@@ -111,13 +110,9 @@ final class LateReopenings {
     undone.put(subject, new Undone(subject, asked, later));
   }
 
-  /**
-   * Whether the state may have run on old disks: a store has seen what it lacks, or an operator has
-   * stood in for the stores, who would have noticed.
-   */
+  /** Whether an operator has ever stood in for the stores, who would have noticed old disks. */
   private boolean putBackUnseen() {
-    return histories.lacksAMark(own)
-        || confirmations.get() > recoveries() - (own.controls().holds().unconfirmed() ? 1 : 0);
+    return confirmations.get() > recoveries() - (own.controls().holds().unconfirmed() ? 1 : 0);
   }
 
   private int recoveries() {

@@ -67,6 +67,14 @@ class LateReopeningsTest {
   }
 
   @Test
+  void orWithEveryMarkPutBackIfOnlyAnExternalStoreHasTheReopening() throws IOException {
+    found.mirrors.add(new Database(now.copy().erase("ann").reopen("ann").view()));
+    now.erase("ann");
+
+    assertInDoubt(found.store("ledger-0", now).disk("a", now));
+  }
+
+  @Test
   void anExternalStoreThatMayContinueTheDisksErasesNobodyUnasked() throws IOException {
     now.recover().erase("ann");
     found.mirrors.add(new Database(now.copy().reopen("ann").view()));

@@ -308,9 +308,9 @@ public final class WriteLog implements AutoCloseable {
     return marker.offset() < startOffset() ? Fit.TOO_OLD : Fit.FOLLOWS;
   }
 
-  /** Whether the log has been at this marker, or else was started to replace a log that had. */
+  /** Whether the log has been at this marker, or replaced a log that was known to reach it. */
   public boolean accountsFor(LogMarker marker) {
-    return reaches(marker) || marker.offset() < history.epochs().get(0).after();
+    return reaches(marker) || forgotten(marker) || marker.offset() <= history.epochs().get(0).after() - OFFSETS_SKIPPED;
   }
 
   private boolean reaches(LogMarker marker) {
