@@ -27,3 +27,5 @@ None.
 ## What failed
 
 Preferring the authority's mark whenever the epochs differ was rejected: after a restore of the authority, the spool's is the newer.
+
+The first version kept a sound node out if it restarted after a repair with no write since, as `RepairTest` showed. Its spool's mark named the log's start with the lost log's epoch, and the authority's equal mark had hidden that.

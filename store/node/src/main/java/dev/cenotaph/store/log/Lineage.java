@@ -136,9 +136,12 @@ public record Lineage(int format, List<Span> spans) {
     return spanOf(offset).epochId();
   }
 
-  /** The record at this offset, named with the epoch that wrote it. */
+  /**
+   * The record at this offset, named with the epoch that wrote it. A repaired log starts at an
+   * offset that no record has, and that is named with the epoch which follows it.
+   */
   public LogMark markAt(long offset) {
-    Span span = spanOf(offset);
+    Span span = offset > spanOf(offset).last() ? spanOf(offset + 1) : spanOf(offset);
     return LogMark.newBuilder()
         .setEpochId(span.epochId())
         .setEpoch(span.number())
