@@ -310,7 +310,9 @@ public final class WriteLog implements AutoCloseable {
 
   /** Whether the log has been at this marker, or replaced a log that was known to reach it. */
   public boolean accountsFor(LogMarker marker) {
-    return reaches(marker) || forgotten(marker) || marker.offset() <= history.epochs().get(0).after() - OFFSETS_SKIPPED;
+    return reaches(marker)
+        || forgotten(marker)
+        || marker.offset() <= history.epochs().get(0).after() - OFFSETS_SKIPPED;
   }
 
   private boolean reaches(LogMarker marker) {
