@@ -28,6 +28,8 @@ During the copy, a row with a join that may yet lead to a live owner loses only 
 In `SubscriberTest`: `aCopiedRowWhoseOwnerOnlyThePublisherKnowsIsHiddenUntilItIsDeleted`, `keptRowsThatAreCopiedAfterAnErasureAreHiddenUntilTheTableIsAccepted` and
 `aCopiedRowOfAnErasedOwnerStaysForALiveOneWhoIsCopiedLater`.
 
+`suchARowShowsIfItsOwnerIsLive` is expected to fail: the subscriber cannot tell a live subject's such row from an erased one's. The tester's script for that case still fails.
+
 The tester's scripts for pg8-4 and pg8-5 cannot run to their end unchanged, since they wait for an export or a confirmation, which the fault stops. Without those waits, the app reads no erased row.
 
 ## Cost

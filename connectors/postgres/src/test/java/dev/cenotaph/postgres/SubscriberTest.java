@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -116,6 +117,16 @@ class SubscriberTest extends SubscribedBank {
     server.sql("DELETE FROM letters WHERE email = 'left'");
     add("", "");
     assertThat(faults()).isEmpty();
+  }
+
+  /** Nobody has been erased, so whoever had that key on the publisher is live. */
+  @Test
+  void suchARowShowsIfItsOwnerIsLive() throws Exception {
+    copyLetters("");
+
+    List<String> seen = sql(app, "SELECT email FROM letters");
+
+    expectedToFail("pg8-4", () -> assertThat(seen).contains("left"));
   }
 
   @Test

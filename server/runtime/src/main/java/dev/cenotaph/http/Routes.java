@@ -30,6 +30,12 @@ public final class Routes {
 
   private static final String GRANTS = Grants.class.getName();
 
+  /**
+   * Javalin lets the first turn a PUT into a DELETE. With the second, a part would be stored whole.
+   */
+  private static final List<String> REFUSED_HEADERS =
+      List.of("X-HTTP-Method-Override", Header.CONTENT_RANGE);
+
   private final RoutesConfig routes;
   private final Grants grants;
   private final List<String> guarded = new CopyOnWriteArrayList<>();
@@ -107,6 +113,11 @@ public final class Routes {
           String limit = grants.limitOf(caller);
           if (limit != null) {
             throw new Problem(403, limit);
+          }
+          for (String header : REFUSED_HEADERS) {
+            if (context.header(header) != null) {
+              throw new Problem(400, header + " is not supported. Send the call without it");
+            }
           }
           context.attribute(CALLER, caller);
           context.attribute(GRANTS, grants);

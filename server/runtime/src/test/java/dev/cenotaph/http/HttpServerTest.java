@@ -289,6 +289,22 @@ class HttpServerTest {
     return client.send(request.build(), BodyHandlers.ofString());
   }
 
+  @ParameterizedTest
+  @CsvSource({"POST, X-HTTP-Method-Override, PUT", "PUT, Content-Range, bytes 0-1/4"})
+  void aHeaderThatWouldChangeWhatACallMeansIsRefused(String method, String header, String value)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + "/small"))
+            .method(method, BodyPublishers.ofString("ab"))
+            .headers("Authorization", "Bearer op", header, value)
+            .build();
+
+    HttpResponse<String> answer = client.send(request, BodyHandlers.ofString());
+
+    assertThat(answer.statusCode()).isEqualTo(400);
+    assertThat(answer.body()).contains(header);
+  }
+
   @Test
   void anAnswerThatFailsHasNoLastChunkEvenIfTheCallerAskedToClose() throws IOException {
     assertThat(exchange("GET /broken/20000000 HTTP/1.1", "op"))
