@@ -23,11 +23,14 @@ a right list for another company. The preview shows it, and it erases nobody unl
 The audit trail already wrote an invalid id as `invalid:` and its URL encoding. That is now the subject's name in requests too. The PostgreSQL connector
 turns it back at its edge, so the fence and the sweep compare the stored id, and indexes serve them. The API's refusal of the plain id says so.
 
-Still open: a name of over 128 characters, the empty id, one that starts as the fence table's padding does, and an id outside ASCII in a database that is not `UTF8`, where a fence that cannot be stored would close it.
+The empty id is `invalid:`. A fence takes the place of a padding row with its id. A database that is not `UTF8` is asked whether it can store the id, since a fence that
+it cannot store would close it.
+
+Still open: a name of over 128 characters, and bytes in a `SQL_ASCII` database that are not UTF-8, which the driver cannot send.
 
 ## Test
 
-The `kunde` rows of `SubjectFileTest`, and `InvalidIdsTest`, in which three tests of this bug are expected to fail.
+The `kunde` rows of `SubjectFileTest`, and `InvalidIdsTest`, in which `aLongOneHasAName` is expected to fail.
 
 ## Cost
 
@@ -38,4 +41,6 @@ A list that begins with a customer called `kunde` needs the line `subject` above
 Requiring a header in every file would close the first half, and break the documented list of one id a line.
 
 Wider ids were rejected after reading their uses: the fence log, the shard hash, four engines and Redis's keys all take a character for a byte. A hash would name a long id,
-but no index leads from it to the rows.
+but no index leads from it to the rows. Nor can a scan stand in: a fence is installed
+under the stored id, which a database with no such row, as after a restore, could not work out. It would then accept a late write. There are more long ids than names, so
+the fence itself would have to go by hashes, in every policy, trigger and record of the connector. That was not built.

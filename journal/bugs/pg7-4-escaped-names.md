@@ -16,18 +16,24 @@ The old fence was installed under the escaped text. In the second case two store
 
 ## Fix
 
-`attach` rewrites such fences under the stored id. The second case is open; the patrol raises an alert for such an id.
+`attach` rewrites such fences under the stored id. If that id has rows, the old erasure may have meant another subject, so `attach` refuses and
+gives the statement that confirms it.
+
+Escaped names are reserved, so that each means one subject. The judge refuses a write of one, and `attach` refuses a new or upgraded table that
+holds one. A row can still come with a partition or a subscription, or between that reading and the locks. The patrol then raises an alert, and a sweep of
+that name deletes nothing and stays partial until the id is changed. Its fence does hide the rows of the id that the name stands for.
 
 ## Test
 
-`InvalidIdsTest.aFenceThatAnEarlierReleaseInstalledUnderTheEscapedNameHoldsAfterAttach`.
-`aStoredIdThatLooksLikeAnEscapedNameHasANameOfItsOwn` and `erasingSuchAnIdSparesTheSubjectWhoseNameItLooksLike` are expected to fail.
+In `InvalidIdsTest`: `aFenceThatAnEarlierReleaseInstalledUnderTheEscapedNameHoldsAfterAttach`, `suchAFenceTakesNoRowsUntilAnAdministratorSaysSo`,
+`noRoleCanStoreAnEscapedName`, `aTableThatHoldsOneIsAttachedOnceItIsChanged` and `oneThatCameAroundTheFenceStopsTheSweepOfItsName`.
 
 ## Cost
 
-Each attach reads the fence table once more.
+Each attach reads the fence table once more. A table with a text subject is read whole when it is first attached or upgraded, before any lock unless
+`--after` is used. Each write compares a prefix. Ids such as `invalid:a+b` were valid, and must be changed before the upgrade.
 
 ## What failed
 
-No code was tried for the second case. Escaping such ids again would give them a name, but a request for the plain id would still
-mean the other subject, so the sweep must also refuse while the literal spelling has rows.
+Two designs were dropped before any code. Escaping such ids again gives them a name, but a request for the plain id still hides the other subject.
+Letting the rows decide what a name means changes the answer after a restore, and from one database to the next.

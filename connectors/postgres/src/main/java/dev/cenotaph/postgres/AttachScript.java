@@ -65,6 +65,9 @@ final class AttachScript {
           lastChecks.append(ChangedLinks.requireAsManyHidden(sql, table));
         }
       }
+      if (format < 3 || was == null || !table.directLinks().stream().allMatch(was::has)) {
+        ReservedIds.requireNone(sql, table);
+      }
       for (Link.Direct link : table.directLinks()) {
         if (was != null && was.rule().retyped(link.column())) {
           Spellings.requireStillFenced(sql, link);
@@ -87,7 +90,7 @@ final class AttachScript {
                 Schema.presentNames(earlier), schema.tables.stream().map(table -> table.name))));
     sharedScripts().forEach(name -> script.append(Sql.resource(name)).append('\n'));
     if (format > 0) {
-      script.append(StoredIds.unescapeFences(sql));
+      script.append(StoredIds.unescapeFences(sql, schema));
     }
     if (format > 1) {
       // No agent may have seen the fault that this mends.

@@ -62,7 +62,9 @@ final class CoOwners {
     }
     Map<String, String> sweptFor = new HashMap<>();
     StoredIds ids = StoredIds.of(sql);
-    gone.forEach(row -> sweptFor.put(row.id(), ids.stored(row.owner().subject())[0]));
+    for (LockedRow row : gone) {
+      sweptFor.put(row.id(), ids.stored(row.owner().subject())[0]);
+    }
     List<Named> owed =
         named.stream()
             .filter(

@@ -125,16 +125,16 @@ final class HeapScan implements RowScan {
                 new Row(
                     row.getString(1), row.getLong(2), ByteString.copyFromUtf8(row.getString(3))),
             places);
-    StoredIds ids = StoredIds.of(sql);
-    if (!root.directLinks().isEmpty()
-        && rows.stream()
-            .anyMatch(row -> Ids.flaw(row.subject()) != null || !ids.nameable(row.subject()))) {
+    boolean direct = !root.directLinks().isEmpty();
+    if (direct && rows.stream().anyMatch(row -> ReservedIds.has(row.subject()))) {
+      unnameable.foundIn(root.name, ReservedIds.PROBLEM);
+    } else if (direct && rows.stream().anyMatch(row -> Ids.flaw(row.subject()) != null)) {
       unnameable.foundIn(root.name, Unnameable.INVALID_ID);
     } else if (Unnameable.hasOwnerless(sql, schema, root, PAGES.formatted(table.name()), places)) {
       unnameable.foundIn(root.name, Unnameable.OWNERLESS);
     }
     return rows.stream()
-        .filter(row -> ids.nameable(row.subject()))
+        .filter(row -> StoredIds.nameable(row.subject()))
         .map(row -> new Row(Ids.escape(row.subject()), row.generation(), row.locator()))
         .toList();
   }

@@ -21,6 +21,7 @@ import org.postgresql.PGConnection;
 /** One connection, which is never opened again. Threads take turns at its transactions. */
 final class Sql implements Closeable {
   private static final int ROWS_PER_FETCH = 256;
+  private static final String UNTRANSLATABLE = "22P05";
 
   /** After that, the driver tries the URL's next host. */
   private static final int HANDSHAKE_S = 8;
@@ -36,6 +37,10 @@ final class Sql implements Closeable {
 
   interface Work<T> {
     T run(Sql sql) throws SQLException, IOException;
+  }
+
+  interface Question {
+    boolean ask() throws SQLException;
   }
 
   interface Reader<T> {
@@ -110,9 +115,36 @@ final class Sql implements Closeable {
     }
   }
 
-  boolean storesUnicode() throws SQLException {
-    return "UTF8"
-        .equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"));
+  /** Asks a question and then undoes it, with its locks and any error. */
+  boolean aside(Question question) throws SQLException {
+    if (connection.getAutoCommit()) {
+      return question.ask();
+    }
+    script("SAVEPOINT aside");
+    try {
+      return question.ask();
+    } finally {
+      if (!connection.isClosed()) {
+        script("ROLLBACK TO aside; RELEASE aside");
+      }
+    }
+  }
+
+  /** Whether the database's encoding has this text. */
+  boolean canStore(String text) throws SQLException {
+    if (text.indexOf(0) >= 0) {
+      return false;
+    }
+    String encoding = connection.unwrap(PGConnection.class).getParameterStatus("server_encoding");
+    try {
+      return "UTF8".equals(encoding)
+          || aside(() -> texts("SELECT ?::pg_catalog.text", text).contains(text));
+    } catch (SQLException e) {
+      if (UNTRANSLATABLE.equals(e.getSQLState())) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   void script(String statements) throws SQLException {

@@ -95,6 +95,7 @@ final class Sweeps {
     return link.acrossTables(
         sql -> {
           requireDated(sql, targets);
+          ReservedIds.requireUnambiguous(sql, schema, targets.subjects());
           Map<String, Long> before = insertedElsewhere(sql);
           Sweeper sweeper = new Sweeper(sql, schema, targets, limit, cursors);
           sql.followIndexes();

@@ -30,7 +30,10 @@ final class Unnameable {
           Quote.any(
               table.directLinks().stream().filter(link -> link.type().isText()).toList(),
               link -> link.subject("t") + " !~ '^[!-~]{1,128}$'");
-      if (sql.holds("SELECT EXISTS (SELECT FROM %s t WHERE %s)".formatted(table.name, invalid))) {
+      if (ReservedIds.anyIn(sql, table)) {
+        found.put(table.name, ReservedIds.PROBLEM);
+      } else if (sql.holds(
+          "SELECT EXISTS (SELECT FROM %s t WHERE %s)".formatted(table.name, invalid))) {
         found.put(table.name, INVALID_ID);
       } else if (hasOwnerless(sql, schema, table, table.name)) {
         found.put(table.name, OWNERLESS);

@@ -36,6 +36,7 @@ final class WriteJudge {
           " claim" pg_catalog.jsonb;
         BEGIN
         """
+        + ReservedIds.refuse(table)
         + announce()
         + """
         %s%s%s%s  IF cenotaph.leased() AND cenotaph.sees_all() THEN

@@ -55,9 +55,9 @@ CREATE TABLE cenotaph.cleared (attached integer, name text, PRIMARY KEY (attache
 ALTER TABLE cenotaph.dating ADD searched boolean NOT NULL DEFAULT false;
 
 ALTER TABLE cenotaph.undated_link
-  -- The erased subject who had the rows' key before, and whose rows they may be. It is empty if the
-  -- doubt is between two generations of one subject.
-  ADD predecessor text COLLATE "C" NOT NULL DEFAULT '',
+  -- The erased subject who had the rows' key before, and whose rows they may be. It is a reserved
+  -- id, which nobody has, if the doubt is between two generations of one subject.
+  ADD predecessor text COLLATE "C" NOT NULL DEFAULT 'invalid:',
   -- An upgrade doubts rows that apps have been using, and leaves them in view.
   ADD hidden boolean NOT NULL DEFAULT true,
   DROP CONSTRAINT undated_link_pkey,

@@ -98,7 +98,7 @@ BEGIN
 END $$;
 
 -- While these tables are small, the planner would read all of one for each row that is checked.
--- These rows make it use the index. They change nothing, and no valid id holds a space.
+-- These rows make it use the index. They change nothing, and a real fence takes the place of its own.
 CREATE OR REPLACE FUNCTION cenotaph.pad() RETURNS void LANGUAGE sql AS $$
   INSERT INTO cenotaph_private.fence SELECT 'padding ' || n, 1, -n FROM generate_series(0, 1999) n
   ON CONFLICT DO NOTHING;

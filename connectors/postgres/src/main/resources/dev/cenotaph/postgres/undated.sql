@@ -6,7 +6,7 @@
 
 CREATE OR REPLACE VIEW cenotaph.undated AS
 SELECT a.relation, u.subject, u.generation, u.attached,
-  array_remove(array_agg(DISTINCT predecessor), '') AS predecessors, bool_or(hidden) AS hidden
+  array_remove(array_agg(DISTINCT predecessor), 'invalid:') AS predecessors, bool_or(hidden) AS hidden
 FROM cenotaph.undated_link u JOIN cenotaph.attached a ON a.id = u.attached
 WHERE u.generation = coalesce((SELECT f.generation FROM cenotaph.fence f WHERE f.subject = u.subject), 1)
 GROUP BY 1, 2, 3, 4;

@@ -3,11 +3,16 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchIllegalArgumentException;
 
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.MirrorPage;
 import dev.cenotaph.protocol.v1.Row;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,7 +25,10 @@ class InvalidIdsTest extends AttachedBank {
   @ParameterizedTest
   @CsvSource({
     "zo\u00eb@example.test, invalid:zo%C3%AB%40example.test",
-    "two words, invalid:two+words"
+    "two words, invalid:two+words",
+    "padding 0, invalid:padding+0",
+    "padding 7, invalid:padding+7",
+    "'', invalid:"
   })
   void oneIsExportedFencedSweptAndPatrolled(String stored, String id) throws Exception {
     add(
@@ -57,6 +65,25 @@ class InvalidIdsTest extends AttachedBank {
   }
 
   @Test
+  void theEmptyOnesErasureWaitsForRowsUnderAKeyThatItHad() throws Exception {
+    String joined =
+        "{\"name\": \"public.%s\", \"via\": {\"table\": \"public.accounts\", \"on\": {\"name\": \"name\"}}}";
+    add(
+        "CREATE TABLE letters (name text); INSERT INTO accounts VALUES ('', 'shared')",
+        joined.formatted("letters"));
+    erase("invalid:");
+    sql(app, "INSERT INTO accounts VALUES ('cy', 'shared')");
+
+    add(
+        "CREATE TABLE cards (name text); INSERT INTO cards VALUES ('shared')",
+        joined.formatted("cards"));
+
+    assertThatIOException()
+        .isThrownBy(() -> sweep("invalid:", 9))
+        .withMessageContaining("public.cards");
+  }
+
+  @Test
   void aNameThatStandsForNoStoredIdHarmsNothing() throws Exception {
     for (String id :
         List.of(
@@ -70,24 +97,24 @@ class InvalidIdsTest extends AttachedBank {
   }
 
   @Test
-  void aDatabaseOfAnotherEncodingIsGivenOnlyWhatItCanStore() {
-    assertThat(new StoredIds(false).stored("invalid:a+b", "invalid:%E2%82%AC"))
-        .containsExactly("a b", "invalid:%E2%82%AC");
-  }
+  void aDatabaseOfAnotherEncodingIsGivenOnlyWhatItCanStore() throws Exception {
+    server.sql("DROP DATABASE IF EXISTS latin");
+    server.sql("CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0");
+    String url = server.url("postgres").replace("/bank?", "/latin?");
+    try (Connection latin = DriverManager.getConnection(url)) {
+      sql(latin, "CREATE TABLE notes (who text); INSERT INTO notes VALUES ('zo\u00eb'), ('bo')");
+      config =
+          new PostgresConfig(
+              url, List.of(PostgresConfig.Listed.of("public.notes", "who")), List.of(), null, true);
+      new Attachment(config).attach();
+      open();
 
-  @Test
-  void oneOutsideAsciiHasANameInADatabaseOfAnotherEncoding() {
-    boolean nameable = new StoredIds(false).nameable("zo\u00eb");
+      assertThat(erase("invalid:%E2%82%AC")).isZero();
+      assertThat(erase("invalid:zo%C3%AB")).isOne();
 
-    expectedToFail("known-30", () -> assertThat(nameable).isTrue());
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "padding 1"})
-  void anEmptyOneAndOneLikeTheFencesPaddingHaveNames(String stored) {
-    boolean nameable = new StoredIds(true).nameable(stored);
-
-    expectedToFail("known-30", () -> assertThat(nameable).isTrue());
+      assertThat(sql(latin, "SELECT who FROM notes")).containsExactly("bo");
+      assertFails("CE001", latin, "INSERT INTO notes VALUES ('zo\u00eb')");
+    }
   }
 
   @Test
@@ -102,20 +129,59 @@ class InvalidIdsTest extends AttachedBank {
   }
 
   @Test
-  void aStoredIdThatLooksLikeAnEscapedNameHasANameOfItsOwn() {
-    boolean nameable = new StoredIds(true).nameable("invalid:a+b");
+  void suchAFenceTakesNoRowsUntilAnAdministratorSaysSo() throws Exception {
+    sql(app, "INSERT INTO notes VALUES ('a b')");
+    fence("invalid:a+b", 2);
+    server.sql("UPDATE cenotaph.fence SET subject = 'invalid:a+b' WHERE subject = 'a b'");
 
-    expectedToFail("pg7-4", () -> assertThat(nameable).isTrue());
+    String refusal = catchIllegalArgumentException(() -> add("", "")).getMessage();
+
+    assertThat(sql(app, "SELECT customer FROM notes")).contains("a b");
+    server.sql(refusal.substring(refusal.indexOf("DELETE"), refusal.indexOf("Then attach")));
+    add("", "");
+    assertThat(sweep("invalid:a+b", 9)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"invalid:a+b", "invalid:zo%C3%AB", "invalid:"})
+  void noRoleCanStoreAnEscapedName(String name) throws Exception {
+    for (Connection client : List.of(app, connect("postgres"))) {
+      assertFails("23514", client, "INSERT INTO notes VALUES ('" + name + "')");
+      assertFails("23514", client, "UPDATE notes SET customer = '" + name + "'");
+    }
+    sql(app, "INSERT INTO notes VALUES ('invalid:unknown'), ('a+b')");
+    assertThat(erase("invalid:unknown")).isOne();
   }
 
   @Test
-  void erasingSuchAnIdSparesTheSubjectWhoseNameItLooksLike() throws Exception {
-    sql(app, "INSERT INTO notes VALUES ('invalid:a+b'), ('a b')");
-    erase("invalid:a+b");
-    List<String> left = server.sql("SELECT customer FROM notes WHERE customer LIKE '%a_b'");
+  void aTableThatHoldsOneIsAttachedOnceItIsChanged() throws Exception {
+    String gifts = "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}";
+    server.sql(
+        "CREATE TABLE gifts (sender text, receiver text); INSERT INTO gifts VALUES ('bo', 'invalid:a+b')");
 
-    expectedToFail("pg7-4", () -> assertThat(left).contains("a b"));
-    assertThat(left).containsExactly("invalid:a+b");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("", gifts))
+        .withMessageContainingAll("public.gifts", "reserved id");
+
+    add("UPDATE gifts SET receiver = 'cy'", gifts);
+    assertFails("23514", app, "INSERT INTO gifts VALUES ('bo', 'invalid:a+b')");
+  }
+
+  @Test
+  void oneThatCameAroundTheFenceStopsTheSweepOfItsName() throws Exception {
+    sql(app, "INSERT INTO notes VALUES ('a b')");
+    plant("notes", "('invalid:a+b')");
+    fence("invalid:a+b", 2);
+
+    assertThatIOException()
+        .isThrownBy(() -> sweep("invalid:a+b", 9))
+        .withMessageContainingAll("public.notes", "reserved id");
+
+    assertThat(server.sql("SELECT customer FROM notes")).contains("a b", "invalid:a+b");
+    sql(
+        app,
+        "UPDATE notes SET body = 'new'; UPDATE notes SET customer = 'cy' WHERE customer = 'invalid:a+b'");
+    assertThat(sweep("invalid:a+b", 9)).isOne();
   }
 
   @Test
