@@ -19,7 +19,7 @@ A `MERGE` that sets the column in only some updates states no generation, and ge
 
 ## Test
 
-`ReopeningTest.aMergeMustStateItInEachUpdate`.
+`ReopeningTest.aMergeWithSeveralUpdatesMustCarryIt`. The fix of pg7-8 has since made the rule stricter.
 
 ## Cost
 

@@ -9,23 +9,27 @@ An independent tester who tried to break the fix of conn6-6.
 A job of generation 1 wrote into a reopened subject's row, if its branch had `greatest(cenotaph_generation, seen)`, or an earlier
 string was `E'o\'neil'`.
 
+The same went for `f(x, cenotaph_generation = 1)`. The developer then found that it went for a function or prepared statement with a space in its name,
+and for a stale row of a `MERGE` that had just written a current one.
+
 ## Cause
 
-The check took any `(column,` for an assignment, and knew no backslash escapes.
+The check read each branch's text with patterns, to see whether it set the column. It was skipped once any write of the transaction had stated the generation.
 
 ## Fix
 
-A list of columns counts only if `=` follows it, and escape strings are skipped whole.
+No branch is read. In a `MERGE` with several updates, an unchanged generation counts only if the app itself has called `cenotaph.carry`. The text only says whether
+there may be several, and nothing is stripped from it, so a string or a comment can cause a refusal but cannot hide a branch.
 
 ## Test
 
-`ReopeningTest.neitherReadingTheColumnNorAnEscapedQuoteStatesIt`.
+In `ReopeningTest`: `aMergeWithSeveralUpdatesMustCarryIt`, `neitherReadingTheColumnNorAnEscapedQuoteStatesIt` and `oneRowOfAMergeDoesNotStateItForAnother`.
 
 ## Cost
 
-None.
+For a reopened subject, a `MERGE` that sets the column in each of several updates now needs `cenotaph.carry` too. So does an update in the same text as such a `MERGE`, or as two
+plain ones. A warning says so. Each update of a reopened subject's row pays for the look, unless the app has made that call.
 
 ## What failed
 
-It is still a reading of text and no parser: `f(x, cenotaph_generation = 1)` in the branch that runs passes for an
-assignment. `OpenBugsTest.aComparisonInAMergeDoesNotStateAGeneration` shows it, and is expected to fail. No fix was tried.
+The first fix made the patterns more exact, and a comparison after a comma still passed for an assignment.

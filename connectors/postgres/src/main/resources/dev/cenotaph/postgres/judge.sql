@@ -26,14 +26,23 @@ BEGIN
   END IF;
 END $$;
 
+-- Adds a subject's generation to those in a setting, until the transaction ends.
+CREATE OR REPLACE FUNCTION cenotaph.note_generation(setting text, subject text, generation bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM set_config(setting, (
+    coalesce(nullif(current_setting(setting, true), ''), '{}')::jsonb
+      || jsonb_build_object(subject, generation))::text, true);
+END $$;
+
 -- States a reopened subject's generation until the transaction ends, for the writes that have no
--- column to state it in: those that triggers make, and those to a table without one.
+-- column to state it in: those that triggers make, those to a table without one, and some MERGEs.
+-- A write that states a generation carries it too, but only this call declares it.
 CREATE OR REPLACE FUNCTION cenotaph.carry(subject text, generation bigint) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM set_config('cenotaph.carried', (
-    coalesce(nullif(current_setting('cenotaph.carried', true), ''), '{}')::jsonb
-      || jsonb_build_object(subject, generation))::text, true);
+  PERFORM cenotaph.note_generation('cenotaph.carried', subject, generation),
+    cenotaph.note_generation('cenotaph.declared', subject, generation);
 END $$;
 
 -- Asked once for each statement: the subjects whose fences its snapshot cannot see. Null sends
@@ -199,24 +208,23 @@ CREATE OR REPLACE FUNCTION cenotaph_private.replicating() RETURNS boolean STABLE
 RETURN current_setting('session_replication_role') = 'replica'
   AND EXISTS (SELECT FROM pg_stat_get_subscription(NULL) WHERE pid = pg_backend_pid());
 
--- Whether the running SQL has a MERGE that sets this column in some of its updates and not in others.
--- The server fires a column's trigger for them all, so only the text shows it.
-CREATE OR REPLACE FUNCTION cenotaph.sets_in_part(column_name text, context text) RETURNS boolean STABLE
+-- Whether the running SQL may be a MERGE with several updates. The server fires a column's trigger for
+-- them all, and only the text shows that there are several. It skips no string or comment, and takes any
+-- function or prepared statement whose name occurs, so it can only err towards yes.
+CREATE OR REPLACE FUNCTION cenotaph.may_merge_updates(context text) RETURNS boolean STABLE
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
-DECLARE
-  code text := concat_ws(';', context, current_query(),
-    (SELECT string_agg(p.statement, ';') FROM regexp_matches(context || current_query(), '\mexecute\s+"?(\w+)', 'gi') run
-      JOIN pg_prepared_statements p ON lower(p.name) = lower(run[1])),
-    (SELECT string_agg(pg_get_functiondef(p.oid), ';') FROM regexp_matches(context, '"([^"\s]+)"', 'g') called
-      JOIN pg_proc p ON proname = called[1]::name JOIN pg_language l ON l.oid = prolang AND lanname = 'sql'));
 BEGIN
-  RETURN code ~* '\mmerge\M' AND EXISTS (
-    SELECT FROM regexp_split_to_table(
-        regexp_replace(code, '--[^\n]*|/\*([^*]|\*+[^*/])*\*+/|\m[eE]''(\\.|[^''\\]|'''')*''|''[^'']*''', ' ', 'g'), ';') WITH ORDINALITY s (statement, n),
-      regexp_split_to_table(statement, '\mwhen\s+(not\s+)?matched\M', 'i') branch,
-      substring(branch FROM '(?i)\mthen\s+update\s+set\M(.*)') assignments
-    WHERE assignments IS NOT NULL GROUP BY n
-    HAVING count(DISTINCT assignments ~* format('(^|,)\s*("?%1$s"?|\(([^()]*,)?\s*"?%1$s"?\s*(,[^()]*)?\))\s*=', regexp_replace(column_name, '(\W)', '\\\1', 'g'))) = 2);
+  RETURN EXISTS (
+    WITH running (code) AS (
+      VALUES (context), (current_query())
+      UNION ALL SELECT concat(prosrc, pg_get_function_sqlbody(oid)) FROM pg_proc
+      WHERE strpos(context, chr(10)) > 0 AND provolatile = 'v' AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')
+        AND CASE WHEN strpos(context, proname) > 0 THEN context ~ ('\W' || regexp_replace(proname, '(\W)', '\\\1', 'g') || '\W') END)
+    SELECT FROM (TABLE running
+      UNION ALL SELECT statement FROM running, pg_prepared_statements
+      WHERE from_sql AND code ~* 'execute'
+        AND (code ~* 'u&"' OR strpos(lower(replace(code, '"', '')), lower(replace(name, '"', ''))) > 0)) sources
+    WHERE code ~* '\mmerge\M(?:.*\mmatched\M.*then\s*(?:update|--|/\*)){2}');
 END $$;
 
 -- Fires only for an UPDATE that sets a generation column, and notes that for observed(). Otherwise
@@ -229,16 +237,16 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF fields -> TG_ARGV[2] = to_jsonb(OLD) -> TG_ARGV[2] AND fields -> TG_ARGV[2] IS DISTINCT FROM
-        nullif(current_setting('cenotaph.carried', true), '')::jsonb -> (fields ->> TG_ARGV[1])
-      AND cenotaph.sets_in_part(TG_ARGV[2], context) THEN
-    RAISE WARNING 'cenotaph: only some of this MERGE''s updates set %, so none of them states a generation', TG_ARGV[2]
-      USING HINT = 'Set it in each of them, or call cenotaph.carry first.';
+        nullif(current_setting('cenotaph.declared', true), '')::jsonb -> (fields ->> TG_ARGV[1])
+      AND cenotaph.may_merge_updates(context) THEN
+    RAISE WARNING 'cenotaph: in a MERGE with several updates, setting % does not state a generation', TG_ARGV[2]
+      USING HINT = 'Call cenotaph.carry(subject, generation) earlier in the transaction.';
     RETURN NEW;
   END IF;
   PERFORM set_config(format('cenotaph.stated_%s_%s', TG_ARGV[0], pg_trigger_depth()),
     TG_RELID || OLD.ctid::text, true);
   IF fields ->> TG_ARGV[1] IS NOT NULL THEN
-    PERFORM cenotaph.carry(fields ->> TG_ARGV[1], (fields ->> TG_ARGV[2])::bigint);
+    PERFORM cenotaph.note_generation('cenotaph.carried', fields ->> TG_ARGV[1], (fields ->> TG_ARGV[2])::bigint);
   END IF;
   RETURN NEW;
 END $$;
@@ -298,7 +306,7 @@ BEGIN
     reason := 'unverified';
   END IF;
   IF reason IS NULL AND observed > 1 THEN
-    PERFORM cenotaph.carry(subject, observed);
+    PERFORM cenotaph.note_generation('cenotaph.carried', subject, observed);
   END IF;
   IF reason IS NULL OR cenotaph.sweeping() THEN
     RETURN reason IS NULL;

@@ -139,26 +139,6 @@ class OpenBugsTest extends AttachedBank {
     expectedToFail("pg7-3", () -> assertThat(seen).doesNotContain("ann>bo"));
   }
 
-  @Test
-  void aComparisonInAMergeDoesNotStateAGeneration() throws Exception {
-    erase("ann");
-    fence("ann", 3);
-    sql(app, "INSERT INTO accounts VALUES ('ann', 'new', 3)");
-    Throwable refusal =
-        catchThrowable(
-            () ->
-                sql(
-                    app,
-                    """
-                    MERGE INTO accounts USING (SELECT 1 AS seen) job ON customer = 'ann'
-                    WHEN MATCHED AND seen > 1 THEN UPDATE SET cenotaph_generation = seen
-                    WHEN MATCHED THEN UPDATE SET name = concat('stale ', cenotaph_generation = seen)"""));
-
-    expectedToFail("pg7-8", () -> assertThat(refusal).isNotNull());
-    assertThat(server.sql("SELECT name FROM accounts WHERE customer = 'ann'"))
-        .containsExactly("stale f");
-  }
-
   private void addGift() throws Exception {
     add(
         "CREATE TABLE gifts (sender text, receiver text); INSERT INTO gifts VALUES ('ann', 'bo')",

@@ -58,10 +58,12 @@ class ReopeningTest extends AttachedBank {
       strings = {
         "%s",
         "PREPARE job AS %s; EXECUTE job",
+        "PREPARE \"odd job\" AS %s; EXECUTE /* now */ \"odd job\"",
         "DO $$ BEGIN %s; END $$",
+        "CREATE OR REPLACE FUNCTION pg_temp.\"odd job\"() RETURNS void LANGUAGE sql AS $$ %s $$; SELECT pg_temp.\"odd job\"()",
         "CREATE OR REPLACE FUNCTION pg_temp.job() RETURNS void LANGUAGE sql AS $$ %s $$; SELECT pg_temp.job()"
       })
-  void aMergeMustStateItInEachUpdate(String around) throws Exception {
+  void aMergeWithSeveralUpdatesMustCarryIt(String around) throws Exception {
     reopenAnn();
     String merge =
         """
@@ -73,14 +75,22 @@ class ReopeningTest extends AttachedBank {
     assertFails("CE001", app, around.formatted(merge.formatted(1, "")));
 
     assertThat(refusals()).containsExactly("ann STALE_GENERATION 3 1");
-    sql(connect("app"), around.formatted(merge.formatted(1, stated)));
+    assertFails("CE001", connect("app"), around.formatted(merge.formatted(1, stated)));
+    sql(
+        connect("app"),
+        "SELECT cenotaph.carry('ann', 3);" + around.formatted(merge.formatted(1, stated)));
     sql(
         connect("app"),
         "SELECT cenotaph.carry('ann', 3);" + around.formatted(merge.formatted(3, "")));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"greatest(cenotaph_generation, seen)::text", "'other'"})
+  @ValueSource(
+      strings = {
+        "greatest(cenotaph_generation, seen)::text",
+        "'other'",
+        "concat('stale ', cenotaph_generation = seen)"
+      })
   void neitherReadingTheColumnNorAnEscapedQuoteStatesIt(String name) throws Exception {
     reopenAnn();
 
@@ -92,6 +102,36 @@ class ReopeningTest extends AttachedBank {
         WHEN MATCHED AND seen > 1 THEN UPDATE SET (name, cenotaph_generation) = ('new', seen)
         WHEN MATCHED THEN UPDATE SET name = %s"""
             .formatted(name));
+  }
+
+  @Test
+  void oneRowOfAMergeDoesNotStateItForAnother() throws Exception {
+    reopenAnn();
+    sql(app, "INSERT INTO notes VALUES ('ann', 'old', 3)");
+
+    assertFails(
+        "CE001",
+        app,
+        """
+        MERGE INTO notes USING (VALUES ('added', 3), ('old', 1)) job (was, seen) ON body = was
+        WHEN NOT MATCHED THEN INSERT VALUES ('ann', was, seen)
+        WHEN MATCHED AND seen > 1 THEN UPDATE SET cenotaph_generation = seen
+        WHEN MATCHED THEN UPDATE SET body = 'stale'""");
+  }
+
+  @Test
+  void aMergeWithOneUpdateStatesItAsAnUpdateDoes() throws Exception {
+    reopenAnn();
+
+    sql(
+        app,
+        """
+        MERGE INTO accounts USING (SELECT 3 AS seen) job ON customer = 'ann'
+        WHEN MATCHED AND seen = 0 THEN DELETE
+        WHEN MATCHED THEN UPDATE SET name = 'newer', cenotaph_generation = seen
+        WHEN NOT MATCHED THEN INSERT VALUES ('ann', 'newer', seen)""");
+
+    assertThat(sql(app, "SELECT name FROM accounts")).contains("newer");
   }
 
   @Test
