@@ -95,20 +95,23 @@ final class Renames {
     List<Schema.Entry> in(List<Schema.Entry> entries) {
       Map<String, Map<String, String>> joined = new HashMap<>();
       for (Schema.Entry entry : entries) {
-        // Keys are recorded under their columns' names, so a name that passes on is a new join.
+        // Keys are recorded under joined columns' names, so KeyHistory must see each that passes
+        // on.
+        String table = entry.rule().listed().name();
         Map<String, String> own = names.row(entry.id());
         joined.put(
-            entry.rule().listed().name(), Maps.filterKeys(own, was -> !own.containsValue(was)));
+            table,
+            Maps.filterKeys(own, was -> !own.containsValue(was) || isJoined(entries, table, was)));
       }
       return entries.stream()
-          .map(
-              entry ->
-                  new Schema.Entry(
-                      entry.id(),
-                      entry.oid(),
-                      entry.name(),
-                      in(entry.rule(), by(names.row(entry.id())), joined)))
+          .map(entry -> entry.with(in(entry.rule(), by(names.row(entry.id())), joined)))
           .toList();
+    }
+
+    private static boolean isJoined(List<Schema.Entry> entries, String table, String column) {
+      return entries.stream()
+          .flatMap(entry -> entry.rule().listed().via().stream())
+          .anyMatch(via -> via.table().equals(table) && via.on().containsValue(column));
     }
 
     private static Rule in(

@@ -65,10 +65,7 @@ final class RuleChoice {
     return entries.stream()
         .map(
             entry ->
-                new Schema.Entry(
-                    entry.id(),
-                    entry.oid(),
-                    entry.name(),
+                entry.with(
                     entry
                         .rule()
                         .withListed(

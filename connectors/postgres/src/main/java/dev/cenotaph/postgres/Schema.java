@@ -29,6 +29,10 @@ final class Schema {
       return name.equals(Long.toString(oid));
     }
 
+    Entry with(Rule other) {
+      return new Entry(id, oid, name, other);
+    }
+
     /** Whether this rule has a link of a later rule for the same table. */
     boolean has(Link link) {
       if (link instanceof Link.Direct direct) {

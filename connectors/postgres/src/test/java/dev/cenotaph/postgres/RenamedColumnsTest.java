@@ -3,6 +3,7 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.participant.Target;
 import java.util.List;
@@ -55,6 +56,40 @@ class RenamedColumnsTest extends AttachedBank {
         .withMessageContainingAll("public.accounts", "name", "login");
 
     add("ALTER TABLE accounts RENAME name TO contact", joined.formatted("letters", "contact"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, phone", "false, phone", "true, mobile", "false, mobile"})
+  void aJoinedColumnsNameDoesNotPassToAnotherJoinedOne(boolean atAttach, String other)
+      throws Exception {
+    String joined =
+        """
+        {"name": "public.mails", "via": {"table": "public.accounts", "on": {"address": "%s"}}},
+        {"name": "public.calls", "via": {"table": "public.accounts", "on": {"line": "%s"}}}""";
+    add(
+        """
+        ALTER TABLE accounts ADD phone text; UPDATE accounts SET phone = 'line of ' || customer;
+        CREATE TABLE mails (address text); CREATE TABLE calls (line text)""",
+        joined.formatted("name", "phone"));
+    erase("ann");
+    // Either the two names change places, or only one passes on.
+    String renames =
+        "ALTER TABLE accounts RENAME name TO x; ALTER TABLE accounts RENAME phone TO name; ALTER TABLE accounts RENAME x TO %s"
+            .formatted(other);
+    Throwable refusal =
+        catchThrowable(() -> migrate(renames, joined.formatted(other, "name"), atAttach));
+    if (refusal != null) {
+      assertThat(refusal).hasMessageContainingAll("public.accounts", "Give it a name");
+      migrate(
+          (atAttach ? renames + ";" : "")
+              + "ALTER TABLE accounts RENAME name TO line; ALTER TABLE accounts RENAME %s TO login"
+                  .formatted(other),
+          joined.formatted("login", "line"),
+          atAttach);
+    }
+
+    assertFails("CE001", app, "INSERT INTO mails VALUES ('name of ann')");
+    assertFails("CE001", app, "INSERT INTO calls VALUES ('line of ann')");
   }
 
   @Test
