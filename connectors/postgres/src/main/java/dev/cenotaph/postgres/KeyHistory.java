@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,23 +30,29 @@ final class KeyHistory {
   KeyHistory(Sql sql, Schema schema, RuleChoice choice) throws SQLException {
     this.schema = schema;
     this.choice = choice;
+    Set<String> all = new HashSet<>();
     for (String table : List.of("key", "former")) {
       if (sql.holds("SELECT to_regclass(?) IS NOT NULL", "cenotaph." + table)) {
-        for (String kind : sql.texts(KINDS.formatted(table))) {
-          if (KeyForm.isUsable(sql, kind)) {
-            kinds.add(kind);
-          }
-        }
+        all.addAll(sql.texts(KINDS.formatted(table)));
+      }
+    }
+    // After a restore, an agent may give back keys of a kind that the database has none of.
+    schema.viaLinks().stream().filter(Link::listed).forEach(link -> all.add(link.form().kind()));
+    for (PersonalTable table : schema.tables) {
+      Schema.Entry was = choice.earlier(table.oid, table.name);
+      if (was != null) {
+        all.addAll(was.rule().kinds());
+      }
+    }
+    for (String kind : all) {
+      if (KeyForm.isUsable(sql, kind)) {
+        kinds.add(kind);
       }
     }
   }
 
   List<String> kinds(PersonalTable target) {
-    return kinds.stream()
-        .filter(kind -> kind.startsWith(KeyForm.prefix(target)))
-        .distinct()
-        .sorted()
-        .toList();
+    return kinds.stream().filter(kind -> kind.startsWith(KeyForm.prefix(target))).sorted().toList();
   }
 
   /**

@@ -22,7 +22,7 @@ import java.util.Map;
  * @param loose the joins that have a column of {@link LooseRows}
  * @param types how each column that decides whose a row is was compared and hashed. Format 2 has
  *     none.
- * @param kinds those under which the table's join keys have been recorded so far
+ * @param kinds those under which the table's join keys may have been recorded so far
  * @param renamed the present names of its joined columns, by the names that they had
  * @param firstNames the names that its subject columns were first attached under, by present ones
  */

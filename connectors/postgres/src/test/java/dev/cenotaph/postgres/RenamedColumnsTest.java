@@ -93,6 +93,26 @@ class RenamedColumnsTest extends AttachedBank {
   }
 
   @Test
+  void aKeyThatTheAgentRecallsAfterARestoreAndARenameStillMatches() throws Exception {
+    String mails =
+        """
+        {"name": "public.mails", "via": {"table": "public.accounts", "on": {"address": "%s"}}}""";
+    add("CREATE TABLE mails (address text)", mails.formatted("name"));
+    server.dump();
+    sql(app, Bank.customer("cy", 0));
+    erase("cy");
+    store.close();
+    server.restoreDump();
+
+    migrate("ALTER TABLE accounts RENAME name TO login", mails.formatted("login"), true);
+    new Attachment(config).attach();
+    open();
+    fence("cy", 2);
+
+    assertFails("CE001", connect("app"), "INSERT INTO mails VALUES ('name of cy')");
+  }
+
+  @Test
   void aJoinThatIsReplacedLetsGoOfARowThatGetsANewOwner() throws Exception {
     addTrades();
     migrate(
