@@ -33,6 +33,13 @@ final class ClearedRows {
           + " them their owners back or delete them, or if they are nobody's, name the table in"
           + " \"accept\". Then attach again";
 
+  private static final String DEFAULTED = Sql.resource("defaulted-links.sql");
+
+  private static final String HAS_A_PLACEHOLDER =
+      "has a foreign key that sets %s to its default, after which its owner's erasure does not find"
+          + " the row. Give the key another action and those rows their owners back. If they are"
+          + " nobody's, name the table in \"accept\", and attach again";
+
   private ClearedRows() {}
 
   /** Lets a query read nulled-columns.sql as {@code nulled_column}. */
@@ -66,6 +73,10 @@ final class ClearedRows {
         sql.list(
             "SELECT relation::text, name FROM cenotaph.cleared JOIN cenotaph.attached ON id = attached",
             row -> fault(row.getString(1), MAY_HAVE_ROWS.formatted(row.getString(2)))));
+    faults.addAll(
+        sql.list(
+            DEFAULTED,
+            row -> fault(row.getString(1), HAS_A_PLACEHOLDER.formatted(row.getString(2)))));
     return faults;
   }
 

@@ -22,6 +22,8 @@ class NulledJoinsTest extends AttachedBank {
       "ALTER TABLE reviews ADD CONSTRAINT by FOREIGN KEY (author) REFERENCES accounts ON DELETE SET NULL;";
   private static final String CY_LEAVES = "DELETE FROM accounts WHERE customer = 'cy'";
   private static final String NO_COLUMNS = ", \"generation_column\": false";
+  private static final String BY_SUBJECT =
+      "{\"name\": \"public.reviews\", \"subject\": \"author\"}";
   private static final String BY_AUTHOR =
       """
       {"name": "public.reviews", "via": {"table": "public.accounts", "on": {"author": "customer"}}%s}""";
@@ -75,7 +77,7 @@ class NulledJoinsTest extends AttachedBank {
 
   @Test
   void aSubjectColumnThatAKeyClearsIsAFaultUntilTheTableIsListedByThatJoin() throws Exception {
-    add(REVIEWS + KEY, "{\"name\": \"public.reviews\", \"subject\": \"author\"}");
+    add(REVIEWS + KEY, BY_SUBJECT);
     assertThat(faults()).singleElement().asString().contains("public.reviews", "author", "via");
 
     add("", BY_AUTHOR.formatted(""));
@@ -87,7 +89,7 @@ class NulledJoinsTest extends AttachedBank {
 
   @Test
   void andTheRowsThatItClearedMeanwhileAreFound() throws Exception {
-    add(REVIEWS + KEY, "{\"name\": \"public.reviews\", \"subject\": \"author\"}");
+    add(REVIEWS + KEY, BY_SUBJECT);
     sql(app, CY_LEAVES);
 
     add("", BY_AUTHOR.formatted(""));
@@ -97,11 +99,7 @@ class NulledJoinsTest extends AttachedBank {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void evenOnceTheKeyHasGone(boolean joined) throws Exception {
-    add(
-        REVIEWS,
-        joined
-            ? BY_AUTHOR.formatted("")
-            : "{\"name\": \"public.reviews\", \"subject\": \"author\"}");
+    add(REVIEWS, joined ? BY_AUTHOR.formatted("") : BY_SUBJECT);
     server.sql(KEY + CY_LEAVES);
     assertThat(faults()).hasSize(1);
 
@@ -112,6 +110,20 @@ class NulledJoinsTest extends AttachedBank {
     assertThat(faults()).hasSize(1);
 
     add("DELETE FROM reviews WHERE author IS NULL", "");
+    assertThat(faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeyThatHandsRowsToAPlaceholderIsAFault(boolean joined) throws Exception {
+    add(
+        REVIEWS
+            + "ALTER TABLE reviews ALTER author SET DEFAULT 'bo', ALTER author SET NOT NULL;"
+            + KEY.replace("SET NULL", "SET DEFAULT"),
+        joined ? BY_AUTHOR.formatted("") : BY_SUBJECT);
+    assertThat(faults()).singleElement().asString().contains("sets author to its default");
+
+    server.sql("ALTER TABLE reviews DROP CONSTRAINT by");
     assertThat(faults()).isEmpty();
   }
 
