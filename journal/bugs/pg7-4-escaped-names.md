@@ -26,7 +26,7 @@ that name deletes nothing and stays partial until the id is changed. Its fence d
 ## Test
 
 In `InvalidIdsTest`: `aFenceThatAnEarlierReleaseInstalledUnderTheEscapedNameHoldsAfterAttach`, `suchAFenceTakesNoRowsUntilAnAdministratorSaysSo`,
-`noRoleCanStoreAnEscapedName`, `aTableThatHoldsOneIsAttachedOnceItIsChanged` and `oneThatCameAroundTheFenceStopsTheSweepOfItsName`.
+`noRoleCanStoreAnEscapedName`, `aTableThatHoldsOneIsAttachedOnceItIsChanged` and `oneThatCameAroundTheFenceStopsTheSweepOfItsName`. `norDoesItsFenceHideTheIdThatTheNameStandsFor` is expected to fail.
 
 ## Cost
 

@@ -98,23 +98,41 @@ class InvalidIdsTest extends AttachedBank {
 
   @Test
   void aDatabaseOfAnotherEncodingIsGivenOnlyWhatItCanStore() throws Exception {
-    server.sql("DROP DATABASE IF EXISTS latin");
-    server.sql("CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0");
-    String url = server.url("postgres").replace("/bank?", "/latin?");
-    try (Connection latin = DriverManager.getConnection(url)) {
-      sql(latin, "CREATE TABLE notes (who text); INSERT INTO notes VALUES ('zo\u00eb'), ('bo')");
-      config =
-          new PostgresConfig(
-              url, List.of(PostgresConfig.Listed.of("public.notes", "who")), List.of(), null, true);
-      new Attachment(config).attach();
-      open();
-
+    try (Connection latin = attachNotes("latin1", "'zo\u00eb'")) {
       assertThat(erase("invalid:%E2%82%AC")).isZero();
       assertThat(erase("invalid:zo%C3%AB")).isOne();
 
       assertThat(sql(latin, "SELECT who FROM notes")).containsExactly("bo");
       assertFails("CE001", latin, "INSERT INTO notes VALUES ('zo\u00eb')");
     }
+  }
+
+  @Test
+  void bytesThatAreNotUtf8CanBeErased() throws Exception {
+    try (Connection raw = attachNotes("sql_ascii", "convert_from('\\x7a6feb', 'SQL_ASCII')")) {
+      erase("invalid:zo%EB");
+
+      List<String> left = sql(raw, "SELECT count(*) FROM notes");
+
+      expectedToFail("known-30", () -> assertThat(left).containsExactly("1"));
+    }
+  }
+
+  /** Makes the store a database of this name and encoding, with notes of bo and this subject. */
+  private Connection attachNotes(String encoding, String subject) throws Exception {
+    server.sql("DROP DATABASE IF EXISTS " + encoding);
+    server.sql("CREATE DATABASE %1$s ENCODING '%1$s' TEMPLATE template0".formatted(encoding));
+    String url = server.url("postgres").replace("/bank?", "/" + encoding + "?");
+    Connection other = DriverManager.getConnection(url);
+    sql(
+        other,
+        "CREATE TABLE notes (who text); INSERT INTO notes VALUES (%s), ('bo')".formatted(subject));
+    config =
+        new PostgresConfig(
+            url, List.of(PostgresConfig.Listed.of("public.notes", "who")), List.of(), null, true);
+    new Attachment(config).attach();
+    open();
+    return other;
   }
 
   @Test
@@ -182,6 +200,17 @@ class InvalidIdsTest extends AttachedBank {
         app,
         "UPDATE notes SET body = 'new'; UPDATE notes SET customer = 'cy' WHERE customer = 'invalid:a+b'");
     assertThat(sweep("invalid:a+b", 9)).isOne();
+  }
+
+  @Test
+  void norDoesItsFenceHideTheIdThatTheNameStandsFor() throws Exception {
+    sql(app, "INSERT INTO notes VALUES ('a b')");
+    plant("notes", "('invalid:a+b')");
+    fence("invalid:a+b", 2);
+
+    List<String> seen = sql(app, "SELECT customer FROM notes");
+
+    expectedToFail("pg7-4", () -> assertThat(seen).contains("a b"));
   }
 
   @Test
