@@ -1,4 +1,4 @@
-# An update or delete that a closed PostgreSQL database refused was not audited (open for a restore)
+# An update or delete that a closed PostgreSQL database refused was not audited (open in part)
 
 ## Found by
 
@@ -23,18 +23,21 @@ The policy refuses a new row that it finds dead through the same function as the
 What is left cannot be fixed. With the agent down, a write reaches only the database, and a restore puts back the same bytes whether or not it was tried. The agent
 cannot tell those two runs apart, and one needs an event while the other must have none. So the answer is `CE003`, which claims no record, and the app's retry is audited.
 
-Also open, and outside that argument: a server with no connection to spare. A refusal then reaches the agent through sequences, which name a subject by its fence and serve only under a lease. A write to a closed database
-gets `CE003` and never has an event. No fix was tried.
+With no connection to spare, a refusal reaches the agent through sequences. They named the subject by its fence and served only under a lease, so a write to a closed database never had an event.
+They now carry the event's whole text, in 24 numbers.
+
+Still open: no connection to spare while the agent is down or behind too. The sequences keep one such refusal, and the others get `CE003` and no event. A rollback undoes all that
+a writer can store but sequences and the server's log. More sequences would only move the bound, and the agent cannot read that log.
 
 ## Test
 
-`ClosedWritesTest`, in which eight of nine cases failed without the fix. The ninth checks that reads leave no event.
-`OpenBugsTest.aRefusalThatNoAgentHasTakenOutlivesARestore` and `aWriteToAClosedDatabaseWithNoConnectionToSpareIsAudited` are expected to fail.
+`ClosedWritesTest`, in which eight of nine cases failed without the fix. The ninth checks that reads leave no event. `theyAreOnRecordWithNoConnectionToSpare` came later, and got `CE003` before.
+`OpenBugsTest.aRefusalThatNoAgentHasTakenOutlivesARestore` and `writesWithNoAgentAndNoConnectionToSpareAreAudited` are expected to fail.
 
 ## Cost
 
 One trigger call for each statement that writes. The policy reads `ctid`, so apps get no index-only scans. See known-11 for the measurements.
-With no agent, an update or delete gets `CE003` where it got `CE002`.
+With no agent, an update or delete gets `CE003` where it got `CE002`. With no connection to spare, writes to a closed database wait in line for the agent.
 
 ## What failed
 

@@ -16,13 +16,18 @@ The spool was shipped afterwards, so an agent that died for good just then took 
 
 An agent calls a store's refusals saved once the audit log has them. Only if that takes over a second does the spool alone serve, until it is empty again.
 
-The rest cannot be fixed. A write that Redis turns down while no agent runs reaches only Redis and the app, and neither has a disk that Cenotaph
-may trust. So the library does not call it refused. It answers `Unreachable`, the app retries, and the retry is judged and audited. `Unknown` is the
-same with the answer lost. Likewise, with the authority away, an event can be nowhere but on the agent's disk.
+The rest is open. A write that Redis turns down while no agent runs reaches only Redis and the app. So the library does not call it refused. It answers `Unreachable`,
+the app retries, and the retry is judged and audited. `Unknown` is the same with the answer lost. Likewise, with the authority away, an event can be nowhere but on the agent's disk.
+
+This file used to call all of that impossible to fix, which holds only in part:
+
+- After `Unreachable`, the library has the event. It could keep it in memory, and hand it to Redis again until an agent has it. That was not built. It needs a new script, a thread in a library
+  that has none, and a bound, and it would still lose the event if the app ended too.
+- After `Unknown`, the library cannot tell a refused write from one that never arrived. Once Redis has lost its data, nobody can, and one needs an event while the other must have none.
 
 ## Test
 
-`HandOverTest.anEnginesRefusalIsInTheAuditLogBeforeItCountsAsSaved` and `whileTheAuditLogIsDownOnlyTheFirstWaitsForIt`. `RollbackTest.aRefusalThatNoAgentHasTakenOutlivesTheServersData` is expected to fail.
+`HandOverTest.anEnginesRefusalIsInTheAuditLogBeforeItCountsAsSaved` and `whileTheAuditLogIsDownOnlyTheFirstWaitsForIt`. `RollbackTest.aRefusalThatNoAgentHasTakenOutlivesTheServersData` and `soDoesOneWhoseAnswerWasLost` are expected to fail.
 
 ## Cost
 

@@ -18,8 +18,8 @@ After 12 s of short waits it waits 2 s for each table, as 0.2.0 did.
 
 ## Test
 
-`AttachLocksTest.itGetsTwoTablesThatAreEachAlwaysBeingRead`. It passed in my one run without the fix, since the readers can leave a gap by chance, so the
-tester's script is the evidence.
+`AttachLocksTest.itGetsTwoTablesThatAreEachAlwaysBeingRead`. Its first form passed in both runs without the fix, since readers on a timer leave a gap by chance.
+Each reader now lets go only once `attach` has waited 0.9 s for it. Without the longer waits, that fails with the lock timeout.
 
 ## Cost
 
@@ -29,3 +29,7 @@ Such an attach takes over 12 s. From then on, an app that reads one table and th
 
 Whether a reader will go on to a held table cannot be known while it reads, so no wait beyond `deadlock_timeout` is free of that
 risk.
+
+So that is still open, and `AttachLocksTest.noAppIsEndedOnceItInsists` is expected to fail. Failing the attach in place of the longer waits was written and taken back, since it brings this bug back.
+Rejected on paper: a wait of 1.7 s, in which the attach's own check for a deadlock comes first, but only by the milliseconds between the two waits' starts. A second connection
+that cancels the wait has a like race.

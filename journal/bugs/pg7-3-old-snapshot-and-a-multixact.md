@@ -16,18 +16,18 @@ one.
 
 ## Fix
 
-The policy also asks `currtid2` whether the row has a newer version, which goes by the latest snapshot.
+The policy no longer asks what became of the row. An older snapshot gets `40001` for a shared row that has an erased owner by the newest fences, unless the row is kept.
+`SharedRowGuard` does that together with known-10.
 
 ## Test
 
-`UnsharingTest.soDoesOneWhoseRowWasLockedAndUpdatedByTwoTransactions`.
+`UnsharingTest.soDoesOneWhoseRowWasLockedAndUpdatedByTwoTransactions`, and `soDoesOneWhoseRowWasThenDeleted`, whose case was expected to fail before.
 
 ## Cost
 
-One more look at each row that has been locked or changed, for `REPEATABLE READ` and `SERIALIZABLE` reads of tables whose rows can
-be shared. Not measured.
+A `REPEATABLE READ` or `SERIALIZABLE` read that meets such a row fails from the fence's install, a moment before the row is changed. A report that meets none passes, but calls a function
+for each row of a table whose rows can be shared, once anyone has been erased since its snapshot. Not measured.
 
 ## What failed
 
-Still open: such a row that has also been deleted since has no newer version, and is missed. `OpenBugsTest.anOlderSnapshotDoesNotReadASharedRowThatWasLockedUpdatedAndDeleted`
-shows it, and is expected to fail. No fix was tried.
+The first fix asked `currtid2` for a newer version of the row. One that had also been deleted since has none.

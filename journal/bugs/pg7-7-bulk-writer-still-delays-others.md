@@ -16,16 +16,17 @@ sweeps' connection.
 
 ## Fix
 
-A round looks for the newest subjects first. Once it has found 16, the older ones of that round count as listed too.
+A round looks for the newest subjects first. Once it has found 16, the older ones of that round count as listed too, for now. A later try repeats their round,
+at most once a second, and so tells 16 or more apart each time.
 
 ## Test
 
-`LongWritersTest.manyErasuresThatWaitForOneDoNotKeepTheConnection`.
+`LongWritersTest.manyErasuresThatWaitForOneDoNotKeepTheConnection` and `aSubjectThatIsSweptWithManyOfItsSubjectsDoesNotWaitForItsEnd`. The second timed out without the repeats.
 
 ## Cost
 
-A subject that is swept in one pass with 16 newer ones of a bulk writer's waits for that writer, whether or not it wrote her.
+A subject that is swept in one pass with a bulk writer's waits for her turn, which is at least a second for each 16 to 31 of them. Until all are told apart, that takes a quarter or more of the sweeps' connection's time.
 
 ## What failed
 
-Nothing.
+The first fix never looked again, so such a subject waited until the writer ended, whether or not it had written her.

@@ -51,6 +51,12 @@ public interface MirroredEngine extends Engine {
    */
   default void conceal() {}
 
+  /**
+   * Precedes each report of newly installed fences, and follows each grant. From its return, a read
+   * must fail rather than show what {@link #conceal} has yet to hide.
+   */
+  default void refuseUnconcealed() throws IOException {}
+
   /** Ends any lease now. */
   void revoke() throws IOException;
 }

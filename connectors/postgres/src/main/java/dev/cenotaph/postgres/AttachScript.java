@@ -180,6 +180,7 @@ final class AttachScript {
             "tables.sql",
             "fenced-columns.sql",
             "undated.sql",
+            "shared-rows.sql",
             "subscriptions.sql",
             "repair.sql",
             "event-triggers.sql"));

@@ -9,7 +9,7 @@ final class Policies {
   static final String VALIDATING = "cenotaph_private.validating(" + MEMBER + MEMBER + "::regclass)";
 
   /** A row that is being written has no place yet. */
-  private static final String UNWRITTEN = MEMBER + ".ctid = '(4294967295,0)'";
+  static final String UNWRITTEN = MEMBER + ".ctid = '(4294967295,0)'";
 
   /** More go into a function, or every query would plan them all, and many would be compiled. */
   private static final int MOST_JOINS_IN_A_POLICY = 2;
@@ -27,7 +27,7 @@ final class Policies {
     return fence()
         + insert()
         + conflict()
-        + shared()
+        + new SharedRowGuard(schema, table).policy()
         + closedWrites("zzz_cen_writing", "BEFORE INSERT OR UPDATE OR DELETE", "", "begin_write")
         + closedWrites(
             "aaa_cen_written",
@@ -117,24 +117,6 @@ final class Policies {
           THEN cenotaph_private.admit_conflict(%1$s.xmax, %2$s) ELSE true END)
         WITH CHECK (true)"""
         .formatted(MEMBER, TableFunctions.bestClaim(table, MEMBER));
-  }
-
-  /**
-   * A transaction's snapshot keeps the version of a shared row that an erased owner has since been
-   * taken out of. Only a new snapshot can give the right one.
-   */
-  private String shared() {
-    if (!SharedRows.canExist(schema, table)) {
-      return "";
-    }
-    return """
-        ;
-        CREATE POLICY cenotaph_shared ON %1$s AS RESTRICTIVE FOR SELECT
-        USING (CASE WHEN (SELECT current_setting('transaction_isolation') LIKE 'read %%committed') OR %2$s THEN true
-          WHEN %1$s.xmax = 0 THEN true
-          WHEN NOT (cenotaph_private.overtaken(%1$s.xmax) OR cenotaph_private.replaced(%1$s.tableoid, %1$s.ctid)) THEN true
-          ELSE %3$s END)"""
-        .formatted(MEMBER, UNWRITTEN, TableFunctions.requireUnshared(table, MEMBER));
   }
 
   /** See begin_write in link.sql. A partition inherits no trigger for statements. */

@@ -200,6 +200,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
                             .setHash(ByteString.copyFrom(row.getBytes(2)))
                             .build()));
     publish(head);
+    refuseUnconcealed();
     return head;
   }
 
@@ -225,7 +226,9 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
 
   @Override
   public void install(List<Fence> added, LogHead through) throws IOException {
-    fences.save(sql -> add(sql, added, through), "installed_by = pg_current_xact_id()");
+    fences.save(
+        sql -> add(sql, added, through),
+        "installed_by = pg_current_xact_id(), " + Unsharing.SPARE_READS);
     publish(through);
   }
 
@@ -236,6 +239,9 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     Object subjects =
         StoredIds.of(sql).stored(added.stream().map(Fence::getSubject).toArray(String[]::new));
     Object generations = added.stream().mapToLong(Fence::getGeneration).toArray();
+    if (added.stream().anyMatch(fence -> fence.getGeneration() > 2)) {
+      sql.run(Unsharing.UNLESS_REPLACING_UNCLEARED, subjects);
+    }
     if (sql.holds("SELECT max(position) > ? FROM cenotaph.fence", held)) {
       sql.run("SELECT cenotaph_private.refill(?, ?, ?)", after, subjects, generations);
     } else {
@@ -282,8 +288,9 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     conceal(sql -> Duration.ofMillis(sql.number(PATIENCE_MS, MOST_CONCEALING.toMillis())));
   }
 
-  void conceal(Duration patience) {
+  void conceal(Duration patience) throws IOException {
     conceal(sql -> patience);
+    refuseUnconcealed();
   }
 
   /** Only a new fence has an acknowledgement to hold back. */
@@ -292,6 +299,11 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     unsharing.catchUp(
         fences, concealedAt, position > concealedAt ? patience : sql -> Duration.ZERO);
     concealedAt = position;
+  }
+
+  @Override
+  public void refuseUnconcealed() throws IOException {
+    unsharing.refuseTheRest(fences, published.get());
   }
 
   @Override

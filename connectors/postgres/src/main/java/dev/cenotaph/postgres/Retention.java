@@ -46,6 +46,11 @@ final class Retention {
     return dueAfter(table, row, "now()");
   }
 
+  /** The same by the clock, however long ago the transaction began. */
+  String stillKept(PersonalTable table, String row) {
+    return dueAfter(table, row, "clock_timestamp()");
+  }
+
   /** That a rule keeps the row, or did until it fell due. */
   String everKept(PersonalTable table, String row) {
     return table.keep() != null ? "true" : dueAfter(table, row, "'-infinity'");

@@ -161,9 +161,10 @@ final class RowReader {
                 root,
                 "ONLY " + table.name(),
                 link ->
-                    "%s, t.*::%s AS \" row\", %s AS \" generation\""
+                    "%s, CASE WHEN %s THEN t.*::%s END AS \" row\", %s AS \" generation\""
                         .formatted(
                             order,
+                            SharedRowGuard.check(root),
                             table.name(),
                             link instanceof Link.Direct direct
                                 ? claims.generation(direct, "t")

@@ -17,8 +17,11 @@ final class SharedRows {
 
   /** The same by the rules alone, whatever the foreign keys are. It is true at least as often. */
   static boolean rulesAllow(Schema schema) {
-    return schema.tables.stream()
-        .anyMatch(table -> table.listedLinks().size() > 1 || !Shares.links(table).isEmpty());
+    return schema.tables.stream().anyMatch(SharedRows::rulesAllow);
+  }
+
+  static boolean rulesAllow(PersonalTable table) {
+    return table.listedLinks().size() > 1 || !Shares.links(table).isEmpty();
   }
 
   static boolean canExist(Schema schema, PersonalTable table) {

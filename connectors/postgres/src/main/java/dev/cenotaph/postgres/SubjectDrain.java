@@ -12,10 +12,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -32,6 +34,8 @@ final class SubjectDrain {
   /** Each subject that a writer has listed costs a wait of 20 ms to find, so a round finds few. */
   private static final int MOST_FOUND_LISTED = 16;
 
+  private static final Duration BETWEEN_FULL_ROUNDS = Duration.ofSeconds(1);
+
   private static final String ANNOUNCED =
       """
       SELECT DISTINCT w.n, lock FROM w, LATERAL (%s) own, cenotaph.announcement(name) lock
@@ -47,6 +51,10 @@ final class SubjectDrain {
     private final Stopwatch age = Stopwatch.createStarted();
     private int rounds;
     private List<String> writers = List.of();
+
+    /** Its last round did not look, and took it for one that every listing writer has listed. */
+    private boolean presumed;
+
     private final long position;
 
     Wait(long position) {
@@ -57,6 +65,7 @@ final class SubjectDrain {
   private final Database.Link link;
   private final Drain.Snapshots snapshots;
   private final NavigableMap<Long, Wait> byPosition = new TreeMap<>();
+  private final Stopwatch sinceFullRound = Stopwatch.createStarted();
 
   SubjectDrain(Database.Link link, Drain.Snapshots snapshots) {
     this.link = link;
@@ -68,6 +77,9 @@ final class SubjectDrain {
     int rounds = 1 + schema.tables.stream().mapToInt(PersonalTable::depth).max().orElse(0);
     Map<Target, Wait> waits = new HashMap<>();
     positions.forEach((target, position) -> waits.put(target, waitAt(position)));
+    if (sinceFullRound.elapsed().compareTo(BETWEEN_FULL_ROUNDS) > 0) {
+      waits.values().forEach(SubjectDrain::takeBackPresumption);
+    }
     while (true) {
       Map<Target, Wait> ready =
           Map.copyOf(
@@ -84,6 +96,16 @@ final class SubjectDrain {
     }
   }
 
+  /** Each repeat of a round settles some of them, so none waits for a stranger's end. */
+  private static void takeBackPresumption(Wait wait) {
+    if (wait.presumed && !wait.writers.isEmpty()) {
+      wait.rounds--;
+      wait.writers = List.of();
+    } else {
+      wait.presumed = false;
+    }
+  }
+
   /** Forgets the subjects whose fences need no more waiting. */
   void drainedThrough(long position) {
     byPosition.headMap(position, true).clear();
@@ -97,8 +119,7 @@ final class SubjectDrain {
     return position == 0 ? new Wait(0) : byPosition.computeIfAbsent(position, Wait::new);
   }
 
-  private static boolean beginRound(Sql sql, Schema schema, Map<Target, Wait> waits)
-      throws SQLException {
+  private boolean beginRound(Sql sql, Schema schema, Map<Target, Wait> waits) throws SQLException {
     List<Writer> open = Writer.list(sql, schema.tables);
     List<Target> targets =
         waits.entrySet().stream()
@@ -115,17 +136,23 @@ final class SubjectDrain {
             open.stream().flatMap(writer -> writer.announced().stream()).toList());
     List<Integer> listing = open.stream().map(Writer::lists).filter(number -> number >= 0).toList();
     SetMultimap<Target, Integer> listers = HashMultimap.create();
+    Set<Target> presumed = new HashSet<>();
     for (List<Target> some : Lists.partition(targets, MOST_FOUND_LISTED)) {
       if (listers.size() < MOST_FOUND_LISTED) {
         listers.putAll(matches(sql, some, LISTED.formatted(names), listing));
       } else {
         some.forEach(older -> listers.putAll(older, listing));
+        presumed.addAll(some);
+        sinceFullRound.reset().start();
       }
     }
     waits.forEach(
         (target, wait) -> {
           wait.rounds++;
-          wait.age.reset().start();
+          if (!wait.presumed) {
+            wait.age.reset().start();
+          }
+          wait.presumed = presumed.contains(target);
           wait.writers =
               open.stream()
                   .filter(

@@ -41,15 +41,6 @@ final class TableFunctions {
             table.object("owner"), link, Quote.list(table.judgedColumns(), c -> c.in(row)), open);
   }
 
-  /** A call that fails if an erasure would change the row, and is true otherwise. */
-  static String requireUnshared(PersonalTable table, String row) {
-    return "%s(%s, %s)"
-        .formatted(
-            table.object("unshared"),
-            Quote.list(table.judgedColumns(), c -> c.in(row)),
-            Claims.UNSEEN);
-  }
-
   /** A call that says whether a row has a live claim, and may miss one. */
   static String plainlyShows(PersonalTable table, String row) {
     return callRowTest(table, "shows", row);
@@ -74,7 +65,7 @@ final class TableFunctions {
 
   String sql() {
     StringBuilder sql = new StringBuilder(owner() + (table.joins() > 0 ? shows() : ""));
-    sql.append(SharedRows.canExist(schema, table) ? unshared() : "");
+    sql.append(new SharedRowGuard(schema, table).function());
     table.viaLinks().forEach(link -> sql.append(askOwner(link)));
     table.directLinks().stream()
         .filter(link -> link.type().caseBlind())
@@ -123,29 +114,6 @@ final class TableFunctions {
                 judged.size() + 2,
                 fields((i, column) -> "$" + (i + 2) + " AS " + column.sql()),
                 all));
-  }
-
-  /** Its last argument is {@link Claims#UNSEEN}. */
-  private String unshared() {
-    return function(
-        "%s(%s, jsonb) RETURNS boolean"
-            .formatted(table.object("unshared"), Quote.list(judged, TableFunctions::parameterType)),
-        "STABLE " + AS_OWNER,
-        """
-        BEGIN
-          IF EXISTS (SELECT FROM (SELECT %1$s) t, LATERAL (%2$s) c
-              WHERE CASE WHEN ($%3$d ? c.subject) IS FALSE THEN NOT (c.standing AND %4$s)
-                ELSE NOT cenotaph_private.current(c.subject, c.generation) END) THEN
-            RAISE 'cenotaph: a shared row has an erased owner, and has changed since this transaction began'
-              USING ERRCODE = 'serialization_failure', HINT = 'Retry the transaction.';
-          END IF;
-          RETURN true;
-        END"""
-            .formatted(
-                fields((i, column) -> "$" + (i + 1) + " AS " + column.sql()),
-                claims.all(table, "t"),
-                judged.size() + 1,
-                claims.isLive("c")));
   }
 
   private String shows() {

@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.Inspector;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -26,18 +28,42 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes erased owners out of shared rows ahead of their sweeps. A policy can hide only a whole row,
- * so until then the other owners see the erased id and the columns to be anonymized.
+ * so once the erasure may have been acknowledged, {@link SharedRowGuard} fails reads of the rest.
  *
  * <p>It has a thread of its own, because it must not wait for a pause to end, and the lease must
  * not wait for it. It changes nothing during a fault that attaching one more table may mend: the
  * link that it would cut may be all that leads from the subject to that table.
  */
 final class Unsharing implements Closeable {
+  /**
+   * Assignments to the state, for an install. With no report, the authority acknowledges a fence
+   * once the running lease has ended.
+   */
+  static final String SPARE_READS =
+      """
+      spared_after = coalesce(spared_after, position), spared_until_ms = coalesce(spared_until_ms,
+        CASE WHEN cenotaph.leased() THEN pg_sequence_last_value('cenotaph.lease') - cenotaph.epoch() ELSE 0 END)""";
+
+  /** A subject's newer fence takes the place of the older one, whose rows reads must not see. */
+  static final String UNLESS_REPLACING_UNCLEARED =
+      """
+      UPDATE cenotaph.state SET spared_until_ms = 0 WHERE EXISTS (SELECT FROM unnest(?::text[]) given (subject)
+        WHERE (SELECT f.erased AND f.position <= spared_after AND NOT f.position <@ cleared
+          FROM cenotaph.fence f WHERE f.subject = given.subject COLLATE "C"))""";
+
+  private static final String NOTE_CLEARED =
+      "cleared = ?::text::int8multirange, spared_after = NULL, spared_until_ms = NULL";
+
   private static final Logger LOG = LoggerFactory.getLogger(Unsharing.class);
   private static final Duration BETWEEN_RETRIES = Duration.ofSeconds(2);
   private static final int SUBJECTS_PER_PASS = 2048;
   private static final int ROWS_PER_PASS = 4096;
   private static final int LEAST_ROWS_PER_SUBJECT = 32;
+
+  /** An app's short transaction should not leave a row to fail reads until the next retry. */
+  private static final int LOOKS_AT_LOCKED_ROWS = 5;
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
   /** Enough to single out a bad subject. The rest of the batch waits for the next pass. */
   private static final int FAILURES_PER_PASS = 20;
@@ -66,6 +92,9 @@ final class Unsharing implements Closeable {
 
   /** The version of the rules, if they let no row be shared. */
   private volatile String unshareable = "";
+
+  /** What the database was last told: the fences that it had, and those of them still to do. */
+  private List<Positions> noted = List.of();
 
   private int failuresLeft;
   private long lastRetried;
@@ -102,6 +131,20 @@ final class Unsharing implements Closeable {
       long leftNanos = patience.minus(waited.elapsed()).toNanos();
       newestLeft = nextPass().copy().completeOnTimeout(0L, leftNanos, TimeUnit.NANOSECONDS).join();
     } while (newestLeft > after && waited.elapsed().compareTo(patience) < 0);
+  }
+
+  /** Tells the database which of its fences are cleared, and to spare reads none of the others. */
+  void refuseTheRest(Database.Link quick, long position) throws IOException {
+    Positions all = Positions.range(1, position);
+    Positions todo = todo();
+    if (noted.equals(List.of(all, todo))
+        || quick.transaction(sql -> sql.texts(RULES_VERSION)).contains(unshareable)) {
+      return;
+    }
+    StringJoiner cleared = new StringJoiner(",", "{", "}");
+    all.minus(todo).forEachRange((first, last) -> cleared.add("[" + first + "," + last + "]"));
+    quick.save(NOTE_CLEARED, cleared.toString());
+    noted = List.of(all, todo);
   }
 
   private boolean canShare(Sql sql) throws SQLException {
@@ -218,14 +261,22 @@ final class Unsharing implements Closeable {
     List<Target> sharing = owners(List.copyOf(fences.keySet()), false);
     Positions more = Positions.NONE;
     Positions locked = Positions.NONE;
-    if (!sharing.isEmpty()) {
+    for (int look = 1; !sharing.isEmpty(); look++) {
       int limit = Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_PASS / sharing.size());
       long[] changed = sweeps.sweep(sharing, limit);
-      for (Target left : owners(sharing, true)) {
-        Positions its = Positions.of(fences.getOrDefault(left, 0L));
+      List<Target> left = owners(sharing, true);
+      more = Positions.NONE;
+      locked = Positions.NONE;
+      for (Target each : left) {
+        Positions its = Positions.of(fences.getOrDefault(each, 0L));
         more = more.plus(its);
-        locked = changed[sharing.indexOf(left)] == 0 ? locked.plus(its) : locked;
+        locked = changed[sharing.indexOf(each)] == 0 ? locked.plus(its) : locked;
       }
+      if (stuck.containsAll(locked) || look == LOOKS_AT_LOCKED_ROWS) {
+        break;
+      }
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
+      sharing = left;
     }
     stuck = stuck.minus(positions).plus(locked);
     done = done.plus(positions.minus(more));

@@ -104,13 +104,22 @@ CREATE TABLE cenotaph.unvouched (
   searched boolean NOT NULL DEFAULT false
 );
 
+-- The positions of the fences whose shared rows have been cleared. Reads are spared the later ones that the agent
+-- is clearing before it reports them, until the lease that was running at their install ends. See shared-rows.sql.
+ALTER TABLE cenotaph.state ADD cleared int8multirange NOT NULL DEFAULT '{}', ADD spared_after bigint,
+  ADD spared_until_ms bigint;
+
 -- A promoted standby has the mark of a purge, but its own log was never overwritten.
 ALTER TABLE cenotaph.state ADD purged_timeline text NOT NULL DEFAULT '00000001';
 
 -- One refusal, from a writer that could open no second connection. See link.sql.
 CREATE UNLOGGED SEQUENCE cenotaph.post_ticket;
-CREATE UNLOGGED SEQUENCE cenotaph.post_fence MINVALUE -9223372036854775808;
-CREATE UNLOGGED SEQUENCE cenotaph.post_observed MINVALUE 0;
+DO $$
+BEGIN
+  FOR part IN 0..23 LOOP
+    EXECUTE format('CREATE UNLOGGED SEQUENCE cenotaph.post_%s MINVALUE -9223372036854775808', part);
+  END LOOP;
+END $$;
 CREATE UNLOGGED SEQUENCE cenotaph.post_taken;
 
 -- A member of pg_read_all_data needs no grant, but is bound by this.

@@ -170,18 +170,6 @@ EXCEPTION WHEN invalid_parameter_value THEN
   RETURN false;
 END $$;
 
--- Whether a row that the caller sees has been changed or locked since its snapshot was taken.
-CREATE OR REPLACE FUNCTION cenotaph_private.overtaken(changer xid) RETURNS boolean STABLE
-RETURN NOT pg_visible_in_snapshot(cenotaph_private.widen(changer), pg_current_snapshot())
-  AND cenotaph_private.committed(changer);
-
--- Whether a row has a newer version. It also sees an update whose xmax stands for several transactions.
-CREATE OR REPLACE FUNCTION cenotaph_private.replaced(relation oid, place tid) RETURNS boolean STABLE
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN currtid2(relation::regclass::text, place) <> place;
-END $$;
-
 -- Whether the best claim to a row is an erased subject's.
 CREATE OR REPLACE FUNCTION cenotaph_private.dead(claim jsonb) RETURNS boolean IMMUTABLE
 RETURN (claim -> 'live' = 'false') IS TRUE;

@@ -125,14 +125,18 @@ BEGIN
   RETURN event;
 END $$;
 
+-- While the lease runs, a second agent may be taking over.
+CREATE OR REPLACE FUNCTION cenotaph_private.attended() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN cenotaph.leased() OR EXISTS (SELECT FROM cenotaph.state, pg_stat_get_activity(coalesce(agent_pid, 0)));
+END $$;
+
 -- Waits until the agent has an event on its own disk, where no restore of this database can take
 -- it. It gives up if the agent is gone, or has left any event waiting for 3 s.
 CREATE OR REPLACE FUNCTION cenotaph.taken(event bigint) RETURNS boolean LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  -- While the lease runs, a second agent may be taking over.
-  attended boolean := cenotaph.leased()
-    OR EXISTS (SELECT FROM cenotaph.state, pg_stat_get_activity(coalesce(agent_pid, 0)));
+  attended boolean := cenotaph_private.attended();
 BEGIN
   FOR attempt IN 1..1000 LOOP
     IF NOT EXISTS (SELECT FROM cenotaph.refusal WHERE id = event) THEN
@@ -146,27 +150,37 @@ BEGIN
 END $$;
 
 -- With no second connection to be had, a refusal goes to the agent through sequences, which no
--- rollback undoes. They hold numbers only, so the subject must have a fence to be named by. The
--- ticket is the time in microseconds, and is 1 while the others change.
-CREATE OR REPLACE FUNCTION cenotaph_private.post(subject text, observed bigint) RETURNS boolean
-LANGUAGE plpgsql AS $$
+-- rollback undoes. Each holds eight bytes of its text, which has room for any valid id. The ticket
+-- is the time in microseconds, and is 1 while the others change.
+CREATE OR REPLACE FUNCTION cenotaph_private.post(subject text, reason text, expected bigint, observed bigint)
+RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-  place bigint := (SELECT position FROM cenotaph.fence f WHERE f.subject = post.subject COLLATE "C");
+  message text := format('%s %s %s %s', reason, expected, observed, subject);
+  attended boolean := cenotaph_private.attended();
+  bytes bytea;
   ticket bigint;
 BEGIN
   PERFORM pg_advisory_xact_lock('cenotaph.post_ticket'::regclass::oid::integer, 0);
-  IF place IS NULL OR NOT (cenotaph.leased() AND cenotaph.sees_all()) THEN
+  ticket := pg_sequence_last_value('cenotaph.post_ticket');
+  -- An earlier one has waited in vain, and those in line must not each wait as long.
+  IF ticket > 1 AND ticket IS DISTINCT FROM pg_sequence_last_value('cenotaph.post_taken')
+      AND ticket / 1000 < cenotaph.now_ms() - 3000 THEN
     RETURN false;
   END IF;
-  ticket := greatest(pg_sequence_last_value('cenotaph.post_ticket') + 1,
-    pg_sequence_last_value('cenotaph.post_taken') + 1, cenotaph.now_ms() * 1000);
+  WHILE octet_length(message) > 192 LOOP
+    message := left(message, -1);
+  END LOOP;
+  bytes := convert_to(message, getdatabaseencoding());
+  ticket := greatest(ticket + 1, pg_sequence_last_value('cenotaph.post_taken') + 1, cenotaph.now_ms() * 1000);
   PERFORM setval('cenotaph.post_ticket', 1);
-  PERFORM setval('cenotaph.post_fence', place), setval('cenotaph.post_observed', observed);
+  PERFORM setval('cenotaph.post_' || part, ('x' || encode(substr(bytes, part * 8 + 1, 8), 'hex'))::bit(64)::bigint)
+  FROM generate_series(0, 23) part;
   PERFORM setval('cenotaph.post_ticket', ticket);
   FOR attempt IN 1..1000 LOOP
     IF pg_sequence_last_value('cenotaph.post_taken') = ticket THEN
       RETURN true;
     END IF;
+    EXIT WHEN NOT attended;
     PERFORM pg_sleep(0.003);
   END LOOP;
   RETURN false;
@@ -176,14 +190,16 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.posted() RETURNS SETOF cenotaph.refusal LANGUAGE plpgsql AS $$
 DECLARE
   ticket bigint := pg_sequence_last_value('cenotaph.post_ticket');
-  place bigint := pg_sequence_last_value('cenotaph.post_fence');
-  observed bigint := pg_sequence_last_value('cenotaph.post_observed');
+  bytes bytea;
 BEGIN
-  IF ticket > 1 AND ticket = pg_sequence_last_value('cenotaph.post_ticket')
-      AND ticket IS DISTINCT FROM pg_sequence_last_value('cenotaph.post_taken') THEN
-    RETURN QUERY SELECT ticket, cenotaph.epoch(), ticket / 1000, subject COLLATE "default", reason, generation, observed
-      FROM cenotaph.fence, cenotaph_private.reason(generation, observed) reason
-      WHERE position = place AND reason IS NOT NULL;
+  IF ticket > 1 AND ticket IS DISTINCT FROM pg_sequence_last_value('cenotaph.post_taken') THEN
+    bytes := (SELECT string_agg(int8send(pg_sequence_last_value(('cenotaph.post_' || part)::regclass)), '' ORDER BY part)
+      FROM generate_series(0, 23) part);
+    IF ticket = pg_sequence_last_value('cenotaph.post_ticket') THEN
+      RETURN QUERY SELECT ticket, cenotaph.epoch(), ticket / 1000, field[4], field[1], field[2]::bigint, field[3]::bigint
+        FROM regexp_match(convert_from(rtrim(bytes, decode('00', 'hex')), getdatabaseencoding()) COLLATE "default",
+          '^([^ ]+) ([^ ]+) ([^ ]+) (.*)$') field;
+    END IF;
   END IF;
 END $$;
 
@@ -204,7 +220,7 @@ BEGIN
       RAISE 'the agent is down or behind';
     END IF;
   EXCEPTION WHEN OTHERS THEN
-    IF event IS NOT NULL OR reason = 'unverified' OR NOT cenotaph_private.post(subject, greatest(observed, 0)) THEN
+    IF event IS NOT NULL OR NOT cenotaph_private.post(left(subject, 129), reason, expected, greatest(observed, 0)) THEN
       RAISE 'cenotaph: nothing was written (%), and the refusal is not on record: %',
         CASE reason WHEN 'unverified' THEN 'the database is closed' ELSE reason END, SQLERRM
         USING ERRCODE = 'CE003', HINT = 'Retrying is safe. See "cenotaph postgres doctor".';

@@ -1,8 +1,10 @@
 package dev.cenotaph.postgres;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import java.sql.Connection;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,21 +78,7 @@ class AttachLocksTest extends AttachedBank {
   @Test
   void itGetsTwoTablesThatAreEachAlwaysBeingRead() throws Exception {
     store.close();
-    for (int i = 0; i < 6; i++) {
-      Connection client = connect("app");
-      String read =
-          "BEGIN; LOCK %s IN ACCESS SHARE MODE; SELECT pg_sleep(1.2); COMMIT"
-              .formatted(i % 2 == 0 ? "accounts" : "notes");
-      Future<?> unused =
-          start(
-              () -> {
-                while (busy) {
-                  sql(client, read);
-                }
-                return true;
-              });
-      Thread.sleep(200);
-    }
+    List<Future<?>> readers = List.of(outlastShortWaits("accounts"), outlastShortWaits("notes"));
 
     try {
       new Attachment(config).attach();
@@ -97,7 +86,60 @@ class AttachLocksTest extends AttachedBank {
       busy = false;
     }
 
+    for (Future<?> each : readers) {
+      each.get(1, MINUTES);
+    }
     assertThat(server.sql("SELECT count(*) FROM cenotaph.attached")).doesNotContain("0");
+  }
+
+  /**
+   * The script is run as if its first 12 s had passed. A late check for a deadlock spoils a try.
+   */
+  @Test
+  void noAppIsEndedOnceItInsists() throws Exception {
+    store.close();
+    String late = TableLocks.on(Stream.of("accounts", "notes")).replace("'12 s'", "'0 s'");
+    Connection attach = connect("postgres");
+    Connection holder = connect("app");
+    sql(attach, "SET deadlock_timeout = '1 min'");
+    Throwable ended = null;
+    for (int i = 0; i < 20 && ended == null; i++) {
+      sql(holder, "BEGIN; LOCK accounts IN ACCESS SHARE MODE");
+      sql(app, "BEGIN; LOCK notes IN ACCESS SHARE MODE");
+      Future<?> locking = waiting(attach, late.replace("'400 ms'", "'1 min'"));
+      Future<?> read = start(() -> sql(app, "LOCK accounts IN ACCESS SHARE MODE; COMMIT"));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> server.sql("SELECT pid FROM pg_locks WHERE NOT granted").size() == 2);
+      sql(holder, "COMMIT");
+      ended = catchThrowable(() -> read.get(1, MINUTES));
+      locking.get(1, MINUTES);
+    }
+    Throwable seen = ended;
+
+    expectedToFail("pg7-2", () -> assertThat(seen).isNull());
+    assertThat(seen).hasMessageContaining("deadlock detected");
+  }
+
+  /** Each read ends only once someone has waited 0.9 s for it, so chance leaves no gap. */
+  private Future<?> outlastShortWaits(String table) throws SQLException {
+    Connection client = connect("app");
+    String read = "BEGIN; LOCK %s IN ACCESS SHARE MODE".formatted(table);
+    String longWaiters =
+        """
+        SELECT pid FROM pg_locks WHERE waitstart < clock_timestamp() - interval '0.9 s'
+          AND pg_backend_pid() = ANY (pg_blocking_pids(pid))""";
+    sql(client, read);
+    return start(
+        () -> {
+          while (busy) {
+            if (!sql(client, longWaiters).isEmpty()) {
+              sql(client, "COMMIT; " + read);
+            }
+            Thread.sleep(20);
+          }
+          return sql(client, "COMMIT");
+        });
   }
 
   private Future<?> takeInTurn(String first, String second) throws SQLException {

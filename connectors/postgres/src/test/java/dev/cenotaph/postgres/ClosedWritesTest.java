@@ -71,6 +71,24 @@ class ClosedWritesTest extends AttachedBank {
   }
 
   @Test
+  void theyAreOnRecordWithNoConnectionToSpare() throws Exception {
+    String longest = "x".repeat(128);
+    server.sql(
+        """
+        DO $$ BEGIN EXECUTE format('ALTER ROLE %I CONNECTION LIMIT 0', (SELECT role FROM cenotaph_link.login)); END $$""");
+    store.engine().revoke();
+
+    assertRefused(
+        longest + " UNVERIFIED 1 " + Long.MAX_VALUE,
+        "INSERT INTO notes VALUES ('%s', '', %d)".formatted(longest, Long.MAX_VALUE));
+    assertRefused(BO, "INSERT INTO notes VALUES ('bo')");
+    assertRefused(BO, "DELETE FROM payments WHERE customer = 'bo'");
+    assertRefused(UNKNOWN, "INSERT INTO letters VALUES ('nobody')");
+    assertFails("CE002", app, "INSERT INTO notes VALUES (repeat('é ', 200))");
+    assertThat(refusals()).hasSize(5).last().asString().startsWith("é é ");
+  }
+
+  @Test
   void aLeaseThatEndsDuringTheStatementLeavesAnEvent() throws Exception {
     Connection gate = gate();
     Future<?> write =

@@ -244,9 +244,11 @@ class FenceTest extends AttachedBank {
   void aRefusalThatCannotBeRecordedIsNotCalledOne() throws Exception {
     fence("ann", 2);
     server.sql("UPDATE cenotaph_link.login SET password = 'wrong'");
-    assertFails("CE003", app, "INSERT INTO notes VALUES ('bo', 'x', 3)");
+    assertFails("CE001", app, "INSERT INTO notes VALUES ('bo', 'x', 3)");
+    assertThat(refusals()).containsExactly("bo FUTURE_GENERATION 1 3");
     shipping = false;
 
+    assertFails("CE003", app, "INSERT INTO notes VALUES ('bo', 'x', 3)");
     assertFails("CE003", app, "INSERT INTO notes VALUES ('ann', 'x')");
     assertThat(new Doctor(config).examine()).anyMatch(Doctor.Finding::broken);
   }

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import dev.cenotaph.participant.Target;
+import java.io.IOException;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
@@ -136,6 +137,23 @@ class LongWritersTest extends AttachedBank {
 
     // Looking for each of them takes 19 s.
     assertThat(took.elapsed()).isLessThan(Duration.ofSeconds(15));
+  }
+
+  @Test
+  void aSubjectThatIsSweptWithManyOfItsSubjectsDoesNotWaitForItsEnd() throws Exception {
+    sql(app, "BEGIN; INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 100) n");
+    List<Target> batch =
+        IntStream.rangeClosed(50, 100).mapToObj(n -> all(n == 50 ? "ann" : "u" + n)).toList();
+    for (Target each : batch) {
+      fence(each.subject(), 2);
+    }
+    assertThatIOException().isThrownBy(() -> store.engine().sweep(batch, 100));
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> sweep("ann", 100) == 64);
+    assertWaits("u51", "process");
   }
 
   @Test

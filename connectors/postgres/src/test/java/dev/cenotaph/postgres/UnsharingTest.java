@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,7 +51,8 @@ class UnsharingTest extends AttachedBank {
     fence("cy", 2);
     fence("di", 2);
     store.engine().conceal(MINUTE);
-    assertThat(sql(app, GIFTS)).containsExactlyInAnyOrder("cy>bo:from Cy", ">bo:");
+    assertFails("40001", app, GIFTS);
+    assertThat(sql(app, GIFTS + " WHERE sender IS NULL")).containsExactly(">bo:");
 
     sql(bo, "COMMIT");
 
@@ -104,6 +106,19 @@ class UnsharingTest extends AttachedBank {
     assertFails("40001", gifts, GIFTS);
   }
 
+  @Test
+  void soDoesOneWhoseRowWasThenDeleted() throws Exception {
+    Connection gifts = snapshot();
+    sql(
+        app,
+        "BEGIN; SELECT FROM gifts FOR UPDATE; SAVEPOINT nested; UPDATE gifts SET card = card; COMMIT");
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+    sql(app, "DELETE FROM gifts");
+
+    assertFails("40001", gifts, GIFTS);
+  }
+
   private Connection snapshot() throws Exception {
     Connection connection = connect("app");
     sql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
@@ -115,7 +130,8 @@ class UnsharingTest extends AttachedBank {
     server.sql("CREATE TABLE wrappings (gift text)");
     fence("di", 2);
     store.engine().conceal(MINUTE);
-    assertThat(sql(app, GIFTS)).contains("di>bo:from Di");
+    assertThat(server.sql(GIFTS)).contains("di>bo:from Di");
+    assertFails("40001", app, GIFTS);
 
     server.sql("DROP TABLE wrappings");
 
@@ -160,6 +176,7 @@ class UnsharingTest extends AttachedBank {
 
     await()
         .atMost(MINUTE)
+        .ignoreExceptionsInstanceOf(SQLException.class)
         .untilAsserted(
             () -> {
               store.engine().conceal();
@@ -187,6 +204,7 @@ class UnsharingTest extends AttachedBank {
   private void awaitGifts(String... expected) {
     await()
         .atMost(MINUTE)
+        .ignoreExceptionsInstanceOf(SQLException.class)
         .untilAsserted(
             () -> {
               store.engine().conceal();

@@ -19,7 +19,11 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.RedisProtocol;
+import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.params.RestoreParams;
+import redis.clients.jedis.providers.ConnectionProvider;
 
 /** Data or time that goes back while the server runs, before any agent has noticed. */
 class RollbackTest extends CacheFixture {
@@ -107,6 +111,39 @@ class RollbackTest extends CacheFixture {
     try (RedisStore successor = server.takeCharge()) {
       var waiting = successor.refusals();
       KnownBug.expectedToFail("known-16", () -> assertThat(waiting).hasSize(1));
+    }
+  }
+
+  @Test
+  void soDoesOneWhoseAnswerWasLost() throws Exception {
+    fence("ann", 2);
+    try (UnifiedJedis deaf = new LosesAnswers(pool)) {
+      cache = new RedisCache(deaf, server.config().keys());
+      assertThat(put("ann", 1)).isInstanceOf(Outcome.Unknown.class);
+    }
+    assertThat(store.refusals()).hasSize(1);
+
+    server.raw(Jedis::flushAll);
+
+    try (RedisStore successor = server.takeCharge()) {
+      var waiting = successor.refusals();
+      KnownBug.expectedToFail("known-16", () -> assertThat(waiting).hasSize(1));
+    }
+  }
+
+  /** The server runs each script, and then the connection breaks. It opens none of its own. */
+  private static final class LosesAnswers extends UnifiedJedis {
+    private final UnifiedJedis real;
+
+    LosesAnswers(UnifiedJedis real) {
+      super((ConnectionProvider) null, RedisProtocol.RESP2);
+      this.real = real;
+    }
+
+    @Override
+    public Object evalsha(byte[] name, List<byte[]> keys, List<byte[]> args) {
+      real.evalsha(name, keys, args);
+      throw new JedisConnectionException("Unexpected end of stream.");
     }
   }
 

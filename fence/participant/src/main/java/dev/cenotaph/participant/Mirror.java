@@ -219,6 +219,7 @@ public final class Mirror {
           if (serving && leased()) {
             engine.conceal();
           }
+          engine.refuseUnconcealed();
         },
         () ->
             done(

@@ -72,6 +72,20 @@ class MirrorTest {
   }
 
   @Test
+  void aFenceIsNotReportedUntilTheEngineRefusesWhatItCouldNotConceal() {
+    start();
+    database.refusingFails = true;
+    authority.fence("ann");
+    loop.pass(Duration.ofSeconds(2));
+    assertThat(authority.reported).isZero();
+
+    database.refusingFails = false;
+    loop.pass(Duration.ofSeconds(2));
+
+    assertThat(authority.reported).isEqualTo(1);
+  }
+
+  @Test
   void aClosedEngineConcealsBeforeItOpens() {
     authority.fence("ann");
     start();
@@ -266,6 +280,7 @@ class MirrorTest {
     long leaseEndsAt = loop.nanos();
     @Nullable MirrorPage listed;
     boolean installFails;
+    boolean refusingFails;
     long rows;
     int sweeps;
     long concealedUnreported;
@@ -307,6 +322,13 @@ class MirrorTest {
       }
       if (authority.reported < head.getPosition()) {
         concealedUnreported = head.getPosition();
+      }
+    }
+
+    @Override
+    public void refuseUnconcealed() throws IOException {
+      if (refusingFails) {
+        throw new IOException("disk full");
       }
     }
 

@@ -1,0 +1,29 @@
+-- Failing a read of a shared row that still has an erased owner. See SharedRowGuard.java.
+
+-- The positions of the fences whose shared rows this snapshot may have as they were. A statement that
+-- has a snapshot of its own is spared those that cannot have been acknowledged yet.
+CREATE OR REPLACE FUNCTION cenotaph_private.uncleared(own_snapshot boolean) RETURNS int8multirange STABLE
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN coalesce((SELECT int8multirange(int8range(0, CASE WHEN own_snapshot AND cenotaph.now_ms() < spared_until_ms
+      THEN spared_after ELSE (SELECT greatest(0, max(f.position)) FROM cenotaph.fence f) END, '(]')) - cleared
+    FROM cenotaph.state), '{(,)}');
+END $$;
+
+-- Whether a subject has a fence that the snapshot lacks. The second argument is what unseen() gave.
+CREATE OR REPLACE FUNCTION cenotaph_private.fenced_since(subject text, unseen jsonb) RETURNS boolean STABLE
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF unseen IS NOT NULL THEN
+    RETURN unseen ? subject;
+  END IF;
+  RETURN cenotaph.generation(subject) <> coalesce(
+    (SELECT generation FROM cenotaph.fence f WHERE f.subject = fenced_since.subject COLLATE "C"), 1);
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.not_yet_cleared(relation regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'cenotaph: a shared row of % still has an erased owner, as this transaction sees it', relation
+    USING ERRCODE = 'serialization_failure', HINT = 'Retry the transaction. If that goes on failing, the agent '
+      'cannot clear the row: end the transaction that holds it, or mend what "cenotaph postgres doctor" names.';
+END $$;

@@ -1,0 +1,194 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads of the shared rows that an erased owner could not yet be taken out of. */
+class SharedRowGuardTest extends AttachedBank {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final String GIFTS = "SELECT concat(sender, '>', receiver) FROM gifts";
+  private static final String STATEMENTS = "SELECT concat(pot, heading) FROM statements";
+  private static final String FAULT = "CREATE TABLE unlisted (gift text)";
+
+  @BeforeEach
+  void addTables() throws Exception {
+    add(
+        """
+        CREATE TABLE gifts (sender text, receiver text);
+        CREATE TABLE holders (who text, pot int); CREATE TABLE statements (pot int, heading text);
+        INSERT INTO gifts VALUES ('ann', 'bo'), ('ann', NULL), ('di', 'ed');
+        INSERT INTO holders VALUES ('ann', 1), ('bo', 1), ('di', 2);
+        INSERT INTO statements VALUES (1, 'Ann and Bo'), (2, 'Di')""",
+        """
+        {"name": "public.gifts", "subject": ["sender", "receiver"]},
+        {"name": "public.holders", "subject": "who"},
+        {"name": "public.statements", "anonymize": ["heading"],
+         "via": {"table": "public.holders", "on": {"pot": "pot"}}}""");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        FAULT,
+        "BEGIN; SELECT FROM gifts FOR UPDATE; SELECT FROM statements FOR UPDATE",
+        "BEGIN; INSERT INTO notes VALUES ('ann')"
+      })
+  void onlyTheReadsThatMeetOneFailAndOnlyUntilItIsCleared(String obstacle) throws Exception {
+    Connection older = snapshot();
+    Connection other = connect("postgres");
+    sql(other, obstacle);
+    fence("ann", 2);
+    store.engine().conceal(MINUTE);
+
+    for (String read : List.of(GIFTS, STATEMENTS)) {
+      assertFails("40001", app, read);
+      assertFails("40001", snapshot(), read);
+    }
+    assertThatIOException()
+        .isThrownBy(() -> store.list("bo", "", 100))
+        .withMessageContaining("still has an erased owner");
+    for (Connection reader : List.of(app, older)) {
+      assertThat(sql(reader, GIFTS + " WHERE receiver = 'ed'")).containsExactly("di>ed");
+      assertThat(sql(reader, GIFTS + " WHERE receiver IS NULL")).isEmpty();
+      assertThat(sql(reader, STATEMENTS + " WHERE pot = 2")).containsExactly("2Di");
+    }
+    assertThat(store.list("di", "", 100).getRowsList()).hasSize(3);
+    assertFails("40001", older, GIFTS);
+    sql(older, "ROLLBACK");
+
+    sql(other, "COMMIT; DROP TABLE IF EXISTS unlisted");
+    await()
+        .atMost(MINUTE)
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(
+            () -> {
+              store.engine().conceal();
+              assertCleared(app);
+            });
+  }
+
+  @Test
+  void soDoThoseOfARowThatTakesLongToClear() throws Exception {
+    server.sql(
+        """
+        CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END $$;
+        CREATE TRIGGER slow BEFORE UPDATE ON gifts FOR EACH ROW EXECUTE FUNCTION slow()""");
+    sql(connect("app"), "SELECT pg_advisory_lock(7)");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    fence("ann", 2);
+    store.engine().conceal(Duration.ofMillis(500));
+
+    assertFails("40001", app, GIFTS);
+    assertFails("40001", app, STATEMENTS);
+  }
+
+  @Test
+  void anOrdinaryErasureFailsNoRead() throws Exception {
+    FutureTask<Boolean> erasure =
+        new FutureTask<>(
+            () -> {
+              fence("ann", 2);
+              assertThat(sql(connect("app"), GIFTS)).contains("ann>bo");
+              store.engine().conceal(MINUTE);
+              return true;
+            });
+    new Thread(erasure).start();
+    while (!erasure.isDone()) {
+      assertThat(sql(app, GIFTS)).contains("di>ed").anyMatch(gift -> gift.endsWith(">bo"));
+      assertThat(sql(app, STATEMENTS)).hasSize(2);
+    }
+    erasure.get(1, MINUTES);
+
+    assertCleared(app);
+    assertCleared(snapshot());
+  }
+
+  @Test
+  void noReadIsSparedOnceTheErasureMayHaveBeenAcknowledgedWithNoReport() throws Exception {
+    store.engine().revoke();
+    fence("ann", 2);
+    store.engine().grant(() -> MINUTE);
+
+    assertFails("40001", app, GIFTS);
+  }
+
+  @Test
+  void norOnceAnotherAgentHasTakenOver() throws Exception {
+    fence("ann", 2);
+    claim();
+
+    assertFails("40001", app, GIFTS);
+  }
+
+  @Test
+  void norByAReopeningThatFollowsAnUnclearedErasure() throws Exception {
+    server.sql(FAULT);
+    fence("ann", 2);
+    store.engine().conceal(MINUTE);
+    fence("ann", 3);
+
+    assertFails("40001", app, GIFTS);
+  }
+
+  @Test
+  void aKeptRowShowsAndSoDoesOneWrittenSince() throws Exception {
+    add(
+        "CREATE TABLE loans (lender text, borrower text); INSERT INTO loans VALUES ('ann', 'bo')",
+        """
+        {"name": "public.loans", "subject": ["lender", "borrower"], "keep": {"for": "1 year", "why": "law"}}""");
+    Connection older = snapshot();
+    sql(app, "SELECT 1 FROM loans FOR UPDATE");
+    server.sql(FAULT);
+    fence("ann", 2);
+    store.engine().conceal(MINUTE);
+    sql(app, "INSERT INTO statements VALUES (1, 'Bo')");
+
+    for (Connection reader : List.of(app, older, snapshot())) {
+      assertThat(sql(reader, "SELECT lender FROM loans")).containsExactly("ann");
+    }
+    assertThat(sql(app, STATEMENTS + " WHERE heading = 'Bo'")).containsExactly("1Bo");
+  }
+
+  @Test
+  void aSweepsTriggerMayReadWhatIsBeingCleared() throws Exception {
+    server.sql(
+        """
+        CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+        BEGIN PERFORM count(*) FROM public.gifts; RETURN NEW; END $$;
+        ALTER FUNCTION tally OWNER TO app;
+        CREATE TRIGGER tally BEFORE UPDATE ON gifts FOR EACH ROW EXECUTE FUNCTION tally()""");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    fence("ann", 2);
+    store.engine().refuseUnconcealed();
+    assertFails("40001", app, GIFTS);
+
+    sweep("ann", 1000);
+
+    assertCleared(app);
+  }
+
+  private static void assertCleared(Connection reader) throws SQLException {
+    assertThat(sql(reader, GIFTS)).containsExactlyInAnyOrder(">bo", "di>ed");
+    assertThat(sql(reader, STATEMENTS)).containsExactlyInAnyOrder("1", "2Di");
+  }
+
+  private Connection snapshot() throws SQLException {
+    Connection connection = connect("app");
+    sql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    return connection;
+  }
+}
