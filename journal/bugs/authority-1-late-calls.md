@@ -44,3 +44,8 @@ The mutants `call-applies-twice` and `abandoned-call-lands` take the two guards 
 The fence group's format is 3. Each call leaves its outcome in the table for good, about ten bytes for each subject of an erasure, and costs a few
 look-ups. An overtaken call costs a second commit. Speed was not measured. An HTTP caller that half-closes its connection gets a 503. Two
 rotations of the signing key at the same moment now share one new key, where one was refused.
+
+## Still open
+
+The three cases under Fix lose data. `RepeatedCallsTest.aRepeatWithNoKeySparesASubjectWhoWasReopenedMeanwhile` shows the first, and is expected to fail. The other
+two have no test. Refusing every erasure of a reopened subject that names no generation would close them. It was not built, because released callers erase such subjects that way.

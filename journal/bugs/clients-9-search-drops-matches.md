@@ -23,3 +23,8 @@ A full page gives the rank of the next match as its cursor. The Java client foll
 ## Cost
 
 A `cursor` field in the request. Each page runs the query again.
+
+## Still open
+
+The cursor is a rank, so a change to an earlier match moves the rest past it. `SearchEngineTest.aMatchIsNotMissedWhenAnEarlierPagesRowChanges` is expected to fail.
+No fix was built. Starting again whenever the ranking has changed might never end under steady writes, and holding a reader between pages would delay purges.

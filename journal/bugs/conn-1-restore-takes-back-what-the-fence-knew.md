@@ -37,3 +37,8 @@ file, which is never trimmed. If the agent's disk is lost together with the data
 
 Two designs were dropped on paper. Keys under a foreign key are not put back: a restore rewinds sequences, so they would be refused to their next
 holders. A key does not come back with its position, which would give the erased subject the rows of whoever had it in the backup.
+
+## Still open
+
+The loss of the agent's disk with the database. `OpenKeyBugsTest.anErasedKeyIsRefusedThoughTheAgentsDiskWasLostWithTheDatabase` is expected to fail, and the lost
+times have no test. No fix was tried. One would keep the keys' hashes and the times at the authority.

@@ -28,3 +28,7 @@ Each query through a join tests the role once. Such a role can still list erased
 ## What failed
 
 Nothing that was recorded.
+
+## Still open
+
+The list of erased ids. `OpenKeyBugsTest.aRoleThatMayReadAllDataCannotListErasedIds` is expected to fail. No fix was tried.

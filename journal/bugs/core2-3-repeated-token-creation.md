@@ -28,3 +28,8 @@ Someone who has both the authority's files and an operator's token, even a revok
 ## What failed
 
 The first fix kept the 409 and wrote it into the manual. Making the token from the idempotency key and the creator's token alone was rejected on paper: a leaked token and a weak key would give it away, with no access to any node.
+
+## Still open
+
+The leak under Cost. `RepeatedCallsTest.theFilesAndARevokedTokenDoNotGiveTheTokensThatItCreated` derives a token from a snapshot, and is expected to fail. No fix was
+tried. Dropping the salts when their creator is revoked would leave them in the log and in backups.

@@ -43,3 +43,7 @@ With no agent, an update or delete gets `CE003` where it got `CE002`. With no co
 
 Rejected on paper: auditing the first row in the policy would name bystanders, and letting the scan run on to the row's trigger would show rows to
 the statement's conditions. Hiding rows from an insert's reads too would turn `CE002` into errors such as a null value.
+
+## Still open
+
+Beside the two cases above, an event that names `(unknown)`. `OpenKeyBugsTest.theEventOfAWriteToAClosedDatabaseNamesItsSubject` is expected to fail. Nothing was tried beyond the designs above.

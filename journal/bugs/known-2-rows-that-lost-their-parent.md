@@ -58,3 +58,8 @@ building one keeps a large table locked. Refusing to drop a partition that has r
 
 For a table with no added column, filing owners under the primary key was dropped on paper. Not every table has one, and a restore or a
 truncation would hand a row's owner to the next row with that key.
+
+## Still open
+
+Rows that lost their parent before the upgrade. Release 0.2.0 kept no record of their owners. The upgrade could make them a fault, as a new join does, but that would keep
+every erasure partial in any database with guests' rows until the table is accepted. It was not tried. `UpgradeGapsTest.aRowThatLostItsParentBeforeItIsErasedOrIsAFault` is expected to fail.

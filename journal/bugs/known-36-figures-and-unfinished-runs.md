@@ -31,3 +31,7 @@ None.
 We ran `restored-replica.json --copies 3` unchanged at `38a3b071`, on a quiet machine with 80 GB free. The disk was full about four
 and a half minutes after the start, set-up included, a node stopped, and the history was not checked. So it has still not passed as
 written. The whole soak was not tried again.
+
+## Still open
+
+The slow hand-over. No fix was tried. It has no marked test, because the miss is a time on real disks, and such a test would pass or fail by chance.

@@ -26,3 +26,8 @@ The first fails under the mutant `recovery-takes-old-write-offs`. No test repeat
 ## Cost
 
 A certificate has one more member. Who wrote the disk off, and why, is lost.
+
+## Still open
+
+The disk that no survivor knows of. `RecoveryGapsTest.aDiskThatCameAndWentAfterTheBackupIsNamed` is expected to fail. No fix was tried. One would have each store
+node keep its shard's list of disks, which helps only if such a node survives.

@@ -24,3 +24,8 @@ It fails under the mutant `old-dead-letters-stay-unlogged`. It covers the engine
 ## Cost
 
 One more log record for each existing dead letter, once. A backup that is restored before the node has served on this release still revives them.
+
+## Still open
+
+A restore before the node has served on this release. `JobsTest.aDeadLetterThatWasNeverLoggedOutlivesARestore` is expected to fail. It writes the death into the data
+alone, as 0.1.0 did, and does not run that release. No fix was tried. A restore would have to read the dead letters of the data that it replaces.

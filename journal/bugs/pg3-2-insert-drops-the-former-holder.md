@@ -32,3 +32,8 @@ each `DELETE` statement on a joined table.
 
 A row trigger would say exactly which keys lost rows, but makes every delete, and every sweep, lock each row first. A transaction's
 start time is hidden from other roles, so the agent cannot ask which writers are older than the leaving.
+
+## Still open
+
+The false owner under Cost, whose erasure deletes a row that is not theirs. `OpenKeyBugsTest.aRowUnderAKeyThatIsNobodysOutlastsItsLastHolder` is expected to fail, beside
+another writer and after a delete. Nothing was tried beyond the two designs above. Ending the claim sooner brings the first bug back.

@@ -38,3 +38,8 @@ renamed in the same step as the fence loses another column.
 
 Storing the columns' numbers was dropped on paper, since a dump closes the gaps that dropped columns leave. So was a view for each table, which would have made
 `DROP TABLE` need `CASCADE`.
+
+## Still open
+
+The renames under Cost. `UpgradeGapsTest.aColumnThatWasRenamedBeforeItHidesNoLiveRow` is expected to fail for a renamed join column, and shows that `rows_are_new` brings
+the rows back. A renamed subject column hid nothing in a table with a generation column. The rename in the step that loses a column has no test. No fix was tried.

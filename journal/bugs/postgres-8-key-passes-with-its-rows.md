@@ -39,3 +39,8 @@ measured. The format is now 3.
 
 `JoinedRowsTest` let a newcomer join a row that was already erased, and expected the row to survive as the newcomer's. That is this bug, so its
 newcomer now joins before the erasure, and a second case expects `CE004`.
+
+## Still open
+
+`CE004` is a refused write with no audit event. `OpenKeyBugsTest.aWriteThatTakesAnUnsweptKeyIsAudited` is expected to fail. No fix was tried: the write is not stale, so
+an event needs a new reason in the protocol.

@@ -44,3 +44,8 @@ A copy syncs one small file for each change of a pause or limit.
 
 Both were rejected on paper. Holding the subject of a doubtful erasure unasked would serve her if it had been acknowledged.
 Renumbering PostgreSQL's fences would put a new erasure before rows that are stamped with the old positions, so that they would outlive it.
+
+## Still open
+
+Beside the second chain, erasures that follow a spared one get new ids, since an id is a position in the log. So do those that only Redis held, which keeps no positions.
+`RecoveryGapsTest.anErasureThatFollowsASparedOneKeepsItsId` is expected to fail. No fix was tried.

@@ -32,3 +32,7 @@ coincide.
 ## What failed
 
 Letting the counter leap at a recovery was dropped, because every lower number counts as a message that is owed.
+
+## Still open
+
+The sequence after a restore on a slow clock. `ReversalsTest.andThoughTheClockIsBehindThatOfTheLastMessage` is expected to fail. Nothing more was tried.

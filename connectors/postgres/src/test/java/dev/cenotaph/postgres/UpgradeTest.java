@@ -11,45 +11,15 @@ import dev.cenotaph.protocol.v1.Retained;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/**
- * A database that release 0.2.0 attached and ran. It erased ann, di and ed, who have kept rows, and
- * erased and reopened cy. Then two of its bugs struck: flo took di's address and got her kept
- * order, and a change of type made it forget ed's phone number and left cy's history undated.
- */
-class UpgradeTest extends AttachedBank {
-  private static final String TABLES =
-      """
-      {"name": "public.users", "subject": "id"},
-      {"name": "public.logins", "via": {"table": "public.users", "on": {"email": "email"}}},
-      {"name": "public.orders", "via": {"table": "public.users", "on": {"email": "email"}}},
-      {"name": "public.invoices", "via": {"table": "public.orders", "on": {"order_id": "id"}}, %1$s},
-      {"name": "public.calls", "via": {"table": "public.users", "on": {"phone": "phone"}}, %1$s},
-      {"name": "public.bills", "subject": "customer", "anonymize": ["payer"]},
-      {"name": "public.history", "subject": "customer", "generation_column": false}"""
-          .formatted("\"keep\": {\"for\": \"500 years\", \"why\": \"tax\"}");
+/** What this release makes of a database that 0.2.0 ran. */
+class UpgradeTest extends OldShop {
   private static final String ROWS =
       """
       SELECT place FROM logins UNION ALL SELECT ship_to FROM orders UNION ALL SELECT card FROM invoices
       UNION ALL SELECT about FROM calls UNION ALL SELECT concat('bill of ', payer) FROM bills
       UNION ALL SELECT what FROM history UNION ALL SELECT id FROM users""";
-
-  @BeforeEach
-  void loadTheOldDatabase() throws Exception {
-    server.load("format-2-shop.sql.gz");
-    server.sql(
-        "UPDATE cenotaph.state SET node = 'test'; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
-    config =
-        new PostgresConfig(
-            config.url(),
-            List.of(PostgresConfig.Listed.of("public.users", "id")),
-            List.of(),
-            null,
-            false);
-    config = listing(TABLES);
-  }
 
   @Test
   void aBackupFromBeforeTheUpgradeIsAFaultThatWithdrawsConfirmations() throws Exception {

@@ -185,6 +185,18 @@ class GateTest extends Scenario {
   }
 
   @Test
+  void aWriteOutlastsARestartThatTakesElevenSeconds() {
+    Arrays.fill(authority.silent, true);
+    Batch sent = write(new Row("live", 1));
+    pass(11_000);
+    Arrays.fill(authority.silent, false);
+    pass(500);
+
+    KnownBug.expectedToFail("known-21", () -> assertThat(sent.admitted).hasSize(1));
+    assertThat(sent.refused.get(0).getRefusal().getReason()).isEqualTo(Reason.UNVERIFIED);
+  }
+
+  @Test
   void waitingRequestsAreBounded() {
     settings = new Settings(Duration.ofSeconds(10), Duration.ofMillis(1), 3000, 1 << 20);
     restart();

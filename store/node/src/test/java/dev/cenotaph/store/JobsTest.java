@@ -4,10 +4,13 @@ import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.queue.QueueEngine;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.store.data.DataFolder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +83,31 @@ class JobsTest {
     assertThat(deadLetters()).hasSize(1);
     assertThat(node.store().ack(List.of(deadLetters().get(0).offset())).get()).isEmpty();
     assertThat(deadLetters()).isEmpty();
+  }
+
+  /** Release 0.1.0 kept a job's death in the data alone. */
+  @Test
+  void aDeadLetterThatWasNeverLoggedOutlivesARestore() throws Exception {
+    node.put("ann", 0, 1);
+    node.store().backup().get();
+    node.close();
+    try (var queue =
+        new QueueEngine(new DataFolder(node.layout().data()).current().resolve("rows"))) {
+      for (int i = 0; i <= QueueEngine.MAX_DELIVERIES; i++) {
+        queue.take(1, Duration.ZERO, subject -> 0);
+      }
+      queue.apply(List.of(new Change.DeadLetter(1, 1)));
+      queue.flush();
+    }
+    node.serve(NO_TRIMMING);
+    assertThat(deadLetters()).hasSize(1);
+    node.close();
+
+    Restore.newest(node.config());
+    node.serve(NO_TRIMMING);
+    List<StoredRow> taken = node.store().take(1, LONG, Duration.ZERO, () -> true).get();
+
+    KnownBug.expectedToFail("operator-16", () -> assertThat(taken).isEmpty());
   }
 
   private List<StoredRow> deadLetters() throws Exception {

@@ -60,7 +60,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "2:Bad arguments or a bad file; nothing was changed",
       "3:An erasure was still partial when the wait ended, or a recheck was not clean",
       "4:Refused by the cluster, or not confirmed at the prompt",
-      "5:The cluster did not answer; asking again is safe",
+      "5:The cluster did not answer; the outcome is unknown",
       "6:A request is saved but not erased, because of a legal hold",
       "7:An erasure has done all that it may for now, and a store keeps some rows until they fall due",
       "8:A document is rightly signed by a replaced key, and may be true or forged"

@@ -3,14 +3,24 @@ package dev.cenotaph.authority.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.protocol.config.Grant;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksIterator;
 
 /** What keeps an HTTP call from taking effect twice, or after its caller has left. */
 class RepeatedCallsTest extends ApiTest {
+  private static final Pattern SALT = Pattern.compile("(?=([0-9a-f]{48}))");
   private static final String PAUSE = "/v1/stores/ledger/pause";
 
   @Test
@@ -64,6 +74,41 @@ class RepeatedCallsTest extends ApiTest {
     assertThat(keyed("/v1/tokens", "other", body)).startsWith("HTTP/1.1 409");
     assertThat(keyed("/v1/tokens", "once", body.replace("writer", "operator")))
         .startsWith("HTTP/1.1 409");
+  }
+
+  /** The caller never heard the first answer. */
+  @Test
+  void aRepeatWithNoKeySparesASubjectWhoWasReopenedMeanwhile() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    assertThat(api.post("/v1/subjects/ann/reopen", "").status()).isEqualTo(200);
+
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    long generation = api.get("/v1/subjects/ann").json().get("generation").asLong();
+
+    KnownBug.expectedToFail("authority-1", () -> assertThat(generation).isEqualTo(3));
+    assertThat(generation).isEqualTo(4);
+  }
+
+  @Test
+  void theFilesAndARevokedTokenDoNotGiveTheTokensThatItCreated(@TempDir Path files)
+      throws Exception {
+    String created =
+        api.post("/v1/tokens", "{'name': 'dpo', 'role': 'operator'}").json().get("token").asText();
+    assertThat(api.post("/v1/tokens/the-OPERATOR/revoke", "").status()).isEqualTo(200);
+    api.fences.snapshot(files);
+
+    List<String> derived = new ArrayList<>();
+    try (RocksDB table = RocksDB.openReadOnly(files.resolve("table").toString());
+        RocksIterator entry = table.newIterator()) {
+      for (entry.seekToFirst(); entry.isValid(); entry.next()) {
+        SALT.matcher(new String(entry.value(), US_ASCII))
+            .results()
+            .forEach(salt -> derived.add(Grant.derivedToken("Bearer OPERATOR", salt.group(1))));
+      }
+    }
+
+    KnownBug.expectedToFail("core2-3", () -> assertThat(derived).doesNotContain(created));
   }
 
   private String sendWhileStalled(String request) throws IOException {

@@ -2,13 +2,39 @@ package dev.cenotaph.authority.webhooks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.state.FenceMachine;
+import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Reversal;
+import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.core.Positions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReversalsTest {
   @Test
   void theSequenceRisesThoughARestoreHasTakenTheNumberBack() {
     assertThat(sequence(1, 2000)).isGreaterThan(sequence(2, 1000));
+  }
+
+  @Test
+  void andThoughTheClockIsBehindThatOfTheLastMessage(@TempDir Path folder) throws IOException {
+    Deliveries.Builder backedUp = Deliveries.newBuilder();
+    backedUp.getReversalBuilder().setNumber(1).setPartial(Positions.of(1).toMessage());
+    long last = sequence(2, System.currentTimeMillis() + Duration.ofDays(1).toMillis());
+
+    try (FenceMachine restored = new FenceMachine(folder, "test")) {
+      restored.reset();
+      Reversal next =
+          restored
+              .read(view -> new Reversals().next(view.catalog(), backedUp.build()).orElseThrow())
+              .orElseThrow();
+      long sequence = sequence(next.getNumber(), next.getAtMs());
+
+      KnownBug.expectedToFail("webhooks-and-lists", () -> assertThat(sequence).isGreaterThan(last));
+    }
   }
 
   private static long sequence(long number, long atMs) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.base.Splitter;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.RowEngine;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +152,25 @@ class SearchEngineTest extends RowEngineContract {
       assertThat(engine.verifier().count(everyRowOf("ann"))).containsExactly(1);
       engine.sweep(everyRowOf("ann"), 10);
       assertThat(engine.verifier().count(everyRowOf("ann"))).containsExactly(0);
+    }
+  }
+
+  @Test
+  void aMatchIsNotMissedWhenAnEarlierPagesRowChanges() throws IOException {
+    try (SearchEngine engine = new SearchEngine(root)) {
+      for (int n = 1; n <= 6; n++) {
+        engine.apply(List.of(put(n, "ann", 1, "k" + n, "contract" + " ".repeat(1_000_000))));
+      }
+      Page first = engine.search("contract", "", 10, SHOW_ALL);
+      assertThat(first.next()).isNotEmpty();
+      engine.apply(List.of(put(7, "ann", 1, first.rows().get(0).key(), "void")));
+      Page second = engine.search("contract", first.next(), 10, SHOW_ALL);
+      assertThat(second.next()).isEmpty();
+      List<String> keys =
+          Stream.concat(first.rows().stream(), second.rows().stream()).map(StoredRow::key).toList();
+
+      KnownBug.expectedToFail(
+          "clients-9", () -> assertThat(keys).contains("k1", "k2", "k3", "k4", "k5", "k6"));
     }
   }
 
