@@ -1,4 +1,4 @@
-# A fast Redis clock that was corrected revived an ended lease
+# A fast Redis clock that was corrected revived an ended lease (narrowed)
 
 ## Found by
 
@@ -14,7 +14,9 @@ The app began its reckoning at its own time of day, and compared it with a lease
 
 ## Fix
 
-With each lease the agent saves how far the server's clock is ahead of its own. An app adds that to its first reckoning. Afterwards it goes by renewals, as before.
+With each lease the agent saves how far the server's clock is ahead of its own. An app adds any lead that its reckoning does not yet include.
+
+Still open, under known-12: an agent whose clock is just as fast, as on the server's own machine, sees no lead. `ClockTest.orIfTheAgentWasJustAsFast` is expected to fail.
 
 ## Test
 
@@ -26,4 +28,6 @@ One more field in the lease. If the agent's clock is seconds slow, an app's firs
 
 ## What failed
 
-The tester proposed that a new app trust only a lease that begins after its first call. That would also close known-12's case of an app that starts after both clocks went back. It was rejected on paper: every app would wait at its start, and one that starts while the authority is down would get nothing from the lease.
+The first version added the lead only at an app's first call, and another tester broke it with an app that had called before (brk10-1, `evenForAnAppThatCalledBeforeTheServerWasFast`).
+
+The first tester proposed that a new app trust only a lease that begins after its first call. That would also close known-12's case of an app that starts after both clocks went back. It was rejected on paper: every app would wait at its start, and one that starts while the authority is down would get nothing from the lease.

@@ -27,3 +27,7 @@ A restore from an old backup can ask about a subject whose erasure was unconfirm
 ## What failed
 
 This is the third fix of the kind; see [the first two](recovery-lifts-a-repeated-erasure.md). Each asked whether the state was known to have forked, where it should have asked whether it was known not to have. So did the first version of this one, which looked for a store's mark that the state lacks. Redis keeps no mark.
+
+An independent tester broke the second version twice. It took an empty backlog for a confirmation, which another shard's node has without hearing of the erasure (brk10-2). And a refused hold hid that the
+erasure had been asked for again (brk10-3). The node's own confirmations are now asked, and a repeated request has a stamp of its own, which is never cleared. `orIfTheNodeOfAnotherShardHasNothingToConfirm` and
+`aRefusedHoldDoesNotHideThatTheErasureWasAskedForAgain` cover them.

@@ -20,11 +20,13 @@ final class LeaseClock {
   /** Long enough for two renewals. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  static final List<String> UNTIMED = List.of("0", "false", "false");
+  static final List<String> UNTIMED = List.of("0", "false", "");
 
   private final Ticker ticker;
-  private boolean first = true;
   private long offsetMs;
+
+  /** The server's lead that the reckoning includes. */
+  private long leadMs;
 
   /** The fences' serial that a call found, and when that call was sent. */
   private long seenSerial = Long.MAX_VALUE;
@@ -45,7 +47,7 @@ final class LeaseClock {
   /** What {@code app.lua} needs to judge a call that is sent at this time. */
   synchronized List<String> arguments(long sentMs) {
     return List.of(
-        Long.toString(serverMs(sentMs)), Boolean.toString(patient()), Boolean.toString(first));
+        Long.toString(serverMs(sentMs)), Boolean.toString(patient()), Long.toString(leadMs));
   }
 
   private long serverMs(long ownMs) {
@@ -70,11 +72,13 @@ final class LeaseClock {
     long serial = numbers.get(2);
     long leaseSerial = numbers.get(3);
     long leaseBeganMs = numbers.get(4);
-    offsetMs += first ? numbers.get(5) : 0;
-    first = false;
+    long newLeadMs = numbers.get(5);
+    offsetMs += Math.max(0, newLeadMs - leadMs);
+    leadMs = Math.max(leadMs, newLeadMs);
     boolean renewed = leaseSerial > seenSerial;
-    if (renewed) {
-      offsetMs = Math.min(offsetMs, leaseBeganMs - seenAtMs);
+    if (renewed && leaseBeganMs - seenAtMs < offsetMs) {
+      offsetMs = leaseBeganMs - seenAtMs;
+      leadMs = newLeadMs;
     }
     if (renewed || serial <= seenSerial) {
       seenSerial = serial;

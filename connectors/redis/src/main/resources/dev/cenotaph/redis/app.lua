@@ -3,7 +3,7 @@ local MAX_QUEUED_REFUSALS = 100000
 local AGENT_PATIENCE_MS = 3000
 local CLOCK_GRAIN_MS = 100
 local KEY = KEYS[OWN_KEYS + 1]
-local verb, pattern, least_position, subject, reckoned, patient, first = unpack(ARGV, 1, 7)
+local verb, pattern, least_position, subject, reckoned, patient, known_lead = unpack(ARGV, 1, 7)
 
 local version, stored_pattern, node, leased_run, from, till, position, serial, began, lead =
   unpack(redis.call('HMGET', FENCES, 'version', 'pattern', 'node', 'run', 'lease_from',
@@ -24,7 +24,7 @@ local open = till and leased_run == run and sealed(FENCES_SEAL, serial)
 -- Every answer ends with this, for the app's LeaseClock. The lease must last by that clock too.
 local reading = open
   and table.concat({digits(now), till, serial, began or serial .. ' ' .. from, lead}, ' ') or ''
-if open and reckoned + (first == 'true' and lead or 0) >= tonumber(till) then
+if open and reckoned + (known_lead == '' and 0 or math.max(0, lead - known_lead)) >= tonumber(till) then
   if patient == 'true' then
     return {'AWAIT_RENEWAL', reading}
   end

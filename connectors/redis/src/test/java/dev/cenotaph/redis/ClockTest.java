@@ -51,6 +51,28 @@ class ClockTest extends CacheFixture {
   }
 
   @Test
+  void evenForAnAppThatCalledBeforeTheServerWasFast() throws Exception {
+    startApp(Duration.ZERO);
+    assertThat(cache.get("ann", "k")).isPresent();
+
+    move("lease_lead", HOUR);
+
+    assertReadsFail();
+  }
+
+  /** The lease's dates are an hour ahead, with no lead, so the app finds it as good as new. */
+  @Test
+  void orIfTheAgentWasJustAsFast() {
+    move("lease_till", HOUR);
+    skippedNanos.addAndGet(HOUR.toNanos());
+    startApp(HOUR);
+
+    Throwable closed = catchThrowable(() -> cache.get("ann", "k"));
+
+    KnownBug.expectedToFail("known-12", () -> assertThat(closed).isNotNull());
+  }
+
+  @Test
   void orWhoseTimeOfDayIsBehindTheServers() throws Exception {
     startApp(HOUR.multipliedBy(-5));
     assertThat(cache.get("ann", "k")).isPresent();

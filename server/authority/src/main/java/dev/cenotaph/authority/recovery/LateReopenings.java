@@ -94,9 +94,11 @@ final class LateReopenings {
     Act erasure = Streams.findLast(own.history(subject).stream()).orElseThrow();
     SubjectCalls calls = SubjectCalls.of(own, subject);
     boolean dated = !reopening.by().equals(Merge.UNKNOWN);
-    if (!calls.endInErasureAfter(0)
+    // A node that is ahead confirms nothing, and each recovery forgets all confirmations.
+    if (!calls.repeated()
         && ((dated && reopening.atMs() > erasure.atMs())
-            || sources.stream().anyMatch(source -> confirmed(source.name, erasure)))) {
+            || sources.stream()
+                .anyMatch(source -> own.hasConfirmed(source.name, erasure.position())))) {
       return;
     }
     boolean later =
@@ -117,13 +119,5 @@ final class LateReopenings {
 
   private int recoveries() {
     return own.controls().saved().getLastTermsCount();
-  }
-
-  /** A node that is ahead confirms nothing, and each recovery forgets all confirmations. */
-  private boolean confirmed(String node, Act erasure) {
-    return own.stores().stream()
-        .flatMap(store -> store.counted().stream())
-        .filter(copy -> copy.name().equals(node))
-        .anyMatch(copy -> own.position() - copy.backlog() >= erasure.position());
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import static dev.cenotaph.authority.state.SubjectCalls.REPEATED;
 import static dev.cenotaph.authority.state.SubjectCalls.SPARED;
 import static dev.cenotaph.authority.state.SubjectCalls.SUBJECT;
 
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides whether an operator's call may still take effect. A sending can wait at a paused node for
@@ -89,7 +91,8 @@ final class CallLedger {
       List<EraseResult> results = outcome.getErased().getResultsList();
       return IntStream.range(0, results.size())
           .filter(i -> !results.get(i).getCreated())
-          .mapToObj(i -> SUBJECT + change.getErase().getSubjects(i).getSubject())
+          .mapToObj(i -> change.getErase().getSubjects(i).getSubject())
+          .flatMap(subject -> Stream.of(SUBJECT + subject, REPEATED + subject))
           .toList();
     }
     return change.hasReopen() || change.getControl().hasCancel() || change.getControl().hasPlace()

@@ -353,6 +353,12 @@ public final class View {
     return completion.registry().stores().size();
   }
 
+  /** Whether a copy on this node has itself confirmed the entry at this position. */
+  public boolean hasConfirmed(String node, long position) {
+    return completion.registry().membersOn(node).stream()
+        .anyMatch(copy -> completion.nodes().get(copy.number()).progress().contains(position));
+  }
+
   public List<StoreStatus> stores() {
     return completion.registry().stores().stream().map(this::status).toList();
   }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.recovery.RebuildTest.Database;
+import dev.cenotaph.authority.state.SubjectCalls;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Register;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -72,6 +75,27 @@ class LateReopeningsTest {
     now.erase("ann");
 
     assertInDoubt(found.store("ledger-0", now).disk("a", now));
+  }
+
+  @Test
+  void orIfTheNodeOfAnotherShardHasNothingToConfirm() throws IOException {
+    now.apply(Change.newBuilder().setRegister(Register.newBuilder().setStore("two").setShards(2)));
+    Timeline lost = now.copy().erase("bo").erase("ann").reopen("ann");
+    found.store("two-0", lost).store("two-1", lost);
+
+    assertInDoubt(found.disk("a", now.erase("bo").erase("ann")));
+  }
+
+  @Test
+  void aRefusedHoldDoesNotHideThatTheErasureWasAskedForAgain() throws IOException {
+    now.erase("ann");
+    Change.Builder hold = Change.newBuilder();
+    hold.getCallBuilder().setId("hold");
+    hold.getControlBuilder().getPlaceBuilder().setSubject("ann");
+    now.eraseAgain("ann").apply(hold.setSeenRevision(now.view().revision()));
+
+    assertThat(SubjectCalls.of(now.view(), "ann"))
+        .matches(calls -> calls.repeated() && !calls.endInErasureAfter(0));
   }
 
   @Test
