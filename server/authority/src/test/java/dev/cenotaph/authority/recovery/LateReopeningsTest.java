@@ -79,8 +79,8 @@ class LateReopeningsTest {
 
   @Test
   void orIfTheNodeOfAnotherShardHasNothingToConfirm() throws IOException {
-    now.apply(Change.newBuilder().setRegister(Register.newBuilder().setStore("two").setShards(2)));
     Timeline lost = now.copy().erase("bo").erase("ann").reopen("ann");
+    now.apply(Change.newBuilder().setRegister(Register.newBuilder().setStore("two").setShards(2)));
     found.store("two-0", lost).store("two-1", lost);
 
     assertInDoubt(found.disk("a", now.erase("bo").erase("ann")));
