@@ -28,3 +28,5 @@ One more catalogue query at each survey, and one more table in the schema. A key
 ## What failed
 
 Reusing the list of tables with rows left behind would have made attach search every join of the table, and blame old orphans on the key.
+
+The first version missed `ON UPDATE CASCADE` from a parent's column that can be null, as a second tester showed (brk11-3, `aRowKeepsItsOwnerWhenAKeyCascadesANull`). Such a key now counts too.

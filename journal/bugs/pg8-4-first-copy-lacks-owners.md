@@ -21,7 +21,10 @@ A copy brings rows, but not the record of who had their keys before. And the jud
 `FirstCopies`. A copied table is in doubt from the start of its copy until the agent has searched it. If it has a key that leads to no owner, such rows stay hidden and the table is a fault,
 which stops sweeps, confirmations and exports. If it keeps rows with no foreign key and anyone has been erased, all its rows stay hidden until it is accepted.
 
-During the copy, a row with a join that may yet lead to a live owner loses only its erased owner.
+A copy that meets an erased owner's row, whose join may yet lead to a live one, fails. The server begins it again, and it passes once the joined tables have come.
+
+Still open: a copy whose subscription is dropped before any agent has looked leaves no trace in the catalogue, so its rows are in no doubt (found by a second tester).
+`anErasedOnesKeptRowStaysHiddenIfTheSubscriptionGoesBeforeAnAgentLooks` is expected to fail. No fix was tried.
 
 ## Test
 
@@ -35,8 +38,11 @@ The tester's scripts for pg8-4 and pg8-5 cannot run to their end unchanged, sinc
 ## Cost
 
 A live subject's row that has lost its last known owner is hidden too while the fault stands. The team must delete or vouch for such rows after a copy, and for a table that takes over 10 s to search. A table that is already accepted is not searched.
+A table's copy may be made several times, and a subscription with `disable_on_error` must be enabled again.
 Each read of a table that keeps rows with no foreign key makes one more query of the catalogue. Not measured.
 
 ## What failed
+
+The first fix of pg8-7 stored such a row without its erased owner. If the join then led to nobody, her data stayed for good, as a second tester showed (brk11-2).
 
 Keeping the publisher's stamps was rejected on paper. A stamp says that a row is older than an erasure, but not whether the erased subject had its key.

@@ -16,11 +16,11 @@ A joined write had to state its generation only under a key that a sweep had rec
 
 A join to the subject's id has the same key in every generation, so a write through it now always states a reopened subject's generation.
 
-Still open: another key that she had before and has again, such as an address. Her old row was deleted before anything joined that column, so nothing is left that tells a reused key from a new one.
+Still open: another key that she had before and has again, such as an address. Her old row was deleted before anything joined that column, so nothing is left that tells a reused key from a new one. A second tester showed two more cases, for which no fix was tried: the id of a subject who is still erased, where no foreign key refuses the row, and an id that is reached through two joins.
 
 ## Test
 
-`LateJoinsTest`, whose second case is expected to fail.
+`LateJoinsTest`, whose last two cases are expected to fail.
 
 ## Cost
 

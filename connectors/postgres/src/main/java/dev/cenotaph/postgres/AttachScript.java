@@ -3,7 +3,6 @@ package dev.cenotaph.postgres;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.postgres.Unclassified.Impersonal;
-import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,8 +60,8 @@ final class AttachScript {
       if (was != null && !config.accept().contains(table.name)) {
         ChangedLinks.requireOwners(
             sql, leftBehind, table, was.rule(), migration.renames().replaced(table, renamed));
-        if (keepsRowsByOtherLinks(table, was.rule())) {
-          lastChecks.append(ChangedLinks.requireAsManyHidden(sql, table));
+        if (leftBehind.anyErased) {
+          lastChecks.append(ChangedLinks.requireAsManyHidden(sql, format, schema, table, was));
         }
       }
       if (format < 3 || was == null || !table.directLinks().stream().allMatch(was::has)) {
@@ -153,15 +152,6 @@ final class AttachScript {
         SELECT cenotaph.pad(), cenotaph_private.find_undated(), cenotaph_private.mend();
         SELECT cenotaph_private.bind_views(), cenotaph.renew_link();
         """;
-  }
-
-  /** After a migration, which leaves the fence off, the rows are as the team has made them. */
-  private boolean keepsRowsByOtherLinks(PersonalTable table, Rule was) throws SQLException {
-    PostgresConfig.Listed now = table.rule.listed();
-    return format > 2
-        && was.listed().keep() != null
-        && !(now.subject().equals(was.listed().subject()) && now.via().equals(was.listed().via()))
-        && Faults.ofTheFence(sql).stream().noneMatch(StoreFault::getMayHoldErasedRows);
   }
 
   private List<String> sharedScripts() {

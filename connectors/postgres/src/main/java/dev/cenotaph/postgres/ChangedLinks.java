@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,11 @@ final class ChangedLinks {
   private static final String GAINS_OWNERS =
       " keeps hidden rows that its new links would give to a live subject, or to nobody. "
           + WAYS_ON;
+
+  private static final String CANNOT_COUNT =
+      "%s may keep erased subjects' rows, which a new join could give to a live subject. Only a"
+          + " plain attach over a whole fence can check that. Attach with the table's earlier links"
+          + " first, and then change them. If it has no such row, name the table in \"accept\"";
 
   private ChangedLinks() {}
 
@@ -59,8 +65,25 @@ final class ChangedLinks {
     }
   }
 
-  /** For the end of the script. The table's earlier fence must still stand, and be whole. */
-  static String requireAsManyHidden(Sql sql, PersonalTable table) throws SQLException {
+  /**
+   * For the end of the script. Only a whole fence of this format can count what it hides, so
+   * without one a table that may keep rows gains no join.
+   */
+  static String requireAsManyHidden(
+      Sql sql, int format, Schema schema, PersonalTable table, Schema.Entry was)
+      throws SQLException {
+    PostgresConfig.Listed now = table.rule.listed();
+    PostgresConfig.Listed then = was.rule().listed();
+    boolean mayKeep =
+        then.keep() != null || new Retention(schema, new Claims(), false).mayKeep(table);
+    if (!mayKeep || (now.subject().equals(then.subject()) && now.via().equals(then.via()))) {
+      return "";
+    }
+    if (format < Attachment.FORMAT
+        || Faults.ofTheFence(sql).stream().anyMatch(StoreFault::getMayHoldErasedRows)) {
+      checkArgument(then.via().containsAll(now.via()), CANNOT_COUNT, table.name);
+      return "";
+    }
     PersonalTable before =
         Schema.read(sql).tables.stream().filter(t -> t.id == table.id).findAny().orElseThrow();
     String check =

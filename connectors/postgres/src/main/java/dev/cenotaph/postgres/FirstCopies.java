@@ -133,19 +133,24 @@ final class FirstCopies {
   }
 
   /**
-   * That one of the row's joins may yet lead to a live owner, so the row must not be dropped as an
-   * erased owner's. If none comes, the search finds it.
+   * The judge's step for an erased owner's row that a join may yet give a live owner too. It fails
+   * the table's copy, which the server begins again, until the joined tables have come.
    */
-  static String awaitsOwner(PersonalTable table, String row) {
-    return Quote.any(
-        table.viaLinks(),
-        link ->
-            "(%s AND %s AND (%s -> 'live' = 'false') IS NOT TRUE AND %s)"
-                .formatted(
-                    link.present(row),
-                    inDoubt(List.of(table), false),
-                    TableFunctions.bestClaim(link, row),
-                    hidesOwnerless(link.target())));
+  static String awaitOwners(PersonalTable table, String row) {
+    String mayGainOwner =
+        Quote.any(
+            table.viaLinks().stream().filter(Link::listed).toList(),
+            link ->
+                "(%s AND cenotaph_private.copying('{%s}'))"
+                    .formatted(link.present(row), ids(withTargets(link.target()).toList())));
+    return """
+        IF TG_OP = 'INSERT' AND cenotaph_private.replicating() THEN
+          IF cenotaph_private.copying('{%d}') AND %s AND %s -> 'live' = 'false' THEN
+            RAISE 'cenotaph: %% is copied again once the tables that it joins have come', TG_RELID::regclass
+              USING ERRCODE = 'serialization_failure';
+          END IF;
+        END IF;"""
+        .formatted(table.id, mayGainOwner, TableFunctions.bestClaim(table, row));
   }
 
   /** What to add to a policy so that it hides all rows but these, while any may be an heir's. */
@@ -158,10 +163,11 @@ final class FirstCopies {
   }
 
   private static String inDoubt(List<PersonalTable> tables, boolean afterErasure) {
-    return "cenotaph_private.in_doubt('{%s}', %b)"
-        .formatted(
-            Quote.list(tables.stream().distinct().toList(), each -> Integer.toString(each.id)),
-            afterErasure);
+    return "cenotaph_private.in_doubt('{%s}', %b)".formatted(ids(tables), afterErasure);
+  }
+
+  private static String ids(List<PersonalTable> tables) {
+    return Quote.list(tables.stream().distinct().toList(), each -> Integer.toString(each.id));
   }
 
   private static Stream<PersonalTable> withTargets(PersonalTable table) {

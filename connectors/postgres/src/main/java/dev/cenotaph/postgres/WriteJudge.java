@@ -272,21 +272,19 @@ final class WriteJudge {
     }
     return """
           IF cenotaph.leased() THEN
+            %s
             " shared" := coalesce(%s -> 'live' = 'true', false);
             IF NOT " shared" AND TG_OP = 'UPDATE' AND %b THEN
               " shared" := coalesce(%s -> 'live' = 'true', false);
             END IF;
-            IF NOT " shared" AND TG_OP = 'INSERT' AND cenotaph_private.replicating() THEN
-              " shared" := %s;
-            END IF;
           END IF;
         """
         .formatted(
+            FirstCopies.awaitOwners(table, "NEW"),
             TableFunctions.bestClaim(table, "NEW"),
             // Otherwise an erasure may have been completed that would have to take the row now.
             table.links.stream().noneMatch(link -> link.cutBy().isEmpty()),
-            TableFunctions.bestClaim(table, "OLD"),
-            FirstCopies.awaitsOwner(table, "NEW"));
+            TableFunctions.bestClaim(table, "OLD"));
   }
 
   private String judge(Link link) {

@@ -17,6 +17,14 @@ BEGIN
       AND (NOT only_after_erasure OR EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)));
 END $$;
 
+-- Whether a copy into any of these tables has yet to commit.
+CREATE OR REPLACE FUNCTION cenotaph_private.copying(tables integer[]) RETURNS boolean
+STABLE LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_subscription_rel JOIN cenotaph.member ON relation = srrelid
+    WHERE srsubstate IN ('i', 'd') AND id = ANY (tables));
+END $$;
+
 -- A sweep waits for the subscriptions (CatchUp.java), so one that fails for want of a sweep must say
 -- whose. This holds that fence's position, because a sequence outlasts the error.
 CREATE UNLOGGED SEQUENCE IF NOT EXISTS cenotaph.stalled_by;

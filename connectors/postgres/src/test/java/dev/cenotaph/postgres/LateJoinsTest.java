@@ -34,6 +34,17 @@ class LateJoinsTest extends AttachedBank {
   }
 
   @Test
+  void oneThatJoinsByTheIdOfASubjectWhoIsStillErasedIsRefused() throws Exception {
+    sql(app, "INSERT INTO people VALUES ('di')");
+    erase("di");
+    add("CREATE TABLE letters (sent_to text)", LETTERS.formatted("id"));
+
+    Throwable refusal = catchThrowable(() -> sql(app, "INSERT INTO letters VALUES ('di')"));
+
+    expectedToFail("pg8-6", () -> assertThat(refusal).isNotNull());
+  }
+
+  @Test
   void soMustOneThatJoinsByAnotherKeyThatSheHadBefore() throws Exception {
     add("CREATE TABLE letters (sent_to text)", LETTERS.formatted("email"));
 

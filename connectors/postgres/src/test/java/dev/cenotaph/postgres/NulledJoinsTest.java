@@ -128,6 +128,22 @@ class NulledJoinsTest extends AttachedBank {
   }
 
   @Test
+  void aRowKeepsItsOwnerWhenAKeyCascadesANull() throws Exception {
+    add(
+        """
+        CREATE TABLE phones (who text, number text UNIQUE); INSERT INTO phones VALUES ('cy', '555');
+        CREATE TABLE calls (number text REFERENCES phones (number) ON UPDATE CASCADE); INSERT INTO calls VALUES ('555')""",
+        """
+        {"name": "public.phones", "subject": "who"},
+        {"name": "public.calls", "via": {"table": "public.phones", "on": {"number": "number"}}}""");
+    sql(app, "UPDATE phones SET number = NULL");
+
+    erase("cy");
+
+    assertThat(server.sql("TABLE calls")).isEmpty();
+  }
+
+  @Test
   void aKeyThatLeadsToAnotherTableThanTheJoinCountsToo() throws Exception {
     add(
         REVIEWS + "CREATE TABLE logins (id text PRIMARY KEY); INSERT INTO logins VALUES ('cy')",

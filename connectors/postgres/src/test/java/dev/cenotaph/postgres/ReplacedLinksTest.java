@@ -59,6 +59,9 @@ class ReplacedLinksTest extends AttachedBank {
     assertThatIOException()
         .isThrownBy(() -> add("", joined))
         .withMessageContainingAll("public.checks", "live subject");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Attachment(listing(joined)).attachAfter("ANALYZE checks"))
+        .withMessageContainingAll("public.checks", "plain attach");
   }
 
   @Test

@@ -84,16 +84,18 @@ class SubscriberTest extends SubscribedBank {
         "CREATE TABLE shops (id int, who text); CREATE TABLE orders (buyer text, shop int);";
     publisher.sql(
         tables
-            + "INSERT INTO shops VALUES (1, 'di'), (2, 'flo'); INSERT INTO orders VALUES ('ed', 1), ('ed', 2)");
+            + "INSERT INTO shops VALUES (1, 'di'), (2, 'flo'), (3, NULL); INSERT INTO orders VALUES ('ed', 1), ('ed', 2), ('ed', 3)");
     add(
         tables + STALL.formatted("shops"),
         """
         {"name": "public.shops", "subject": "who"},
         {"name": "public.orders", "subject": "buyer", "via": {"table": "public.shops", "on": {"shop": "id"}}}""");
+    String failed = "SELECT sum(sync_error_count) FROM pg_stat_subscription_stats";
+    List<String> failedBefore = server.sql(failed);
     sql(app, "SELECT pg_advisory_lock(7)");
     try {
       server.sql("ALTER SUBSCRIPTION s REFRESH PUBLICATION");
-      awaitCopies("srrelid = 'orders'::regclass");
+      await().atMost(Duration.ofMinutes(1)).until(() -> !server.sql(failed).equals(failedBefore));
       assertThat(sql(app, "SELECT shop FROM orders")).isEmpty();
     } finally {
       sql(app, "SELECT pg_advisory_unlock(7)");
@@ -102,7 +104,6 @@ class SubscriberTest extends SubscribedBank {
 
     assertThat(faults()).isEmpty();
     assertThat(sql(app, "SELECT concat(buyer, shop) FROM orders")).containsExactly("1");
-    sweepOnceCaughtUp("flo");
     assertThat(server.sql("SELECT concat(buyer, shop) FROM orders")).containsExactly("1");
   }
 
@@ -127,6 +128,18 @@ class SubscriberTest extends SubscribedBank {
     List<String> seen = sql(app, "SELECT email FROM letters");
 
     expectedToFail("pg8-4", () -> assertThat(seen).contains("left"));
+  }
+
+  @Test
+  void anErasedOnesKeptRowStaysHiddenIfTheSubscriptionGoesBeforeAnAgentLooks() throws Exception {
+    erase("ed");
+    copyLetters(", \"keep\": {\"for\": \"5 years\", \"why\": \"law\"}");
+    publisher.sql("ALTER PUBLICATION p RENAME TO whole; CREATE PUBLICATION p");
+    server.sql("ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+
+    List<String> seen = sql(app, "SELECT email FROM letters");
+
+    expectedToFail("pg8-4", () -> assertThat(seen).doesNotContain("left"));
   }
 
   @Test
