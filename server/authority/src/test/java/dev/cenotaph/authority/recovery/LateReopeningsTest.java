@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.recovery.RebuildTest.Database;
-import dev.cenotaph.authority.state.SubjectCalls;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -88,14 +87,13 @@ class LateReopeningsTest {
 
   @Test
   void aRefusedHoldDoesNotHideThatTheErasureWasAskedForAgain() throws IOException {
-    now.erase("ann");
+    found.backup(now.erase("ann").copy().reopen("ann"));
     Change.Builder hold = Change.newBuilder();
     hold.getCallBuilder().setId("hold");
     hold.getControlBuilder().getPlaceBuilder().setSubject("ann");
     now.eraseAgain("ann").apply(hold.setSeenRevision(now.view().revision()));
 
-    assertThat(SubjectCalls.of(now.view(), "ann"))
-        .matches(calls -> calls.repeated() && !calls.endInErasureAfter(0));
+    assertInDoubt(found.disk("a", now));
   }
 
   @Test
