@@ -104,7 +104,7 @@ paths:
           description: "Saved but not erased, because of a legal hold"
         "503":
           $ref: "#/components/responses/Problem"
-          description: "The outcome is unknown; asking again is safe"
+          description: "The outcome is unknown. Ask again with the same key or generation, or a subject who was reopened since is erased again"
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: listErasures

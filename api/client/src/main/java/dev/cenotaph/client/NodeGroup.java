@@ -79,7 +79,11 @@ final class NodeGroup implements AutoCloseable {
   private RuntimeException unanswered(Throwable last) {
     String cause = Status.fromThrowable(last).getDescription();
     return Status.UNAVAILABLE
-        .withDescription("No " + kind + " answered; asking again is safe. Last, " + cause)
+        .withDescription(
+            "No "
+                + kind
+                + " answered; asking again is safe, unless it would undo a later change. Last, "
+                + cause)
         .asRuntimeException();
   }
 

@@ -1,6 +1,6 @@
 package dev.cenotaph.authority.service;
 
-/** This node cannot answer now. A change may or may not take effect, and asking again is safe. */
+/** This node cannot answer now. A change may or may not take effect. */
 public final class UnavailableException extends RuntimeException {
   public UnavailableException(String message) {
     super(message);

@@ -99,7 +99,7 @@ public final class Failure extends RuntimeException {
   static Failure unavailable(String detail) {
     return new Failure(
         Kind.UNAVAILABLE,
-        "The cluster did not answer (%s). Asking again is safe; \"cenotaph status\" shows its nodes."
+        "The cluster did not answer (%s). Asking again is safe, unless it would undo a later change; \"cenotaph status\" shows its nodes."
             .formatted(detail));
   }
 }
