@@ -36,6 +36,10 @@ In the third case, a row is new only if the same subscription has brought a row 
 - `aRowThatAWaitingUpdateHandsToAnErasedSubjectIsHidden`. Applying that update would let a stale write destroy a live subject's row, perhaps after the erasure is complete.
 - `anUpdateThatWaitsBehindAWriteWhichNeedsTheSweepIsApplied`. Letting the first write through could show the erased subject's rows as the key's new holder's.
 
+A second tester showed two more cases. Clearing a shared row noted the erasure early, so waiting updates of the subject's kept rows were dropped (brk11-8). Only a full sweep notes it now, as
+`itDoesChangeThoughItsOwnerHasBeenTakenOutOfASharedRow` checks. And an update that finds its row by all columns misses one that has been cleared (brk11-7). That is open, and
+`aWaitingUpdateFindsASharedRowByAllItsColumns` is expected to fail. Making the clearing wait too would fail the co-owner's reads for as long as the lag lasts, and was not built.
+
 ## Cost
 
 Erasures are partial while a subscription lags or is disabled, and for up to 90 s with an idle publisher: two pings and a retry. So is one whose kept rows fall due, after a restart of the agent.

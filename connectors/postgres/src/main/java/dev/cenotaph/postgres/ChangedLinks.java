@@ -28,11 +28,6 @@ final class ChangedLinks {
       " keeps hidden rows that its new links would give to a live subject, or to nobody. "
           + WAYS_ON;
 
-  private static final String CANNOT_COUNT =
-      "%s may keep erased subjects' rows, which a new join could give to a live subject. Only a"
-          + " plain attach over a whole fence can check that. Attach with the table's earlier links"
-          + " first, and then change them. If it has no such row, name the table in \"accept\"";
-
   private ChangedLinks() {}
 
   /**
@@ -57,7 +52,11 @@ final class ChangedLinks {
         String had =
             gone ? "true" : Quote.all(old, name -> "t." + Quote.name(name) + " IS NOT NULL");
         checkArgument(
-            !rows.hasOwnerless(table, was, List.of(), had + " AND NOT " + linked(links)),
+            !rows.hasOwnerless(
+                table,
+                was,
+                List.of(),
+                had + " AND NOT " + Quote.any(links, link -> link.present("t"))),
             LOSES_OWNERS,
             table.name,
             String.join(", ", old));
@@ -81,7 +80,12 @@ final class ChangedLinks {
     }
     if (format < Attachment.FORMAT
         || Faults.ofTheFence(sql).stream().anyMatch(StoreFault::getMayHoldErasedRows)) {
-      checkArgument(then.via().containsAll(now.via()), CANNOT_COUNT, table.name);
+      checkArgument(
+          then.via().containsAll(now.via()),
+          "%s may keep erased subjects' rows, which a new join could give to a live subject. Only a"
+              + " plain attach over a whole fence can check that. Attach with the table's earlier links"
+              + " first, and then change them. If it has no such row, name the table in \"accept\"",
+          table.name);
       return "";
     }
     PersonalTable before =
@@ -96,11 +100,8 @@ final class ChangedLinks {
   }
 
   private static String countHidden(PersonalTable table) {
-    return "SELECT count(*) FROM %s t WHERE %s AND (%s) IS NOT TRUE"
-        .formatted(table.name, linked(table.links), new Claims().anyLive(table.links, "t"));
-  }
-
-  private static String linked(List<Link> links) {
-    return Quote.any(links, link -> link.present("t"));
+    Claims claims = new Claims();
+    return "SELECT count(*) FROM %s t WHERE EXISTS (%s) AND (%s) IS NOT TRUE"
+        .formatted(table.name, claims.all(table, "t"), claims.anyLive(table.links, "t"));
   }
 }

@@ -129,7 +129,10 @@ final class Sweeps {
     sql.followIndexes();
     JoinKeys.recoverHints(sql, read, unrecorded);
     FormerKeys.dropUnused(sql, read, unrecorded);
-    ErasureRecord.noteErasures(sql, read, unrecorded);
+    if (reach == Sweeper.Reach.ALL) {
+      // A subscriber takes the note for a sign that it need apply no more updates to kept rows.
+      ErasureRecord.noteErasures(sql, read, unrecorded);
+    }
     JoinKeys.record(sql, read, unrecorded, cursors == null);
     record.add(sql, read);
     return read;

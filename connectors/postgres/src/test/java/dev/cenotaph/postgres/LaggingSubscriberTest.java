@@ -164,6 +164,33 @@ class LaggingSubscriberTest extends SubscribedBank {
   }
 
   @Test
+  void itDoesChangeThoughItsOwnerHasBeenTakenOutOfASharedRow() throws Exception {
+    feed(
+        "CREATE TABLE bills (id int PRIMARY KEY, who text, state text)",
+        """
+        {"name": "public.bills", "subject": "who", "keep": {"for": "5 years", "why": "tax"}}""");
+    publish(
+        "INSERT INTO bills VALUES (1, 'cy', 'draft'); INSERT INTO trades VALUES (1, 'cy', 'di')");
+
+    concealBehind("UPDATE bills SET state = 'paid'");
+
+    assertThat(server.sql("SELECT state FROM bills")).containsExactly("paid");
+  }
+
+  @Test
+  void aWaitingUpdateFindsASharedRowByAllItsColumns() throws Exception {
+    feed(
+        "CREATE TABLE gifts (sender text, receiver text, state text); ALTER TABLE gifts REPLICA IDENTITY FULL",
+        "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
+    publish("INSERT INTO gifts VALUES ('cy', 'di', 'sent')");
+
+    concealBehind("UPDATE gifts SET state = 'opened'");
+    List<String> seen = sql(app, "SELECT state FROM gifts");
+
+    expectedToFail("conn6-2", () -> assertThat(seen).containsExactly("opened"));
+  }
+
+  @Test
   void aRowWhoseInsertWaitsTooReachesTheLiveSubjectThatItIsHandedTo() throws Exception {
     eraseBehind("INSERT INTO visits VALUES (1, 'cy')", "UPDATE visits SET who = 'di'");
     List<String> seen = sql(app, "SELECT who FROM visits");
@@ -212,6 +239,16 @@ class LaggingSubscriberTest extends SubscribedBank {
     }
     fence("cy", 2);
     var unused = catchIOException(() -> sweep("cy", 10_000));
+    server.sql("ALTER SUBSCRIPTION s ENABLE");
+    publish("SELECT 1");
+  }
+
+  /** The same, but cy is only taken out of shared rows. */
+  private void concealBehind(String transaction) throws Exception {
+    disable();
+    publisher.sql(transaction);
+    fence("cy", 2);
+    store.engine().conceal(Duration.ofMinutes(1));
     server.sql("ALTER SUBSCRIPTION s ENABLE");
     publish("SELECT 1");
   }

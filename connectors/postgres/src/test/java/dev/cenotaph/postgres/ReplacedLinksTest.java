@@ -65,6 +65,18 @@ class ReplacedLinksTest extends AttachedBank {
   }
 
   @Test
+  void orToNobody() throws Exception {
+    String joined =
+        CHECKS.replace(
+            "\"subject\": \"%s\"",
+            "\"via\": {\"table\": \"public.accounts\", \"on\": {\"holder\": \"customer\"}}");
+
+    assertThatIOException()
+        .isThrownBy(() -> add("", joined))
+        .withMessageContainingAll("public.checks", "to nobody");
+  }
+
+  @Test
   void evenIfTheOldColumnIsDropped() {
     Attachment next = new Attachment(listing(CHECKS.formatted("added")));
 
