@@ -42,6 +42,8 @@ A second tester showed two more cases. Clearing a shared row noted the erasure e
 
 ## Cost
 
+A subscription that has lagged gets past only one reused key in about 25 s, since that subject's sweep is by then on its longest retry (brk11-9, by the second tester). No test shows it, and no fix was tried.
+
 Erasures are partial while a subscription lags or is disabled, and for up to 90 s with an idle publisher: two pings and a retry. So is one whose kept rows fall due, after a restart of the agent.
 Each batch of a sweep makes one more query of the catalogue.
 

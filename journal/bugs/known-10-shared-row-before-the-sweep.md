@@ -36,6 +36,10 @@ The agent would have to clear all past fences anew after each attach, and fail r
 `SharedRowGuardTest`, `UnsharingTest`, and the three tests of concealing in `MirrorTest`. The first has the four cases that were expected to fail, each of which read `ann>bo`.
 `OpenBugsTest.aSharedRowOfATableThatIsAttachedLaterDoesNotShowItsErasedOwner` is expected to fail.
 
+An independent tester then found two more open cases, both of a fence that was rightly noted as cleared. A hidden row gains a live owner before the sweep (brk12-1), and a kept row falls due (brk12-2).
+`norDoesAHiddenRowThatGainsALiveOwnerBeforeTheSweep` and `itNoLongerShowsItsErasedOwnerOnceItFallsDue` are expected to fail. Guarding every unswept fence would close the first. It was not tried.
+The same tester found that the guard failed an update of a kept row that had waited for another (brk12-4). That is fixed, as `aKeptRowTakesAnUpdateThatWaitedForAnother` checks.
+
 ## Cost
 
 Where rows can be shared, an acknowledgement waits for a survey, the open writers, one query and one more commit, and for a sweep's two transactions if the subject has

@@ -28,8 +28,11 @@ In `ReopeningTest`: `aMergeWithSeveralUpdatesMustCarryIt`, `neitherReadingTheCol
 ## Cost
 
 For a reopened subject, a `MERGE` that sets the column in each of several updates now needs `cenotaph.carry` too. So does an update in the same text as such a `MERGE`, or as two
-plain ones. A warning says so. Each update of a reopened subject's row pays for the look, unless the app has made that call.
+plain ones. A warning says so. Each statement that updates a reopened subject's rows pays for the look, unless the app has made that call.
 
 ## What failed
 
 The first fix made the patterns more exact, and a comparison after a comma still passed for an assignment.
+
+The first version searched the text at every row, so a reopened subject's update of 4,000 listed rows took 13 s in place of 0.5 (brk12-3, found by an independent tester). A no is now remembered for the
+statement, as `ReopeningTest.aBulkUpdatesTextIsSearchedOnce` checks. A comment just after a `THEN` counts as an update, so such a `MERGE` needs `cenotaph.carry` too (brk12-5).

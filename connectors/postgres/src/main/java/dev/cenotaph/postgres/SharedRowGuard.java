@@ -38,6 +38,7 @@ final class SharedRowGuard {
   /**
    * A row that has been locked or changed may have been cleared since the snapshot, with no new
    * fence, as when it fell due. A sweep's own triggers must be able to read what it is clearing.
+   * The new version of a row whose update has waited for another has no table yet.
    */
   String policy() {
     if (!SharedRows.canExist(schema, table)) {
@@ -47,7 +48,7 @@ final class SharedRowGuard {
     return """
         ;
         CREATE POLICY cenotaph_shared ON %1$s AS RESTRICTIVE FOR SELECT
-        USING (CASE WHEN %2$s OR (isempty(%3$s) AND %4$s = '{}' AND NOT %5$s) OR (SELECT cenotaph.sweeping()) THEN true
+        USING (CASE WHEN %2$s OR %1$s.tableoid = 0 OR (isempty(%3$s) AND %4$s = '{}' AND NOT %5$s) OR (SELECT cenotaph.sweeping()) THEN true
           WHEN NOT %6$s THEN true
           WHEN %7$s THEN true
           ELSE cenotaph_private.not_yet_cleared(%1$s.tableoid) END)"""

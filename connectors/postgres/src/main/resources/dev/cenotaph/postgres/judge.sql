@@ -215,6 +215,21 @@ BEGIN
     WHERE code ~* '\mmerge\M(?:.*\mmatched\M.*then\s*(?:update|--|/\*)){2}');
 END $$;
 
+-- The same, but a no is remembered for the statement's other rows, since its text may be long.
+CREATE OR REPLACE FUNCTION cenotaph.merges_updates(context text) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  running text := format('%s %s', extract(epoch FROM statement_timestamp()), sha256(convert_to(context, 'UTF8')));
+BEGIN
+  IF current_setting('cenotaph.unmerged', true) = running THEN
+    RETURN false;
+  ELSIF cenotaph.may_merge_updates(context) THEN
+    RETURN true;
+  END IF;
+  PERFORM set_config('cenotaph.unmerged', running, true);
+  RETURN false;
+END $$;
+
 -- Fires only for an UPDATE that sets a generation column, and notes that for observed(). Otherwise
 -- a stale UPDATE could not be told from a current one, since it inherits the row's generation.
 CREATE OR REPLACE FUNCTION cenotaph_private.note_stated() RETURNS trigger LANGUAGE plpgsql
@@ -226,7 +241,7 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF fields -> TG_ARGV[2] = to_jsonb(OLD) -> TG_ARGV[2] AND fields -> TG_ARGV[2] IS DISTINCT FROM
         nullif(current_setting('cenotaph.declared', true), '')::jsonb -> (fields ->> TG_ARGV[1])
-      AND cenotaph.may_merge_updates(context) THEN
+      AND cenotaph.merges_updates(context) THEN
     RAISE WARNING 'cenotaph: in a MERGE with several updates, setting % does not state a generation', TG_ARGV[2]
       USING HINT = 'Call cenotaph.carry(subject, generation) earlier in the transaction.';
     RETURN NEW;

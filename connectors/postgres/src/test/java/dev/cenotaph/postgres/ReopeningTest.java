@@ -34,6 +34,22 @@ class ReopeningTest extends AttachedBank {
   }
 
   @Test
+  void aBulkUpdatesTextIsSearchedOnce() throws Exception {
+    reopenAnn();
+    sql(app, "INSERT INTO notes SELECT 'ann', n, 3 FROM generate_series(1, 5) n");
+    Connection admin = connect("postgres");
+
+    sql(admin, "BEGIN; SET LOCAL track_functions = 'all'");
+    sql(admin, "UPDATE notes SET body = 'new', cenotaph_generation = 3 WHERE customer = 'ann'");
+
+    assertThat(
+            sql(
+                admin,
+                "SELECT pg_stat_get_xact_function_calls('cenotaph.may_merge_updates'::regproc)"))
+        .containsExactly("1");
+  }
+
+  @Test
   void anUpdateMustStateTheNewGeneration() throws Exception {
     reopenAnn();
 

@@ -1,15 +1,19 @@
 package dev.cenotaph.postgres;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,10 +150,7 @@ class SharedRowGuardTest extends AttachedBank {
 
   @Test
   void aKeptRowShowsAndSoDoesOneWrittenSince() throws Exception {
-    add(
-        "CREATE TABLE loans (lender text, borrower text); INSERT INTO loans VALUES ('ann', 'bo')",
-        """
-        {"name": "public.loans", "subject": ["lender", "borrower"], "keep": {"for": "1 year", "why": "law"}}""");
+    addAKeptLoan();
     Connection older = snapshot();
     sql(app, "SELECT 1 FROM loans FOR UPDATE");
     server.sql(FAULT);
@@ -161,6 +162,45 @@ class SharedRowGuardTest extends AttachedBank {
       assertThat(sql(reader, "SELECT lender FROM loans")).containsExactly("ann");
     }
     assertThat(sql(app, STATEMENTS + " WHERE heading = 'Bo'")).containsExactly("1Bo");
+  }
+
+  @Test
+  void aKeptRowTakesAnUpdateThatWaitedForAnother() throws Exception {
+    addAKeptLoan();
+    server.sql(FAULT);
+    fence("ann", 2);
+    store.engine().conceal(MINUTE);
+    String pay = "UPDATE loans SET paid = paid + 1 WHERE borrower = 'bo'";
+    sql(app, "BEGIN;" + pay);
+    Future<?> second = waiting(connect("app"), pay);
+
+    sql(app, "COMMIT");
+    second.get(1, MINUTES);
+
+    assertThat(sql(app, "SELECT paid FROM loans")).containsExactly("2");
+  }
+
+  @Test
+  void itNoLongerShowsItsErasedOwnerOnceItFallsDue() throws Exception {
+    addAKeptLoan();
+    fence("ann", 2);
+    store.engine().conceal(MINUTE);
+    server.sql("UPDATE cenotaph.fence SET erased_at = erased_at - interval '2 years'");
+
+    assertReadFailsOrLacksAnn("SELECT lender FROM loans");
+  }
+
+  @Test
+  void norDoesAHiddenRowThatGainsALiveOwnerBeforeTheSweep() throws Exception {
+    add(
+        "CREATE TABLE letters (sender text, name text); INSERT INTO letters VALUES ('ann', 'name of eve')",
+        """
+        {"name": "public.letters", "subject": "sender", "via": {"table": "public.accounts", "on": {"name": "name"}}}""");
+    fence("ann", 2);
+    store.engine().conceal(MINUTE);
+    sql(app, Bank.customer("eve", 0));
+
+    assertReadFailsOrLacksAnn("SELECT sender FROM letters");
   }
 
   @Test
@@ -179,6 +219,20 @@ class SharedRowGuardTest extends AttachedBank {
     sweep("ann", 1000);
 
     assertCleared(app);
+  }
+
+  private void addAKeptLoan() throws Exception {
+    add(
+        "CREATE TABLE loans (lender text, borrower text, paid int); INSERT INTO loans VALUES ('ann', 'bo', 0)",
+        """
+        {"name": "public.loans", "subject": ["lender", "borrower"], "keep": {"for": "1 year", "why": "law"}}""");
+  }
+
+  private void assertReadFailsOrLacksAnn(String read) {
+    List<String> seen = new ArrayList<>();
+    var unused = catchThrowable(() -> seen.addAll(sql(app, read)));
+
+    expectedToFail("known-10", () -> assertThat(seen).doesNotContain("ann"));
   }
 
   private static void assertCleared(Connection reader) throws SQLException {
