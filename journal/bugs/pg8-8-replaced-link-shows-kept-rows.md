@@ -28,4 +28,4 @@ Up to three reads of the table at an attach that changes its links, one of them 
 
 ## What failed
 
-A fault, as for other ownerless rows, was rejected: it keeps the erasure partial, and shows the row. The first version looked only for nulls under a changed file, and the same tester had two ways past it within minutes. A second tester found that the count skipped a table whose rows stay only because kept ones refer to them, and any attach with no whole fence to count by: an upgrade, a repair or `--after` (brk11-1). Those now refuse a new join in such a table, which takes an attach of its own. The count also took a row that joins nothing for a hidden one, though it shows (brk11-5, `orToNobody`).
+A fault, as for other ownerless rows, was rejected: it keeps the erasure partial, and shows the row. The first version looked only for nulls under a changed file, and the same tester had two ways past it within minutes. A second tester found that the count skipped a table whose rows stay only because kept ones refer to them, and any attach with no whole fence to count by: an upgrade, a repair or `--after` (brk11-1). Those now refuse a new join in such a table, which takes an attach of its own. That first refused a parent's renamed column too, as `KeyReuseTest` showed, so a join by the same columns to the same table does not count as new. The count also took a row that joins nothing for a hidden one, though it shows (brk11-5, `orToNobody`).

@@ -81,7 +81,8 @@ final class ChangedLinks {
     if (format < Attachment.FORMAT
         || Faults.ofTheFence(sql).stream().anyMatch(StoreFault::getMayHoldErasedRows)) {
       checkArgument(
-          then.via().containsAll(now.via()),
+          now.via().stream()
+              .allMatch(via -> then.via().stream().anyMatch(old -> isAlike(old, via))),
           "%s may keep erased subjects' rows, which a new join could give to a live subject. Only a"
               + " plain attach over a whole fence can check that. Attach with the table's earlier links"
               + " first, and then change them. If it has no such row, name the table in \"accept\"",
@@ -97,6 +98,11 @@ final class ChangedLinks {
                 sql.number(countHidden(before)),
                 Quote.text(table.name + GAINS_OWNERS));
     return "DO " + Quote.body(check) + ";\n";
+  }
+
+  /** The target's columns may differ, since a damaged fence cannot tell that they were renamed. */
+  private static boolean isAlike(PostgresConfig.Via one, PostgresConfig.Via other) {
+    return one.table().equals(other.table()) && one.on().keySet().equals(other.on().keySet());
   }
 
   private static String countHidden(PersonalTable table) {
