@@ -20,7 +20,7 @@ The README now gives the 5.7 s, and `copies.md` points to the measured range. Th
 
 ## Test
 
-None. These are figures, not behaviour.
+`TakeoverTest.aPrimaryWhoseDiskIsSlowIsReplacedWithinTwoSeconds` is expected to fail, in simulated time.
 
 ## Cost
 
@@ -35,3 +35,6 @@ written. The whole soak was not tried again.
 ## Still open
 
 The slow hand-over. No fix was tried. It has no marked test, because the miss is a time on real disks, and such a test would pass or fail by chance.
+
+The marked test was tried on eight seeds, with syncs of 50 to 900 ms. Two handed over within 2 s, three took 2.4 to 3.6 s, and three did not hand over during 10 s of writes. We did not find out whether
+that last is the product's doing or the simulated disk's, which sometimes holds a frame back from the followers too. The test keeps the first seed.

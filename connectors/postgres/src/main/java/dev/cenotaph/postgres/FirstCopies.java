@@ -147,7 +147,8 @@ final class FirstCopies {
         IF TG_OP = 'INSERT' AND cenotaph_private.replicating() THEN
           IF cenotaph_private.copying('{%d}') AND %s AND %s -> 'live' = 'false' THEN
             RAISE 'cenotaph: %% is copied again once the tables that it joins have come', TG_RELID::regclass
-              USING ERRCODE = 'serialization_failure';
+              USING ERRCODE = 'serialization_failure', HINT = 'Meanwhile it keeps a slot on the publisher. '
+                'If those tables get none, raise max_replication_slots there, or subscribe to them first.';
           END IF;
         END IF;"""
         .formatted(table.id, mayGainOwner, TableFunctions.bestClaim(table, row));

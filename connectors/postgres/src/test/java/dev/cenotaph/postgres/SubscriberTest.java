@@ -3,6 +3,7 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.protocol.v1.StoreFault;
@@ -96,6 +97,14 @@ class SubscriberTest extends SubscribedBank {
     try {
       server.sql("ALTER SUBSCRIPTION s REFRESH PUBLICATION");
       await().atMost(Duration.ofMinutes(1)).until(() -> !server.sql(failed).equals(failedBefore));
+      String idleSlots = "SELECT 1 FROM pg_replication_slots WHERE NOT active";
+      Throwable noneIsKept =
+          catchThrowable(
+              () ->
+                  await()
+                      .atMost(Duration.ofMinutes(1))
+                      .until(() -> !publisher.sql(idleSlots).isEmpty()));
+      expectedToFail("pg8-4", () -> assertThat(noneIsKept).isNotNull());
       assertThat(sql(app, "SELECT shop FROM orders")).isEmpty();
     } finally {
       sql(app, "SELECT pg_advisory_unlock(7)");

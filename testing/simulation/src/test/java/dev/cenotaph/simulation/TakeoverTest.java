@@ -2,6 +2,7 @@ package dev.cenotaph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.simulation.store.Dam;
 import dev.cenotaph.simulation.store.SimShard.Step;
 import java.time.Duration;
@@ -67,6 +68,22 @@ class TakeoverTest extends ShardScript {
       world.pass(MOMENT.multipliedBy(2));
     }
     await(() -> serves(b) || serves(c));
+  }
+
+  /** One seed, since the simulated time varies with it. */
+  @RepeatedTest(1)
+  void aPrimaryWhoseDiskIsSlowIsReplacedWithinTwoSeconds() {
+    a.ailments().slowLog = true;
+    long began = world.now();
+    for (int ms = 0; ms < 10_000; ms += 20) {
+      world.after(Duration.ofMillis(ms), () -> run.apps().write(a, "kim", List.of(1L), v -> {}));
+    }
+
+    await(() -> serves(b) || serves(c));
+    Duration took = Duration.ofNanos(world.now() - began);
+
+    KnownBug.expectedToFail(
+        "known-36", () -> assertThat(took).isLessThanOrEqualTo(Duration.ofSeconds(2)));
   }
 
   @RepeatedTest(ShardScript.SEEDS)
