@@ -23,7 +23,7 @@ One query, `nulled-columns.sql`, names the nullable columns that any key can cle
 
 ## Cost
 
-One more catalogue query at each survey, and one more table in the schema. A key that is added and dropped again while no agent runs is not seen. Its rows are then like those that an app sets to null: nobody's, with the patrol's alert.
+One more catalogue query at each survey, and one more table in the schema. A key that is added and dropped again while no agent runs is not seen. Its rows are then like those that an app sets to null: nobody's, with the patrol's alert. That is open, as is [a dropped `SET DEFAULT` key](pg8-12-set-default-hands-rows-on.md), and `theRowsOfAKeyThatHasGoneUnnotedAreAFault` is expected to fail.
 
 ## What failed
 

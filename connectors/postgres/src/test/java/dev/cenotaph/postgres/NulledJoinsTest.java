@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -141,6 +142,18 @@ class NulledJoinsTest extends AttachedBank {
     erase("cy");
 
     assertThat(server.sql("TABLE calls")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET NULL", "SET DEFAULT"})
+  void theRowsOfAKeyThatHasGoneUnnotedAreAFault(String action) throws Exception {
+    add(REVIEWS + "ALTER TABLE reviews ALTER author SET DEFAULT 'bo'", BY_SUBJECT);
+    server.sql(
+        KEY.replace("SET NULL", action) + CY_LEAVES + "; ALTER TABLE reviews DROP CONSTRAINT by");
+
+    List<String> found = faults();
+
+    expectedToFail("pg8-1", () -> assertThat(found).isNotEmpty());
   }
 
   @Test
