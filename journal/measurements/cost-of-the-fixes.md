@@ -46,6 +46,51 @@ run, and these runs cannot tell the code's share from the host's.
 
 PostgreSQL is not in these figures.
 
+## Losing a machine
+
+    bin/cenotaph bench --workload workloads/machine-loss.json
+
+This ran on `03f48816` and `ad0fa7c3` in turn, old first, three times each, with no run left out and none to warm up. The 32-core AMD EPYC VM ran nothing else,
+but its host was busy during the first three runs. Each whole run took 214 to 252 s.
+
+| Figure, in the order of the runs | `03f48816` | `ad0fa7c3` |
+|---|---|---|
+| Longest wait after a primary is killed, ms | 3,686; 1,573; 443 | 1,265; 625; 768 |
+| After a primary is paused | 1,956; 1,244; 1,044 | 1,784; 1,232; 1,359 |
+| After a primary is cut off | 1,861; 1,217; 921 | 1,706; 995; 1,337 |
+| After a follower is paused | 1,314; 1,835; 1,542 | 1,989; 1,518; 1,871 |
+| After the leader's machine is destroyed | 1,347; 1,835; 1,517 | 1,956; 1,504; 1,853 |
+| Longest wait at any time, ms | 5,533; 1,835; 1,542 | 1,989; 1,518; 1,871 |
+| Write p50, ms | 182; 51; 26 | 124; 33; 48 |
+| Write p99, ms | 1,644; 356; 216 | 516; 229; 313 |
+| Complete p99, ms | 17,906; 11,410; 10,362 | 13,772; 10,616; 12,076 |
+| From the destroyed machine's return until no older erasure is pending, s | 40; 39; 33 | 55; 33; 38 |
+| Server CPU-s a million | 102.9; 103.5; 104.2 | 101.6; 103.2; 105.2 |
+| Bench CPU-s a million | 17.8; 22.6; 25.0 | 21.8; 26.5; 25.3 |
+| Takeovers | 6; 7; 6 | 5; 7; 8 |
+| Wait for the host, CPU-s | 709; 118; 3 | 351; 1; 3 |
+
+No run had a violation, a failed write or an unfinished erasure. The servers' median CPU went from 103.5 to 103.2. The paused follower's window includes the
+destroyed machine's first second, so those two rows overlap. Both runs of the new code on a quiet host had longer waits after a kill, a pause and a cut than the old code's one
+such run. Three runs cannot tell that from noise.
+
+## PostgreSQL: no figures for the new code
+
+    ROUNDS=1 RUN_S=1 examples/postgres/bench throughput
+
+This ran on `03f48816` and `684abbc5` in turn, three times each, on PostgreSQL 15.18 and the same kind of VM. We gave each run 180 s. The old code took 121 to 130 s.
+**All three runs of `684abbc5` were stopped at the limit**, and their output was lost, so they do not show whether it was slow or stuck.
+
+These are the old code's microseconds of server CPU for each transaction. One round of 1 s is noisy.
+
+| Transaction at `03f48816` | Unfenced | Subject column | One join | Two joins |
+|---|---|---|---|---|
+| Insert 1 row | 221; 208; 202 | 315; 271; 277 | 388; 354; 336 | 416; 364; 363 |
+| Insert 100 rows | 1,508; 1,350; 1,414 | 2,204; 1,930; 1,978 | 8,480; 7,838; 8,202 | 9,204; 8,222; 9,164 |
+| Update 1 row | 479; 380; 258 | 395; 349; 413 | 555; 523; 588 | 608; 574; 642 |
+| Select 1 row | 202; 79; 80 | 260; 118; 120 | 285; 134; 138 | 282; 146; 151 |
+| The same, not prepared | 151; 234; 156 | 233; 223; 249 | 308; 299; 332 | 362; 320; 381 |
+
 ## The recorded history
 
 An independent tester's load and checker, which record every call while nodes are killed, paused, cut off and given old or empty disks, were run again at
