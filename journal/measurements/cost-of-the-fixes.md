@@ -95,3 +95,9 @@ These are the old code's microseconds of server CPU for each transaction. One ro
 
 An independent tester's load and checker, which record every call while nodes are killed, paused, cut off and given old or empty disks, were run again at
 `b29d473f` by a developer. Its 103 rules made 1,905,125 judgements on 242,141 calls and 56 faults, and none was broken.
+
+## PostgreSQL: one busy run of the new code
+
+The same command took 222 s at `cdc627d6`, a build included, on a machine with other work. Inserts of 100 rows took 1,795 µs unfenced, 7,564 with a subject column, 10,984 with one join and 14,602 with two.
+With a subject column they ran at a third of the unfenced rate. One-row inserts took 403, 1,017, 860 and 1,083 µs, which shows the noise. The run also showed
+[a bug](../bugs/listed-writers-stall-the-survey.md), whose statement was running during the later cases, so those are left out.

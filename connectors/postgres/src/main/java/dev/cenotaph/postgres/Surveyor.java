@@ -37,10 +37,13 @@ final class Surveyor {
           + NOTE_REPAIR
           + " AND EXISTS (TABLE taken) RETURNING 1";
 
-  /** What ended writers have left. See cenotaph.listed in judge.sql. */
+  /**
+   * What ended writers have left. See cenotaph.listed in judge.sql. It takes a range, since a plan
+   * that was made for an empty table would compare each row with all of a list.
+   */
   private static final String DROP_LISTED =
       """
-      DELETE FROM cenotaph.listed WHERE ctid = ANY (ARRAY(SELECT ctid FROM cenotaph.listed LIMIT 500000))""";
+      DELETE FROM cenotaph.listed WHERE ctid <= (SELECT max(ctid) FROM (SELECT ctid FROM cenotaph.listed LIMIT 500000) l)""";
 
   private final RateLimiter tidying = RateLimiter.create(1);
   private final Database.Link link;
