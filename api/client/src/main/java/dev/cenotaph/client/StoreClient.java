@@ -29,10 +29,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -183,20 +182,17 @@ public final class StoreClient {
     SearchRequest.Builder request = SearchRequest.newBuilder().setQuery(query).setLimit(limit);
     return Futures.all(
             IntStream.range(0, shards()).boxed().toList(),
-            shard -> searchOn(request.setShard(shard).build(), new LinkedHashMap<>()))
+            shard -> searchOn(request.setShard(shard).build(), new ArrayList<>()))
         .thenApply(matches -> interleave(matches, limit));
   }
 
-  /** Writes between two pages may move a match from one to the other, so each is kept once. */
-  private CompletableFuture<List<Row>> searchOn(
-      SearchRequest request, Map<List<String>, Row> found) {
+  private CompletableFuture<List<Row>> searchOn(SearchRequest request, List<Row> found) {
     return call(shards.get(request.getShard()), RowsGrpc.getSearchMethod(), request)
         .thenCompose(
             page -> {
-              page.getRowsList()
-                  .forEach(row -> found.put(List.of(row.getSubject(), row.getKey()), row));
+              found.addAll(page.getRowsList());
               return page.getNext().isEmpty()
-                  ? CompletableFuture.completedFuture(List.copyOf(found.values()))
+                  ? CompletableFuture.completedFuture(List.copyOf(found))
                   : searchOn(request.toBuilder().setCursor(page.getNext()).build(), found);
             });
   }

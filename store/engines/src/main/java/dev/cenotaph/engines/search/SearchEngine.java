@@ -2,7 +2,6 @@ package dev.cenotaph.engines.search;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.primitives.Ints;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Purge;
@@ -118,17 +117,23 @@ public final class SearchEngine implements TextSearch {
   /** Leaves out a row that is overwritten while the query runs, since it may no longer match. */
   @Override
   public Page search(String query, String cursor, int limit, ReadFilter filter) throws IOException {
-    Integer rank = Ints.tryParse(cursor.isEmpty() ? "0" : cursor);
-    checkArgument(rank != null && rank >= 0, "The cursor is not one that a search gave");
-    List<Documents.Source> hits = index.search(query, limit, filter);
+    SearchCursor from = SearchCursor.parse(cursor);
+    int wanted = limit - from.passed().size();
+    checkArgument(wanted > 0, "Send a cursor with the limit of the search that gave it");
+    List<Documents.Source> hits =
+        index.search(
+            query,
+            wanted,
+            hit -> from.awaits(hit) && filter.shows(hit.subject(), hit.generation()));
     PageBuilder page = new PageBuilder(limit);
+    int rank = 0;
     for (; rank < hits.size() && !page.isFull(); rank++) {
       Documents.Source hit = hits.get(rank);
       rows.get(hit.subject(), hit.key(), filter)
           .filter(row -> row.offset() == hit.offset())
           .ifPresent(page::add);
     }
-    return new Page(page.rows(), rank < hits.size() ? rank.toString() : "");
+    return new Page(page.rows(), rank < hits.size() ? from.after(hits, rank).text() : "");
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
-import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import java.io.Closeable;
@@ -24,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -123,7 +123,8 @@ final class TextIndex implements Closeable {
   }
 
   /** The rows that match best, among those that the filter shows. */
-  List<Documents.Source> search(String text, int limit, ReadFilter filter) throws IOException {
+  List<Documents.Source> search(String text, int limit, Predicate<Documents.Source> filter)
+      throws IOException {
     Query query = Queries.parse(text, analyzer);
     queries.incrementAndGet();
     try {
@@ -141,7 +142,10 @@ final class TextIndex implements Closeable {
 
   /** Null if the query names too much of a buffer. */
   private @Nullable List<Documents.Source> search(
-      Query query, int limit, ReadFilter filter, Supplier<List<BufferSearch>> buffers)
+      Query query,
+      int limit,
+      Predicate<Documents.Source> filter,
+      Supplier<List<BufferSearch>> buffers)
       throws IOException {
     List<BufferSearch> buffered;
     DirectoryReader indexed;
@@ -164,8 +168,7 @@ final class TextIndex implements Closeable {
             all,
             query,
             limit,
-            (segment, row) ->
-                filter.shows(row.subject(), row.generation()) && isNewest(segment, row, buffered));
+            (segment, row) -> filter.test(row) && isNewest(segment, row, buffered));
       }
     } finally {
       indexed.decRef();

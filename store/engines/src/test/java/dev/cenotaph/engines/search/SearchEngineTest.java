@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.base.Splitter;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.RowEngine;
@@ -158,9 +157,7 @@ class SearchEngineTest extends RowEngineContract {
   @Test
   void aMatchIsNotMissedWhenAnEarlierPagesRowChanges() throws IOException {
     try (SearchEngine engine = new SearchEngine(root)) {
-      for (int n = 1; n <= 6; n++) {
-        engine.apply(List.of(put(n, "ann", 1, "k" + n, "contract" + " ".repeat(1_000_000))));
-      }
+      putLargeContracts(engine, 6);
       Page first = engine.search("contract", "", 10, SHOW_ALL);
       assertThat(first.next()).isNotEmpty();
       engine.apply(List.of(put(7, "ann", 1, first.rows().get(0).key(), "void")));
@@ -169,17 +166,55 @@ class SearchEngineTest extends RowEngineContract {
       List<String> keys =
           Stream.concat(first.rows().stream(), second.rows().stream()).map(StoredRow::key).toList();
 
-      KnownBug.expectedToFail(
-          "clients-9", () -> assertThat(keys).contains("k1", "k2", "k3", "k4", "k5", "k6"));
+      assertThat(keys).containsExactlyInAnyOrder("k1", "k2", "k3", "k4", "k5", "k6");
+    }
+  }
+
+  @Test
+  void aMatchThatIsRewrittenBetweenPagesIsGivenOnceAndDisplacesNone() throws IOException {
+    try (SearchEngine engine = new SearchEngine(root)) {
+      putLargeContracts(engine, 12);
+      List<String> keys = new ArrayList<>();
+      long offset = 12;
+      String cursor = "";
+      do {
+        Page page = engine.search("contract", cursor, 12, SHOW_ALL);
+        for (StoredRow row : page.rows()) {
+          keys.add(row.key());
+          String text = ++offset % 2 == 0 ? "contract contract" : "a longer contract";
+          engine.apply(List.of(put(offset, "ann", 1, row.key(), text)));
+        }
+        cursor = page.next();
+      } while (!cursor.isEmpty());
+
+      assertThat(keys).hasSize(12).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aSearchRefusesACursorThatIsCutShortOrMadeUp() throws IOException {
+    try (SearchEngine engine = new SearchEngine(root)) {
+      putLargeContracts(engine, 6);
+      String cursor = engine.search("contract", "", 10, SHOW_ALL).next();
+
+      for (String bad : List.of(cursor.substring(0, 4), cursor + "AAAA", "5", "?")) {
+        assertThatIllegalArgumentException()
+            .isThrownBy(() -> engine.search("contract", bad, 10, SHOW_ALL))
+            .withMessageContaining("not one that a search gave");
+      }
+    }
+  }
+
+  private static void putLargeContracts(SearchEngine engine, int count) throws IOException {
+    for (int n = 1; n <= count; n++) {
+      engine.apply(List.of(put(n, "ann", 1, "k" + n, "contract" + " ".repeat(1_000_000))));
     }
   }
 
   @Test
   void matchesThatDoNotFitInAPageFollowItsCursor(@TempDir Path folder) throws IOException {
     try (SearchEngine engine = new SearchEngine(folder)) {
-      for (int n = 1; n <= 12; n++) {
-        engine.apply(List.of(put(n, "ann", 1, "k" + n, "contract" + " ".repeat(1_000_000))));
-      }
+      putLargeContracts(engine, 12);
       List<String> keys = new ArrayList<>();
       String cursor = "";
       do {

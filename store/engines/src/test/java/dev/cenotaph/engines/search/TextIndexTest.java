@@ -1,6 +1,5 @@
 package dev.cenotaph.engines.search;
 
-import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
 import static dev.cenotaph.engines.Rows.tombstones;
@@ -45,8 +44,8 @@ class TextIndexTest {
       index.commit();
 
       assertThat(index.count(everyRowOf("ann"))).containsExactly(keys);
-      assertThat(index.search("old", 10, SHOW_ALL)).isEmpty();
-      assertThat(index.search("\"new n" + keys + "\"", 10, SHOW_ALL))
+      assertThat(index.search("old", 10, any -> true)).isEmpty();
+      assertThat(index.search("\"new n" + keys + "\"", 10, any -> true))
           .containsExactly(new Documents.Source("ann", "k0", 1, keys + 1));
     }
     try (Directory directory = FSDirectory.open(folder);
@@ -86,15 +85,15 @@ class TextIndexTest {
         indexed.catchUp();
 
         for (String query : queries) {
-          assertThat(mixed.search(query, 100, SHOW_ALL))
+          assertThat(mixed.search(query, 100, any -> true))
               .as("%s in round %s", query, round)
-              .containsExactlyInAnyOrderElementsOf(indexed.search(query, 100, SHOW_ALL));
+              .containsExactlyInAnyOrderElementsOf(indexed.search(query, 100, any -> true));
         }
         if (round % 3 == 2) {
           mixed.catchUp();
         }
       }
-      assertThat(indexed.search("tax*", 100, SHOW_ALL)).hasSizeGreaterThan(10);
+      assertThat(indexed.search("tax*", 100, any -> true)).hasSizeGreaterThan(10);
     }
   }
 
@@ -127,8 +126,8 @@ class TextIndexTest {
         done.set(true);
         sealer.join();
       }
-      assertThat(index.search("gone", 2 * subjects, SHOW_ALL)).hasSize(10);
-      assertThat(index.search("again", 2 * subjects, SHOW_ALL)).hasSize(subjects);
+      assertThat(index.search("gone", 2 * subjects, any -> true)).hasSize(10);
+      assertThat(index.search("again", 2 * subjects, any -> true)).hasSize(subjects);
     }
   }
 
@@ -137,11 +136,11 @@ class TextIndexTest {
     try (TextIndex index = new TextIndex(folder, 10_000)) {
       index.apply(List.of(put(1, "ann", 1, "k", "rare" + " 0".repeat(500_000))));
       Documents.Source row = new Documents.Source("ann", "k", 1, 1);
-      assertThat(index.search("rare", 10, SHOW_ALL)).containsExactly(row);
+      assertThat(index.search("rare", 10, any -> true)).containsExactly(row);
 
       var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
       long before = thread.getCurrentThreadAllocatedBytes();
-      assertThat(index.search("0", 10, SHOW_ALL)).containsExactly(row);
+      assertThat(index.search("0", 10, any -> true)).containsExactly(row);
       assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(5_000_000);
     }
   }
@@ -164,7 +163,7 @@ class TextIndexTest {
                   .withMessageContaining("No space left"));
 
       index.purge(purge);
-      assertThat(index.search("his", 10, SHOW_ALL)).hasSize(1);
+      assertThat(index.search("his", 10, any -> true)).hasSize(1);
     }
   }
 }
