@@ -18,6 +18,7 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.OldDeadLetters;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.ReplacedRows;
@@ -131,6 +132,14 @@ public final class Restore {
           "Nothing was restored, because the backup %s is damaged: %s. Move it away, and restore an older one or start the node as it is",
           newest.folder(),
           damage);
+      if (store.kind() == StoreKind.QUEUE && store.primary() == null) {
+        int revived = OldDeadLetters.revivedBySwap(data, layout);
+        checkState(
+            revived == 0,
+            "Nothing was restored, because only %s knows that %s of its jobs became dead letters under 0.1.0. Start the node, which logs them, and stop it once it is ready. Then restore again. If that folder is of no use, move it away, and those jobs are handed out again",
+            data.current(),
+            revived);
+      }
     }
 
     /** A replica takes no record while it has a note, so an earlier restore's goes furthest. */

@@ -3,11 +3,12 @@ package dev.cenotaph.store;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.queue.EarlierQueue;
 import dev.cenotaph.engines.queue.QueueEngine;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.store.data.DataFolder;
@@ -91,23 +92,48 @@ class JobsTest {
     node.put("ann", 0, 1);
     node.store().backup().get();
     node.close();
-    try (var queue =
-        new QueueEngine(new DataFolder(node.layout().data()).current().resolve("rows"))) {
-      for (int i = 0; i <= QueueEngine.MAX_DELIVERIES; i++) {
-        queue.take(1, Duration.ZERO, subject -> 0);
-      }
-      queue.apply(List.of(new Change.DeadLetter(1, 1)));
-      queue.flush();
-    }
+    buryWithoutLogging(1);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> Restore.newest(node.config()))
+        .withMessageContainingAll("dead letters", "Start the node");
     node.serve(NO_TRIMMING);
-    assertThat(deadLetters()).hasSize(1);
+    assertThat(node.store().take(1, LONG, Duration.ZERO, () -> true).get()).isEmpty();
     node.close();
 
+    assertThatARestoreKeepsTheDeadLetter();
+  }
+
+  @Test
+  void anOldDeadLetterThatTheLogHasStopsNoRestore() throws Exception {
+    node.put("ann", 0, 1);
+    node.store().backup().get();
+    for (int i = 0; i <= QueueEngine.MAX_DELIVERIES; i++) {
+      node.store().take(1, Duration.ZERO, Duration.ZERO, () -> true).get();
+    }
+    node.close();
+    buryWithoutLogging(1);
+
+    assertThatARestoreKeepsTheDeadLetter();
+  }
+
+  private void assertThatARestoreKeepsTheDeadLetter() throws Exception {
     Restore.newest(node.config());
     node.serve(NO_TRIMMING);
-    List<StoredRow> taken = node.store().take(1, LONG, Duration.ZERO, () -> true).get();
+    assertThat(node.store().take(1, LONG, Duration.ZERO, () -> true).get()).isEmpty();
+    assertThat(deadLetters()).hasSize(1);
+  }
 
-    KnownBug.expectedToFail("operator-16", () -> assertThat(taken).isEmpty());
+  /**
+   * Leaves the data as both earlier releases did, with no word of whether the log has the death.
+   */
+  private void buryWithoutLogging(long job) throws Exception {
+    Path rows = new DataFolder(node.layout().data()).current().resolve("rows");
+    try (var queue = new QueueEngine(rows)) {
+      queue.apply(List.of(new Change.DeadLetter(job, job)));
+      queue.flush();
+    }
+    EarlierQueue.forgetLogging(rows, job);
   }
 
   private List<StoredRow> deadLetters() throws Exception {

@@ -10,8 +10,6 @@ import com.google.common.base.Ticker;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
-import dev.cenotaph.engines.kv.Batch;
-import dev.cenotaph.engines.kv.Rocks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -130,13 +128,7 @@ class QueueEngineTest extends RowEngineContract {
       assertThat(queue.unloggedDeadLetters(0)).isEmpty();
       queue.flush();
     }
-    try (Rocks rocks = new Rocks(data, JobTables.FAMILIES);
-        Batch batch = rocks.newBatch()) {
-      batch.value(0);
-      batch.put(JobTables.of(rocks).dead(), JobTables.idKey(2));
-      batch.write();
-      rocks.flush();
-    }
+    EarlierQueue.forgetLogging(data, 2);
     try (QueueEngine queue = open(data)) {
       assertThat(queue.unloggedDeadLetters(0)).containsExactly(2L);
 

@@ -115,7 +115,7 @@ public record DataFolder(Path root) {
     Folders.copy(backup.data(), prepare());
   }
 
-  private Path incoming() {
+  Path incoming() {
     return root.resolve("incoming");
   }
 }

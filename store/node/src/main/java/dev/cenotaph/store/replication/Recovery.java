@@ -1,5 +1,6 @@
 package dev.cenotaph.store.replication;
 
+import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.Lineage;
@@ -12,6 +13,7 @@ import dev.cenotaph.store.log.WriteLog.Fit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,11 +97,19 @@ public final class Recovery {
 
   /** The last offset up to which the records after this one are sound, or 0 if none is. */
   public static long readableEnd(WriteLog log, long after) throws IOException {
+    return readableEnd(log, after, change -> {});
+  }
+
+  /** The same, showing each sound record. */
+  public static long readableEnd(WriteLog log, long after, Consumer<Change> each)
+      throws IOException {
     long reach = 0;
     try (LogReader reader = log.readAfter(after)) {
       for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
         for (Frame frame : frames) {
-          RecordCodec.decode(frame, log.valueFiles(), new ArrayList<>());
+          List<Change> changes = new ArrayList<>();
+          RecordCodec.decode(frame, log.valueFiles(), changes);
+          changes.forEach(each);
         }
         reach = frames.get(frames.size() - 1).last();
       }
