@@ -14,17 +14,21 @@ The engine skipped hits once the page was full, and a search had no cursor.
 
 ## Fix
 
-A full page gives the rank of the next match as its cursor. The Java client follows it, and keeps each row once.
+A full page has a cursor, which the Java client follows. `SearchCursor` holds the offsets of the rows passed so far, and the newest offset in the first
+page's ranking. Later pages rank only the rows that are neither passed nor newer. So no write moves a match past the cursor, and no rewritten row comes twice.
 
 ## Test
 
-`SearchEngineTest.matchesThatDoNotFitInAPageFollowItsCursor`.
+`SearchEngineTest`: `matchesThatDoNotFitInAPageFollowItsCursor`, `aMatchIsNotMissedWhenAnEarlierPagesRowChanges`, and
+`aMatchThatIsRewrittenBetweenPagesIsGivenOnceAndDisplacesNone`, which fails under the mutant `search-repeats-a-rewritten-row`.
 
 ## Cost
 
-A `cursor` field in the request. Each page runs the query again.
+A `cursor` field in the request. Each page runs the query again. The last cursor of a search for 1,000 neighbouring rows had about 1,070 characters, and it grows
+with the logarithm of the gaps between their offsets.
 
-## Still open
+## What failed
 
-The cursor is a rank, so a change to an earlier match moves the rest past it. `SearchEngineTest.aMatchIsNotMissedWhenAnEarlierPagesRowChanges` is expected to fail.
-No fix was built. Starting again whenever the ranking has changed might never end under steady writes, and holding a reader between pages would delay purges.
+The first cursor was a rank, so a change to an earlier match moved the rest past it. On a real node, with 1,000 matches and 20 rows rewritten after each page,
+it gave 960 rows, of which 871 differed. The offsets gave all 1,000, once each. Two other designs were not built: starting again whenever the ranking has changed might never end
+under steady writes, and holding a reader between pages would delay purges.

@@ -16,16 +16,26 @@ A job died under 0.1.0. After the upgrade, a restore of an older backup handed i
 
 A dead letter's entry now says whether the log has it. Each new primary logs those that do not say so, 4,096 at a time.
 
+A restore before that is refused if the data holds such a dead letter that neither the backup nor the log has (`OldDeadLetters`). Starting the node once
+is the way on. With a cluster made by 0.1.0, a restore before the first start revived the job without this check, and was refused with it.
+
 ## Test
 
 `QueueEngineTest.aDeadLetterOfAnEarlierReleaseIsOfferedUntilTheLogHasIt`.
 It fails under the mutant `old-dead-letters-stay-unlogged`. It covers the engine, and not the primary's call of it.
+`JobsTest.aDeadLetterThatWasNeverLoggedOutlivesARestore` covers that and the refusal, and fails under `restore-revives-old-dead-letters`.
 
 ## Cost
 
-One more log record for each existing dead letter, once. A backup that is restored before the node has served on this release still revives them.
+One more log record for each existing dead letter, once. A queue's restore opens the data that it replaces.
+
+## What failed
+
+Carrying the deaths into the restored data was considered, and dropped: replaying a job's put makes it waiting again, so the write path would need a look-up.
+The test that stood for the open case wrote a death that claimed to be logged, which no release does. It now writes the entry as 0.1.0 did.
 
 ## Still open
 
-A restore before the node has served on this release. `JobsTest.aDeadLetterThatWasNeverLoggedOutlivesARestore` is expected to fail. It writes the death into the data
-alone, as 0.1.0 did, and does not run that release. No fix was tried. A restore would have to read the dead letters of the data that it replaces.
+Until the first start, the data folder alone knows of the death. If it is lost or damaged, nothing can tell the job from a waiting one, so no fix is possible.
+A repair that replaces a readable folder could be checked like a restore, but a refusal there would have no way on, and none was built.
+`JobsTest.aDeadLetterThatWasNeverLoggedOutlivesItsDataFolder` is expected to fail.

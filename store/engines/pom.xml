@@ -49,7 +49,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
       <plugin>
-        <!-- The system tests search files with EngineFiles. -->
+        <!-- Other modules' tests use EngineFiles and EarlierQueue. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>

@@ -5,6 +5,7 @@ import static dev.cenotaph.store.TestNode.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.StoredRow;
@@ -102,6 +103,19 @@ class JobsTest {
     node.close();
 
     assertThatARestoreKeepsTheDeadLetter();
+  }
+
+  @Test
+  void aDeadLetterThatWasNeverLoggedOutlivesItsDataFolder() throws Exception {
+    node.put("ann", 0, 1);
+    node.close();
+    buryWithoutLogging(1);
+
+    TestNode.delete(node.layout().data());
+    node.serve(NO_TRIMMING);
+    List<StoredRow> taken = node.store().take(1, LONG, Duration.ZERO, () -> true).get();
+
+    KnownBug.expectedToFail("operator-16", () -> assertThat(taken).isEmpty());
   }
 
   @Test
