@@ -52,7 +52,7 @@ final class Announcements {
     return type.canonical(Targets.id(type));
   }
 
-  private static String name(Link link, String row) {
+  static String name(Link link, String row) {
     if (link instanceof Link.Direct direct) {
       return direct.type().caseBlind()
           ? direct.type().canonical(direct.column().in(row))

@@ -168,6 +168,7 @@ final class AttachScript {
             "link.sql",
             "judge.sql",
             "tables.sql",
+            "vacant-keys.sql",
             "fenced-columns.sql",
             "undated.sql",
             "shared-rows.sql",

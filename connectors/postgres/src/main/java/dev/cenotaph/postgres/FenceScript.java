@@ -32,7 +32,7 @@ final class FenceScript {
         + view()
         + new TableFunctions(schema, table).sql()
         + new KeyHolders(schema, table).functions()
-        + FormerKeys.functions(table)
+        + VacantKeys.functions(schema, table)
         + LooseRows.functions(table)
         + UndatedRows.functions(table, gainsStamp())
         + """
@@ -54,7 +54,7 @@ final class FenceScript {
                 format(
                     new Policies(schema, table).script()
                         + new KeyHolders(schema, table).truncateTrigger()
-                        + FormerKeys.removalTrigger(table)),
+                        + VacantKeys.truncateTrigger(table)),
                 format(
                     Quote.join(
                         triggers.entrySet(),
@@ -179,7 +179,7 @@ final class FenceScript {
         AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
         WHEN (current_setting('cenotaph.carried', true) <> '') EXECUTE FUNCTION %s()"""
             .formatted(MEMBER, table.object("carried")));
-    triggers.putAll(FormerKeys.triggers(table));
+    triggers.putAll(VacantKeys.triggers(table));
     triggers.putAll(new KeyHolders(schema, table).triggers(MEMBER));
     return triggers;
   }

@@ -4,13 +4,12 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the claims of keys' former holders. {@link KeyHolders} notes one even if it sees no row
  * under the key, since another transaction may be writing one. A claim that still leads to no row
- * must not reach the next row that is written, or outlast its subject's erasure.
+ * must not outlast its subject's erasure. {@link VacantKeys} keeps it from the next row.
  */
 final class FormerKeys {
   private static final String ANY_DUE =
@@ -34,7 +33,7 @@ final class FormerKeys {
       DELETE FROM cenotaph.former f USING seen WHERE f.hash = seen.hash AND f.n < seen.n""";
 
   /** A link, with one of the forms in which its keys have been filed. */
-  private record Use(Link.Via link, KeyForm form) {
+  record Use(Link.Via link, KeyForm form) {
     /** A test of the key {@code k} that the entry {@code f} has. */
     String test(String condition) {
       return "(SELECT %s FROM (SELECT %s) k)".formatted(condition, form.columns("f.key"));
@@ -97,78 +96,6 @@ final class FormerKeys {
     }
   }
 
-  /**
-   * Statements for the judge of a joined row. They leave the claim alone if the key's rows may only
-   * be out of sight: this transaction has deleted some, or is moving one to another partition, or
-   * another may have been writing one as the holder left.
-   */
-  static String beforeWrite(Schema schema, Link.Via link) {
-    if (!link.listed()) {
-      return "";
-    }
-    StringBuilder drops = new StringBuilder();
-    for (List<Use> alike : byKind(schema)) {
-      for (Use use : alike) {
-        if (use.link.equals(link)) {
-          drops.append(
-              """
-              IF EXISTS (SELECT FROM cenotaph.former f WHERE f.hash = %1$s
-                  AND CASE WHEN f.checked THEN true ELSE NOT cenotaph_private.unseen_writes(ARRAY[%2$s]) END) THEN
-                DELETE FROM cenotaph.former f WHERE f.hash = %1$s AND CASE WHEN f.kind = %3$s THEN NOT %4$s END;
-              END IF;
-              """
-                  .formatted(
-                      use.form.hash("NEW"),
-                      Quote.list(alike, each -> Integer.toString(each.link.table().id)),
-                      Quote.text(use.form.kind()),
-                      leadsToRows(alike)));
-        }
-      }
-    }
-    return """
-        IF current_setting('cenotaph.removed', true) IS DISTINCT FROM 'on'
-            AND (TG_OP = 'UPDATE' OR current_setting(%1$s, true) IS DISTINCT FROM %2$s::text) THEN
-          %3$s
-        END IF;
-        IF TG_OP = 'UPDATE' THEN
-          PERFORM set_config(%1$s, %2$s::text, true);
-        END IF;
-        """
-        .formatted(
-            Quote.text("cenotaph." + TableFunctions.questionName("updated", link)),
-            link.form().hash("NEW"),
-            drops);
-  }
-
-  static String functions(PersonalTable table) {
-    return table.viaLinks().isEmpty()
-        ? ""
-        : TableFunctions.function(
-            table.object("removing") + "() RETURNS trigger",
-            "",
-            "BEGIN\nPERFORM pg_catalog.set_config('cenotaph.removed', 'on', true);\nRETURN NULL;\nEND");
-  }
-
-  /** Notes for {@link #beforeWrite} that a transaction takes rows out of a joined table. */
-  static String removalTrigger(PersonalTable table) {
-    return table.viaLinks().isEmpty()
-        ? ""
-        : FenceScript.statementTrigger(
-            "zzz_cen_removing", "DELETE OR TRUNCATE", table.object("removing"));
-  }
-
-  /** The same by name, for a subscriber, whose deletes fire no trigger for statements. */
-  static Map<String, String> triggers(PersonalTable table) {
-    return table.viaLinks().isEmpty()
-        ? Map.of()
-        : Map.of(
-            "zzz_cen_removed",
-            """
-            AFTER DELETE ON %s FOR EACH ROW WHEN (current_setting('session_replication_role') = 'replica')
-            EXECUTE FUNCTION %s()"""
-                .formatted(FenceScript.MEMBER, table.object("removing")));
-  }
-
   /** A statement that drops the entries whose keys are no values of the columns' new types. */
   static String dropUnreadable(KeyForm form) {
     String body =
@@ -188,11 +115,11 @@ final class FormerKeys {
     return "DO " + Quote.body(body) + ";\n";
   }
 
-  private static String leadsToRows(List<Use> alike) {
+  static String leadsToRows(List<Use> alike) {
     return Quote.any(alike, use -> use.test(KeyHolders.hasRows(use.link)));
   }
 
-  private static List<List<Use>> byKind(Schema schema) {
+  static List<List<Use>> byKind(Schema schema) {
     ListMultimap<String, Use> uses = LinkedListMultimap.create();
     for (Link.Via link : schema.viaLinks()) {
       link.forms().forEach(form -> uses.put(form.kind(), new Use(link, form)));

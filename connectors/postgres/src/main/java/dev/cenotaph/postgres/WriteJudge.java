@@ -302,7 +302,7 @@ final class WriteJudge {
                     claims.generation(direct, "OLD")));
       }
     } else {
-      steps = FormerKeys.beforeWrite(schema, (Link.Via) link) + judge((Link.Via) link);
+      steps = VacantKeys.beforeWrite(schema, (Link.Via) link) + judge((Link.Via) link);
     }
     when.add(0, link.present("NEW"));
     return "  IF " + String.join(" AND ", when) + " THEN\n" + steps + "  END IF;\n";

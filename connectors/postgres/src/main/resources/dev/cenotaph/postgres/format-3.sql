@@ -26,7 +26,7 @@ CREATE INDEX ON cenotaph.former ((subject || ' ' || kind));
 
 -- A transaction with an old snapshot cannot see, and so cannot delete, the former holders of a key
 -- that it takes. It notes the key here, and the agent deletes them. Readers could not tell by themselves once
--- that transaction has left the key again.
+-- that transaction has left the key again. A row under a key that had none notes it too, and so waits for nobody.
 CREATE TABLE cenotaph.retaken (hash bytea, n bigint DEFAULT nextval('cenotaph.key_order'), PRIMARY KEY (hash, n));
 CREATE VIEW cenotaph.former_holder WITH (security_invoker) AS SELECT * FROM cenotaph.former f
 WHERE NOT EXISTS (SELECT FROM cenotaph.retaken r WHERE r.hash = f.hash AND r.n > f.n OFFSET 0);

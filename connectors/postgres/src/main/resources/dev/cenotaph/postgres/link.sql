@@ -92,18 +92,22 @@ BEGIN
   RETURN cenotaph_private.answer(question, about);
 END $$;
 
+-- Answers by what is committed now, without the caller's own writes.
+CREATE OR REPLACE FUNCTION cenotaph_private.ask_anew(question text, about jsonb) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN cenotaph_link.ask(format('SELECT cenotaph.answer(%L, %L)', question, about));
+EXCEPTION WHEN OTHERS THEN
+  RAISE 'cenotaph: this snapshot is older than the fences, and they cannot be read: %', SQLERRM
+    USING ERRCODE = 'serialization_failure';
+END $$;
+
 -- Answers by the newest fences, whatever the caller's snapshot.
 CREATE OR REPLACE FUNCTION cenotaph_private.newest(question text, about jsonb) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   IF cenotaph.sees_all() THEN
     RETURN cenotaph_private.answer(question, about);
   END IF;
-  BEGIN
-    RETURN cenotaph_link.ask(format('SELECT cenotaph.answer(%L, %L)', question, about));
-  EXCEPTION WHEN OTHERS THEN
-    RAISE 'cenotaph: this snapshot is older than the fences, and they cannot be read: %', SQLERRM
-      USING ERRCODE = 'serialization_failure';
-  END;
+  RETURN cenotaph_private.ask_anew(question, about);
 END $$;
 
 -- Only the link may call this. It stops at a million events that the agent has not taken.

@@ -9,15 +9,6 @@ WITH RECURSIVE tree (id, root, relation) AS (
   SELECT id, root, inhrelid::regclass FROM tree JOIN pg_inherits ON inhparent = relation)
 SELECT * FROM tree;
 
--- Whether these tables may have rows that the caller's next statement would not see.
-CREATE OR REPLACE FUNCTION cenotaph_private.unseen_writes(attached integer[]) RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN current_setting('transaction_isolation') <> 'read committed' OR EXISTS (
-    SELECT FROM pg_locks l WHERE mode = 'RowExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid()
-      AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-      AND l.relation IN (SELECT m.relation FROM cenotaph.member m WHERE id = ANY (attached)));
-END $$;
-
 -- The team's own policies. Those that lay unused when the table was fenced are named in a comment.
 CREATE OR REPLACE VIEW cenotaph_private.team_policy AS
 SELECT polrelid::regclass AS relation, polname, coalesce((

@@ -38,8 +38,7 @@ class OpenKeyBugsTest extends AttachedBank {
     erase("ann");
     List<String> left = server.sql("SELECT body FROM letters");
 
-    expectedToFail("pg3-2", () -> assertThat(left).containsExactly("of a guest"));
-    assertThat(left).isEmpty();
+    assertThat(left).containsExactly("of a guest");
   }
 
   @Test
