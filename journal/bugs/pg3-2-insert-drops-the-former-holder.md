@@ -16,24 +16,32 @@ The fix of conn2-6 ended a claim whenever an inserting statement saw no row unde
 
 ## Fix
 
-The claim stays if the transaction has deleted from or truncated a joined table, which a statement trigger notes. For ten minutes
-after the leaving it also stays while another transaction is writing those tables, or the snapshot may be old.
+The claim stays if the key's rows are only out of sight (`VacantKeys`). Writers already announce their keys for the sweeps, so the judge asks whether another open transaction has announced this one. A delete, or an update
+of the key, also announces that it took a row away, and the judge looks for that among its own transaction's announcements. An old snapshot asks over the second connection whether the key has rows.
+
+The claim is voided by a row in `cenotaph.retaken`, so two writers under one key neither wait for each other nor fail.
 
 ## Test
 
-`FormerHoldersTest.rowsThatOneTransactionReplacesStayTheirs` and `soDoesOneThatWasBeingWrittenAsAnotherCame`.
+`FormerHoldersTest.rowsThatOneTransactionReplacesStayTheirs` and `soDoesOneThatWasBeingWrittenAsAnotherCame`. `VacantKeysTest` has both mistakes, and ten of its cases failed with the first fix.
+So did `OpenKeyBugsTest.aRowUnderAKeyThatIsNobodysOutlastsItsLastHolder`.
 
 ## Cost
 
-In those cases a row under a key that nobody holds counts as its last holder's, until someone takes the key. One trigger call for
-each `DELETE` statement on a joined table.
+Each delete of a joined row makes one more announcement for each join, so a transaction uses up its 32 locks after 16 deleted keys. A truncation looks up each key that has been left. Above `READ COMMITTED`,
+the first row under a left key opens the second connection. None of this was measured.
 
 ## What failed
 
-A row trigger would say exactly which keys lost rows, but makes every delete, and every sweep, lock each row first. A transaction's
-start time is hidden from other roles, so the agent cannot ask which writers are older than the leaving.
+The first fix kept the claim after any delete, and for ten minutes beside any writer of the table or in any old snapshot. On a busy table a stranger's row was then exported and erased as the former holder's. It also lost the
+claim when a transaction moved the key's rows aside and back.
+
+A `BEFORE DELETE` trigger would have made every delete, and every sweep, lock each row first. The condition of an `AFTER` trigger runs as soon as the row is gone, and locks nothing.
 
 ## Still open
 
-The false owner under Cost, whose erasure deletes a row that is not theirs. `OpenKeyBugsTest.aRowUnderAKeyThatIsNobodysOutlastsItsLastHolder` is expected to fail, beside
-another writer and after a delete. Nothing was tried beyond the two designs above. Ending the claim sooner brings the first bug back.
+The row still counts as the former holder's in three cases, which the last two tests of `VacantKeysTest` mark as expected to fail.
+
+- A transaction that was writing under that very key rolls back afterwards. The judge would have to wait for it, and no writer waits for the fence.
+- Its transaction has truncated the table, and the holder left in that transaction or since the truncation. Only reading the whole table would say which keys had rows.
+- Its transaction is above `READ COMMITTED` and has locked the whole table, which the second connection then cannot read.
