@@ -98,13 +98,13 @@ paths:
         "202":
           description: Acknowledged
           content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}
-        "409": {$ref: "#/components/responses/Problem", description: The expected generation is wrong}
+        "409": {$ref: "#/components/responses/Problem", description: "The expected generation is wrong, or there is none and the subject was reopened after an earlier erasure"}
         "423":
           $ref: "#/components/responses/Problem"
           description: "Saved but not erased, because of a legal hold"
         "503":
           $ref: "#/components/responses/Problem"
-          description: "The outcome is unknown. Ask again with the same key or generation, or a subject who was reopened since is erased again"
+          description: "The outcome is unknown. Ask again with the same key or generation, or a subject whom this token has reopened since is erased again"
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: listErasures
@@ -154,7 +154,7 @@ paths:
                 subjects: {type: array, items: {$ref: "#/components/schemas/Id"}}
                 ticket: {type: string}
                 due_at: {type: string, format: date-time}
-                skip_reopened: {type: boolean, description: "Leave alone the subjects that were reopened after an earlier erasure, as for a list that may be old"}
+                skip_reopened: {type: boolean, default: true, description: "Leave alone the subjects that were reopened after an earlier erasure, since the request may be older than their return"}
       responses:
         "202":
           description: All are acknowledged

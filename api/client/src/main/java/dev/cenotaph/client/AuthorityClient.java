@@ -23,14 +23,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,10 @@ import org.jspecify.annotations.Nullable;
  * that is delayed on a paused node does nothing once the same change has had an answer.
  */
 public final class AuthorityClient {
-  /** Pass this as the expected generation to accept whichever generation the subject has now. */
+  /**
+   * Pass this as the expected generation to accept whichever generation the subject has now.
+   * Repeating such an erasure erases a subject who was reopened meanwhile.
+   */
   public static final long ANY_GENERATION = 0;
 
   private static final Duration TIME_PER_SUBJECT = Duration.ofNanos(100_000);
@@ -64,21 +66,24 @@ public final class AuthorityClient {
     var unused = Erasure.getDescriptor();
   }
 
-  /** Completes once the erasure is acknowledged. An erased subject gives its existing erasure. */
+  /**
+   * Completes once the erasure is acknowledged. An erased subject gives its existing erasure, and a
+   * reopened one fails the call with a {@link ReopenedException}.
+   */
   public CompletableFuture<EraseResult> erase(String subject) {
-    return erase(subject, ANY_GENERATION);
+    return eraseAll(List.of(subject)).thenApply(Iterables::getOnlyElement);
   }
 
   /** The result's erasure id is 0 if the subject is live at another generation. */
   public CompletableFuture<EraseResult> erase(String subject, long expectedGeneration) {
-    List<SubjectChange> change = List.of(change(subject, expectedGeneration));
-    return (expectedGeneration == ANY_GENERATION
-            ? eraseAll(List.of(subject))
-            : send(EraseRequest.getDefaultInstance(), change).thenApply(HeldException::unlessAny))
+    return eraseAllAt(List.of(subject), only -> expectedGeneration, "", null)
         .thenApply(Iterables::getOnlyElement);
   }
 
-  /** Erases any number of subjects, and gives a result for each. One bad id means none is sent. */
+  /**
+   * Erases any number of subjects, and gives a result for each. One bad id means none is sent.
+   * Reopened subjects fail the call with a {@link ReopenedException}, after the rest are erased.
+   */
   public CompletableFuture<List<EraseResult>> eraseAll(List<String> subjects) {
     return eraseAll(subjects, "", null);
   }
@@ -86,7 +91,9 @@ public final class AuthorityClient {
   /** Erases under a ticket, which may be empty. With no due date, they are due in 30 days. */
   public CompletableFuture<List<EraseResult>> eraseAll(
       List<String> subjects, String ticket, @Nullable Instant due) {
-    return eraseInParts(subjects, ticket, due, this::eraseFromGuesses);
+    return eraseInParts(subjects, subject -> Generations.FIRST, ticket, due)
+        .thenApply(ReopenedException::unlessAny)
+        .thenApply(HeldException::unlessAny);
   }
 
   /**
@@ -95,30 +102,39 @@ public final class AuthorityClient {
    */
   public CompletableFuture<List<EraseResult>> eraseAllUnlessReopened(
       List<String> subjects, String ticket, @Nullable Instant due) {
-    return eraseInParts(subjects, ticket, due, this::send);
+    return eraseAllAt(subjects, subject -> Generations.FIRST, ticket, due);
   }
 
-  private static CompletableFuture<List<EraseResult>> eraseInParts(
+  /** Like {@link #erase(String, long)}, with an expected generation for each subject. */
+  public CompletableFuture<List<EraseResult>> eraseAllAt(
       List<String> subjects,
+      ToLongFunction<String> expected,
       String ticket,
-      @Nullable Instant due,
-      BiFunction<EraseRequest, List<SubjectChange>, CompletableFuture<List<EraseResult>>> sender) {
+      @Nullable Instant due) {
+    return eraseInParts(subjects, expected, ticket, due).thenApply(HeldException::unlessAny);
+  }
+
+  private CompletableFuture<List<EraseResult>> eraseInParts(
+      List<String> subjects,
+      ToLongFunction<String> expected,
+      String ticket,
+      @Nullable Instant due) {
     EraseRequest terms =
         EraseRequest.newBuilder()
             .setTicket(ticket)
             .setDueAtMs(due == null ? 0 : due.toEpochMilli())
             .build();
     List<SubjectChange> changes =
-        subjects.stream().map(subject -> change(subject, Generations.FIRST)).toList();
+        subjects.stream().map(subject -> change(subject, expected.applyAsLong(subject))).toList();
     List<EraseResult> results = new ArrayList<>();
     CompletableFuture<List<EraseResult>> all = CompletableFuture.completedFuture(results);
     for (List<SubjectChange> part : Lists.partition(changes, Limits.SUBJECTS_PER_CALL)) {
       all =
-          all.thenCompose(before -> sender.apply(terms, part))
+          all.thenCompose(before -> eraseFromGuesses(terms, part.stream().map(Guess::of).toList()))
               .thenAccept(results::addAll)
               .thenApply(added -> results);
     }
-    return all.thenApply(HeldException::unlessAny);
+    return all;
   }
 
   /** Fails with FAILED_PRECONDITION unless the subject is erased and its erasure complete. */
@@ -188,34 +204,47 @@ public final class AuthorityClient {
     nodes.close();
   }
 
-  /**
-   * Sends the erasures with guessed generations, and resends each wrong guess with the generation
-   * from the reply.
-   */
+  /** A subject's generation. If the caller accepts any, a wrong one is replaced. */
+  private record Guess(String subject, long generation, boolean any) {
+    static Guess of(SubjectChange asked) {
+      long expected = asked.getExpectedGeneration();
+      boolean any = expected == ANY_GENERATION;
+      return new Guess(asked.getSubject(), any ? Generations.FIRST : expected, any);
+    }
+  }
+
+  /** Sends the erasures, and resends each wrong guess with the generation from the reply. */
   private CompletableFuture<List<EraseResult>> eraseFromGuesses(
-      EraseRequest terms, List<SubjectChange> guesses) {
-    return send(terms, guesses)
+      EraseRequest terms, List<Guess> guesses) {
+    return send(terms, Lists.transform(guesses, guess -> change(guess.subject, guess.generation)))
         .thenCompose(
             results -> {
-              List<SubjectChange> again =
+              List<Integer> wrong =
                   IntStream.range(0, results.size())
-                      .filter(i -> missed(results.get(i)))
-                      .mapToObj(
-                          i -> change(guesses.get(i).getSubject(), results.get(i).getGeneration()))
+                      .filter(
+                          i -> guesses.get(i).any && ReopenedException.leftAlone(results.get(i)))
+                      .boxed()
+                      .toList();
+              List<Guess> again =
+                  wrong.stream()
+                      .map(
+                          i ->
+                              new Guess(
+                                  guesses.get(i).subject, results.get(i).getGeneration(), true))
                       .toList();
               return again.isEmpty()
                   ? CompletableFuture.completedFuture(results)
-                  : eraseFromGuesses(terms, again)
-                      .thenApply(late -> fillIn(results, late.iterator()));
+                  : eraseFromGuesses(terms, again).thenApply(late -> fillIn(results, wrong, late));
             });
   }
 
-  private static List<EraseResult> fillIn(List<EraseResult> results, Iterator<EraseResult> late) {
-    return results.stream().map(first -> missed(first) ? late.next() : first).toList();
-  }
-
-  private static boolean missed(EraseResult result) {
-    return result.getErasureId() == 0 && result.getHeldRequest() == 0;
+  private static List<EraseResult> fillIn(
+      List<EraseResult> results, List<Integer> places, List<EraseResult> late) {
+    List<EraseResult> filled = new ArrayList<>(results);
+    for (int i = 0; i < places.size(); i++) {
+      filled.set(places.get(i), late.get(i));
+    }
+    return filled;
   }
 
   private CompletableFuture<List<EraseResult>> send(

@@ -108,12 +108,32 @@ class AuthorityClientTest {
     List<String> subjects = IntStream.range(0, 25_000).mapToObj(i -> "s" + i).toList();
     generations.putAll(Map.of("s7", 3L, "s10001", 5L, "s24999", 4L));
 
-    List<EraseResult> results = authority.eraseAll(subjects).get();
+    List<EraseResult> results =
+        authority.eraseAllAt(subjects, subject -> AuthorityClient.ANY_GENERATION, "", null).get();
 
     assertThat(results).noneMatch(result -> result.getErasureId() == 0);
     assertThat(Lists.transform(results, EraseResult::getGeneration))
         .isEqualTo(Lists.transform(subjects, generations::get));
     assertThat(generations).containsAllEntriesOf(Map.of("s7", 4L, "s10001", 6L, "s24999", 4L));
+  }
+
+  @Test
+  void aRepeatThatNamesNoGenerationFailsRatherThanEraseAReopenedSubject() throws Exception {
+    generations.put("ann", 3L);
+
+    assertThatThrownBy(() -> authority.erase("ann").get())
+        .hasCauseInstanceOf(ReopenedException.class);
+    assertThatThrownBy(() -> authority.eraseAll(List.of("ann", "bo")).get())
+        .cause()
+        .isInstanceOfSatisfying(
+            ReopenedException.class,
+            spared ->
+                assertThat(spared.results())
+                    .extracting(EraseResult::getGeneration)
+                    .containsExactly(3L, 2L));
+
+    assertThat(generations).isEqualTo(Map.of("ann", 3L, "bo", 2L));
+    assertThat(authority.erase("ann", 3).get().getGeneration()).isEqualTo(4);
   }
 
   @Test

@@ -95,6 +95,22 @@ class CenotaphTest {
   }
 
   @Test
+  void aReopenedSubjectIsErasedOnlyAfterItsPreviewOrWhenToldTo() throws Exception {
+    run("erase", "back", "--yes", "--wait").expect(0);
+    run("reopen", "back").expect(0);
+
+    assertThat(run("erase", "back", "--yes", "--wait").expect(4).err())
+        .contains("--include-reopened");
+    assertThat(run("status", "back", "--json").json().get("erased").asBoolean()).isFalse();
+
+    assertThat(answering("y\n", "erase", "back", "--wait").expect(0).out())
+        .contains("[reopened after an earlier erasure]");
+    run("reopen", "back").expect(0);
+    Run third = run("erase", "back", "--yes", "--include-reopened", "--wait", "--json").expect(0);
+    assertThat(third.json().get("generation").asInt()).isEqualTo(6);
+  }
+
+  @Test
   void aMistypedIdIsCalledOutByTheResultAndTheCertificate() throws Exception {
     assertThat(write("cus-1")).isInstanceOf(Outcome.Accepted.class);
     assertThat(run("erase", "cus-1", "cus-l", "--yes", "--wait").expect(0).out())

@@ -74,6 +74,10 @@ public final class Calls {
     return Requester.of(Routes.caller(context), key, OptionalLong.empty(), checkWaiting);
   }
 
+  static boolean hasKey(Context context) {
+    return context.header(IDEMPOTENCY_KEY) != null;
+  }
+
   static String subject(Context context) {
     return Ids.subject(context.pathParam("subject"));
   }

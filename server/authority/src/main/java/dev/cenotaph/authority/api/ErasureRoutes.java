@@ -1,10 +1,13 @@
 package dev.cenotaph.authority.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.v1.Control;
@@ -84,13 +87,18 @@ final class ErasureRoutes {
   private void erase(Context context) throws IOException {
     Request request = Bodies.read(context, Request.class);
     String subject = Fields.subject("\"subject\"", request.subject());
-    SubjectChange change = Calls.change(subject, request.expectedGeneration());
+    Long expected = request.expectedGeneration();
+    RequestTerms terms = terms(request.ticket(), request.dueAt());
     EraseResult result =
-        erase(context, List.of(change), terms(request.ticket(), request.dueAt())).get(0);
+        eraseAt(context, subject, requireNonNullElse(expected, Generations.FIRST), terms);
+    if (expected == null
+        && Result.of(subject, result).id() == null
+        && followsOwnReopening(context, subject, result.getGeneration(), terms)) {
+      result = eraseAt(context, subject, result.getGeneration(), terms);
+    }
     String id = Result.of(subject, result).id();
     if (id == null) {
-      throw new Problem(409, "The subject is at generation " + result.getGeneration())
-          .with("generation", result.getGeneration());
+      throw notErased(result.getGeneration(), expected != null);
     }
     ErasureView erasure = find(id);
     context.header("Location", "/v1/erasures/" + erasure.id());
@@ -106,10 +114,49 @@ final class ErasureRoutes {
     Bodies.write(context.status(ACKNOWLEDGED), erasure);
   }
 
+  private EraseResult eraseAt(Context context, String subject, long expected, RequestTerms terms) {
+    return erase(context, List.of(Calls.change(subject, expected)), terms).get(0);
+  }
+
+  /**
+   * A call that names no generation may only repeat the request from before a reopening. One kind
+   * is believed to be new, because released programs rely on it: a call with no key, from the token
+   * that reopened the subject, under no earlier erasure's ticket. If a recovery has lost who
+   * reopened the subject, any token counts.
+   */
+  private boolean followsOwnReopening(
+      Context context, String subject, long generation, RequestTerms terms) {
+    if (Calls.hasKey(context)) {
+      return false;
+    }
+    List<Act> history = Calls.await(authority.history(subject));
+    List<String> names = List.of(Routes.caller(context).name(), Act.UNKNOWN_AUTHOR);
+    return history.stream()
+            .anyMatch(act -> act.generation() == generation && names.contains(act.by()))
+        && (terms.ticket().isEmpty()
+            || history.stream()
+                .filter(act -> Generations.isTombstone(act.generation()))
+                .noneMatch(
+                    act -> terms.ticket().equals(find(Long.toString(act.position())).ticket())));
+  }
+
+  private static Problem notErased(long generation, boolean named) {
+    Problem problem =
+        named
+            ? new Problem(409, "The subject is at generation " + generation)
+            : new Problem(
+                    409,
+                    "The subject was reopened after an earlier erasure, and is NOT erased. If they"
+                        + " have asked again, send \"expected_generation\": "
+                        + generation)
+                .with("reason", "reopened");
+    return problem.with("generation", generation);
+  }
+
   private void eraseBatch(Context context) throws IOException {
     BatchRequest request = Bodies.read(context, BatchRequest.class);
     List<String> subjects = Fields.subjects(request.subjects(), Limits.SUBJECTS_PER_CALL);
-    Long expected = Boolean.TRUE.equals(request.skipReopened()) ? Generations.FIRST : null;
+    Long expected = Boolean.FALSE.equals(request.skipReopened()) ? null : Generations.FIRST;
     List<EraseResult> results =
         erase(
             context,

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.recovery;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Lists;
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Fences;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -25,7 +26,7 @@ import java.util.stream.LongStream;
 /** Brings an image's fence log up to all that the other copies hold. */
 final class Merge {
   /** Stands for the requester of a fence whose record of intent was lost. */
-  static final String UNKNOWN = "(unknown: recovered)";
+  static final String UNKNOWN = Act.UNKNOWN_AUTHOR;
 
   /** They are sorted in memory. */
   private static final long MOST_FROM_A_MIRROR = 5_000_000;

@@ -1,15 +1,18 @@
 package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.RequestTerms;
+import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.AwaitReply;
 import dev.cenotaph.protocol.v1.AwaitRequest;
 import dev.cenotaph.protocol.v1.EraseReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
+import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.ErasureRequest;
 import dev.cenotaph.protocol.v1.ErasuresGrpc;
@@ -47,11 +50,34 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
     Requester caller =
         operator(request.getCallId(), request.hasSeenRevision(), request.getSeenRevision());
     RequestTerms terms = new RequestTerms(request.getTicket(), request.getDueAtMs());
+    List<SubjectChange> asked = request.getSubjectsList();
     Replies.send(
         authority
-            .erase(request.getSubjectsList(), caller, terms)
-            .thenApply(results -> EraseReply.newBuilder().addAllResults(results).build()),
+            .erase(asked.stream().map(ErasuresService::orFirstGeneration).toList(), caller, terms)
+            .thenApply(results -> unlessReopened(asked, results)),
         reply);
+  }
+
+  /** A call that names no generation may only repeat the request from before a reopening. */
+  private static SubjectChange orFirstGeneration(SubjectChange asked) {
+    return asked.getExpectedGeneration() == 0
+        ? asked.toBuilder().setExpectedGeneration(Generations.FIRST).build()
+        : asked;
+  }
+
+  /** A caller that names no generation has had no reason to look for a result without an id. */
+  private static EraseReply unlessReopened(List<SubjectChange> asked, List<EraseResult> results) {
+    for (int i = 0; i < results.size(); i++) {
+      EraseResult result = results.get(i);
+      if (asked.get(i).getExpectedGeneration() == 0
+          && result.getErasureId() == 0
+          && result.getHeldRequest() == 0) {
+        throw new ConflictException(
+            "%s was reopened after an earlier erasure, and is NOT erased. If they have asked again, expect generation %d. Subjects that were never reopened are erased or held"
+                .formatted(asked.get(i).getSubject(), result.getGeneration()));
+      }
+    }
+    return EraseReply.newBuilder().addAllResults(results).build();
   }
 
   @Override

@@ -6,4 +6,7 @@ package dev.cenotaph.authority.state;
  * @param position an erasure's id
  * @param generation the subject's new generation: even for an erasure, odd for a reopening
  */
-public record Act(long position, String subject, long generation, String by, long atMs) {}
+public record Act(long position, String subject, long generation, String by, long atMs) {
+  /** The author of whatever a recovery found without its record of intent. */
+  public static final String UNKNOWN_AUTHOR = "(unknown: recovered)";
+}

@@ -2,11 +2,23 @@ package dev.cenotaph.authority.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.authority.api.ApiFixture.Answer;
+import dev.cenotaph.authority.rpc.ErasuresService;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.protocol.v1.EraseRequest;
+import dev.cenotaph.protocol.v1.ErasuresGrpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
 
@@ -22,6 +36,9 @@ import org.rocksdb.RocksIterator;
 class RepeatedCallsTest extends ApiTest {
   private static final Pattern SALT = Pattern.compile("(?=([0-9a-f]{48}))");
   private static final String PAUSE = "/v1/stores/ledger/pause";
+  private static final String ERASURES = "/v1/erasures";
+  private static final String ANN = "{\"subject\": \"ann\"}";
+  private static final String CALLER = "the-OPERATOR";
 
   @Test
   void aCallWhoseCallerHasHungUpIsDropped() throws Exception {
@@ -91,6 +108,104 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   @Test
+  void aRepeatSparesASubjectWhomAnotherTokenReopenedAndSaysHowToEraseThem() throws Exception {
+    eraseAndReopen("support");
+
+    Answer repeat = api.post(ERASURES, ANN);
+
+    assertThat(repeat.status()).isEqualTo(409);
+    assertThat(repeat.json().get("reason").asText()).isEqualTo("reopened");
+    assertThat(repeat.json().get("detail").asText()).contains("\"expected_generation\": 3");
+    assertThat(generation()).isEqualTo(3);
+    Answer second = api.post(ERASURES, "{'subject': 'ann', 'expected_generation': 3}");
+    assertThat(generation()).isEqualTo(4);
+    assertThat(api.post(ERASURES, ANN).json().get("id")).isEqualTo(second.json().get("id"));
+  }
+
+  @Test
+  void aRepeatWithANewKeySparesAReopenedSubject() throws Exception {
+    eraseAndReopen(CALLER);
+
+    assertThat(keyed(ERASURES, "new", ANN)).startsWith("HTTP/1.1 409");
+    assertThat(generation()).isEqualTo(3);
+  }
+
+  @Test
+  void anEarlierErasuresTicketSparesAReopenedSubjectAndANewOneDoesNot() throws Exception {
+    api.post(ERASURES, "{'subject': 'ann', 'ticket': 'T-1'}");
+    eraseAndReopen(CALLER);
+
+    assertThat(api.post(ERASURES, "{'subject': 'ann', 'ticket': 'T-1'}").status()).isEqualTo(409);
+    assertThat(generation()).isEqualTo(3);
+    assertThat(api.post(ERASURES, "{'subject': 'ann', 'ticket': 'T-2'}").status()).isEqualTo(202);
+    assertThat(generation()).isEqualTo(4);
+  }
+
+  @Test
+  void aBatchErasesAReopenedSubjectOnlyWhenToldTo() throws Exception {
+    eraseAndReopen(CALLER);
+
+    Answer repeat = api.post("/v1/erasures/batch", "{'subjects': ['ann', 'bo']}");
+
+    assertThat(repeat.status()).isEqualTo(207);
+    assertThat(column(repeat.json().get("items"), "result")).containsExactly("reopened", "new");
+    assertThat(generation()).isEqualTo(3);
+    api.post("/v1/erasures/batch", "{'subjects': ['ann'], 'skip_reopened': false}");
+    assertThat(generation()).isEqualTo(4);
+  }
+
+  @Test
+  void aGrpcCallThatNamesNoGenerationFailsRatherThanEraseAReopenedSubject() throws Exception {
+    eraseAndReopen(CALLER);
+    ErasuresService service = new ErasuresService(api.authority.operations(), (asked, to) -> {});
+    Server server = Servers.start(api.config, new Grants(api.config.grants()), List.of(service));
+    ManagedChannel channel = Channels.client("127.0.0.1:" + server.getPort(), "OPERATOR", null);
+    EraseRequest repeat =
+        EraseRequest.newBuilder()
+            .addSubjects(Calls.change("ann", null))
+            .addSubjects(Calls.change("bo", null))
+            .build();
+
+    try {
+      assertThatThrownBy(() -> ErasuresGrpc.newBlockingStub(channel).erase(repeat))
+          .hasMessageContainingAll("FAILED_PRECONDITION", "generation 3");
+    } finally {
+      channel.shutdownNow();
+      server.shutdownNow();
+    }
+    assertThat(generation()).isEqualTo(3);
+    assertThat(api.get("/v1/subjects/bo").json().get("erased").asBoolean()).isTrue();
+  }
+
+  /** The caller has asked again elsewhere, and never closed its first connection. */
+  @ParameterizedTest
+  @ValueSource(strings = {"support", CALLER})
+  void aKeylessCallThatWasStuckOnAnOpenConnectionSparesAReopenedSubject(String reopenedBy)
+      throws Exception {
+    String call = request(ERASURES, "Connection: close\r\n", ANN);
+    try (Socket stuck = send(call.substring(0, call.length() - 1))) {
+      eraseAndReopen(reopenedBy);
+      stuck.getOutputStream().write('}');
+      assertSpared(answer(stuck), reopenedBy);
+    }
+  }
+
+  /** A proxy passes the call on late, and has yet to pass on that its caller has closed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"support", CALLER})
+  void aKeylessCallThatArrivesBeforeItsCloseSparesAReopenedSubject(String reopenedBy)
+      throws Exception {
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      send(proxy.getLocalPort(), request(ERASURES, "Connection: close\r\n", ANN)).close();
+      eraseAndReopen(reopenedBy);
+      try (Socket caller = proxy.accept();
+          Socket node = send(answer(caller))) {
+        assertSpared(answer(node), reopenedBy);
+      }
+    }
+  }
+
+  @Test
   void theFilesAndARevokedTokenDoNotGiveTheTokensThatItCreated(@TempDir Path files)
       throws Exception {
     String created =
@@ -109,6 +224,26 @@ class RepeatedCallsTest extends ApiTest {
     }
 
     KnownBug.expectedToFail("core2-3", () -> assertThat(derived).doesNotContain(created));
+  }
+
+  private void eraseAndReopen(String reopenedBy) throws Exception {
+    assertThat(api.post(ERASURES, ANN).status()).isEqualTo(202);
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    api.authority.operations().reopen(Calls.change("ann", 2L), Requester.named(reopenedBy)).join();
+  }
+
+  private long generation() throws Exception {
+    return api.get("/v1/subjects/ann").json().get("generation").asLong();
+  }
+
+  private void assertSpared(String answer, String reopenedBy) throws Exception {
+    long generation = generation();
+    if (reopenedBy.equals(CALLER)) {
+      KnownBug.expectedToFail("authority-1", () -> assertThat(generation).isEqualTo(3));
+    } else {
+      assertThat(generation).isEqualTo(3);
+      assertThat(answer).startsWith("HTTP/1.1 409");
+    }
   }
 
   private String sendWhileStalled(String request) throws IOException {
@@ -154,7 +289,11 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   private Socket send(String request) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), api.port);
+    return send(api.port, request);
+  }
+
+  private static Socket send(int port, String request) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.getOutputStream().write(request.getBytes(US_ASCII));
     return socket;
   }

@@ -235,7 +235,7 @@ public final class ErasureTraffic {
   }
 
   private void reopen(Erasure erasure) {
-    // A second request that is still open would rightly erase the reopened subject again.
+    // A second request that is still open would fail for the reopened subject.
     if (erasure.openRequests.get() > 0) {
       run.tasks.watch(run.tasks.retryGap().thenRun(() -> reopen(erasure)));
       return;

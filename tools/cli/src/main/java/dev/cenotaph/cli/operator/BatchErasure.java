@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,16 +48,12 @@ final class BatchErasure {
     subjects = batch.subjects();
   }
 
-  void send(String ticket, @Nullable Instant due, boolean skipReopened)
+  void send(String ticket, @Nullable Instant due, ToLongFunction<String> expected)
       throws InterruptedException, ExecutionException {
     ProgressBar bar = new ProgressBar(progress, "requested", subjects.size());
     for (List<String> part : Lists.partition(subjects, Limits.SUBJECTS_PER_CALL)) {
       try {
-        answers.addAll(
-            (skipReopened
-                    ? authority.eraseAllUnlessReopened(part, ticket, due)
-                    : authority.eraseAll(part, ticket, due))
-                .get());
+        answers.addAll(authority.eraseAllAt(part, expected, ticket, due).get());
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof HeldException some)) {
           if (!answers.isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -9,10 +10,12 @@ import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.RowCounts;
+import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.intake.SafeCsv;
+import dev.cenotaph.protocol.Generations;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -28,6 +31,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +76,7 @@ public final class EraseCommand extends ClusterCommand {
   @Option(
       names = "--include-reopened",
       description =
-          "Also erase those of the file's subjects that were erased once and then reopened. They are left alone by default, because the file may be older than their return.")
+          "Also erase subjects that were erased once and then reopened. With --file or --yes they are left alone by default, because the request may be older than their return.")
   boolean includeReopened;
 
   @Option(names = "--ticket", paramLabel = "TEXT", description = "A reference to keep with them.")
@@ -115,9 +119,7 @@ public final class EraseCommand extends ClusterCommand {
       preview(batch.subjects()).forEach(counts -> print(counts, counts.describe()));
       return;
     }
-    if (!yes) {
-      ask(batch.subjects());
-    }
+    Map<String, Long> previewed = yes ? Map.of() : ask(batch.subjects());
     // The report is opened first, so that a bad path stops the command while nothing is erased.
     try (Writer out =
             report == null
@@ -127,7 +129,7 @@ public final class EraseCommand extends ClusterCommand {
                         PrivateFiles.newOutputStream(report), StandardCharsets.UTF_8));
         CenotaphClient client = client()) {
       BatchErasure erasure = new BatchErasure(client.authority(), batch, progress());
-      erasure.send(ticket, dueAt, file != null && !includeReopened);
+      erasure.send(ticket, dueAt, subject -> expectedGeneration(previewed.get(subject)));
       if (waits()) {
         erasure.await(timeoutS);
       } else {
@@ -135,6 +137,14 @@ public final class EraseCommand extends ClusterCommand {
       }
       conclude(erasure, new SafeCsv(out, Verdict.COLUMNS));
     }
+  }
+
+  /** A reopened subject is erased only if the operator has named and seen it, or says to. */
+  private long expectedGeneration(@Nullable Long previewed) {
+    if (includeReopened) {
+      return previewed == null ? AuthorityClient.ANY_GENERATION : previewed;
+    }
+    return previewed == null || file != null ? Generations.FIRST : previewed;
   }
 
   private Batch batch() throws IOException {
@@ -161,12 +171,16 @@ public final class EraseCommand extends ClusterCommand {
     }
   }
 
-  private void ask(List<String> subjects) throws IOException {
+  /** Gives the generations of those that were previewed. */
+  private Map<String, Long> ask(List<String> subjects) throws IOException {
     List<RowCounts> all =
         preview(subjects.subList(0, Math.min(subjects.size(), PREVIEWS_BEFORE_ASKING)));
-    // Subjects with a warning are listed first, so that a long list cannot hide them.
+    // Second erasures and warnings are listed first, so that a long list cannot hide them.
     all.stream()
-        .sorted(Comparator.comparing(counts -> counts.warnings().isEmpty()))
+        .sorted(
+            Comparator.comparing(
+                    (RowCounts counts) -> !counts.reopened() || (file != null && !includeReopened))
+                .thenComparing(counts -> counts.warnings().isEmpty()))
         .limit(PREVIEWS_SHOWN)
         .forEach(counts -> remarks().println(counts.describe()));
     if (all.size() > PREVIEWS_SHOWN) {
@@ -181,6 +195,7 @@ public final class EraseCommand extends ClusterCommand {
     confirm(
         "Erase %s from every store? This cannot be undone."
             .formatted(subjects.size() == 1 ? subjects.get(0) : subjects.size() + " subjects"));
+    return all.stream().collect(toMap(RowCounts::subject, RowCounts::generation));
   }
 
   private List<RowCounts> preview(List<String> subjects) throws IOException {

@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.protocol.Generations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ public record RowCounts(
     String subject,
     Map<String, Long> rows,
     List<String> unknown,
+    long generation,
     boolean erased,
     List<String> warnings,
     List<String> details) {
@@ -57,6 +59,7 @@ public record RowCounts(
         preview.path("subject").asText(),
         rows,
         unknown,
+        preview.path("generation").asLong(),
         preview.path("erased").asBoolean(),
         preview.path("warnings").valueStream().map(JsonNode::asText).toList(),
         InspectionText.preview(preview));
@@ -84,6 +87,10 @@ public record RowCounts(
     return WARNINGS.getOrDefault(warning, warning);
   }
 
+  public boolean reopened() {
+    return !erased && generation > Generations.FIRST;
+  }
+
   public long total() {
     return rows.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -100,6 +107,7 @@ public record RowCounts(
         + (total() == 0 ? "no rows found" : total() + (total() == 1 ? " row: " : " rows: ") + found)
         + (unknown.isEmpty() ? "" : "; no answer from " + String.join(", ", unknown))
         + (erased ? "; erased already" : "")
+        + (reopened() ? " [reopened after an earlier erasure]" : "")
         + warnings.stream().map(w -> " [" + inWords(w) + "]").collect(Collectors.joining())
         + details.stream().map(line -> "\n  " + line).collect(Collectors.joining());
   }
