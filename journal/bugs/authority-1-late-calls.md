@@ -30,14 +30,21 @@ Each node made up its own id for a change, and read its own expected generation 
 
 Nodes no longer guess generations: with a call's id, "any generation" can be judged in the log.
 
-Three cases cannot be told from a new request by anything that reaches the authority, and need the key or an expected generation: a repeat
-with no key after the first sending took effect and the subject was reopened; a caller with no key that keeps its first connection open; and one whose
-close has not reached the node when that node first reads the request.
+Three cases cannot be told from a new request by anything that reaches the authority: a repeat with a new key or none, after the first sending took effect
+and the subject was reopened; a caller with no key that keeps its first connection open; and one whose close has not reached the node when that node first reads the request.
+
+So the default changed. An erasure that names no generation expects the first, and one that leaves a reopened subject alone says so in its status, which
+an older program already checks: 409, 207, `FAILED_PRECONDITION`, `ReopenedException` or exit code 4. The command sends the generations that it previewed, as the console does for one subject,
+so an operator who sees the preview and confirms needs no flag. One kind of call is exempt, as described under Still open.
 
 ## Test
 
 `LateCallsTest`, `RepeatedCallsTest`, `HttpApiTest` and `AuthorityClientTest.everySendingOfAChangeNamesOneCallAndOnlyTheClientRaisesItsRevision`.
 The mutants `call-applies-twice` and `abandoned-call-lands` take the two guards out.
+
+For the default, `RepeatedCallsTest` has a case for another token, a new key, an earlier ticket, a batch, gRPC, a call stuck on an open connection, and one that arrives before its close. All seven fail without the fix.
+`AuthorityClientTest.aRepeatThatNamesNoGenerationFailsRatherThanEraseAReopenedSubject` and `CenotaphTest.aReopenedSubjectIsErasedOnlyAfterItsPreviewOrWhenToldTo` cover the client and the command.
+`AuthorityClientTest.aLargeListIsErasedInOrderWhateverTheGenerations` now asks for `ANY_GENERATION`, with the same assertions. The mutant is `repeat-erases-the-reopened`.
 
 ## Cost
 
@@ -45,7 +52,18 @@ The fence group's format is 3. Each call leaves its outcome in the table for goo
 look-ups. An overtaken call costs a second commit. Speed was not measured. An HTTP caller that half-closes its connection gets a 503. Two
 rotations of the signing key at the same moment now share one new key, where one was refused.
 
+Released programs that erase a reopened subject again must name the generation or opt in, which the changelog has as an upgrade step. An exempt call takes a second commit.
+
+## What failed
+
+Two ways to tell a repeat from a new request were rejected on paper. A quiet time after the reopening refuses a person who asks again soon, and misses a queue that retries for days.
+Counting a look-up of the first erasure as proof that its answer was heard would make reads write to the log, and an operator with the same token looks it up too.
+
 ## Still open
 
-The three cases under Fix lose data. `RepeatedCallsTest.aRepeatWithNoKeySparesASubjectWhoWasReopenedMeanwhile` shows the first, and is expected to fail. The other
-two have no test. Refusing every erasure of a reopened subject that names no generation would close them. It was not built, because released callers erase such subjects that way.
+A single HTTP call with no key, no generation and no earlier erasure's ticket still erases if the same token reopened the subject, or if a recovery has lost who did. Released programs, and the testers'
+scripts, erase a second time with exactly those requests: erase, reopen, erase. A repeat after a lost answer sends the same bytes, so no rule can serve both. Removing
+`ErasureRoutes.followsOwnReopening` closes it and breaks them. `RepeatedCallsTest.aRepeatWithNoKeySparesASubjectWhoWasReopenedMeanwhile` and the same-token halves of the two open-connection
+tests are expected to fail.
+
+The 0.2.0 client sends each generation that it is told, so the authority takes its repeat for a deliberate second erasure.
