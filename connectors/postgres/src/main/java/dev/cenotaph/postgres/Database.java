@@ -168,7 +168,7 @@ final class Database implements Closeable {
           sql.run("SELECT cenotaph.renew_link(), cenotaph.pad()");
           // Anything could have been written while fences were missing, so all is swept again.
           sql.run(
-              "UPDATE cenotaph.state SET position = 0, hash = '', progress = '' WHERE NOT "
+              "UPDATE cenotaph.state SET position = 0, hash = '', progress = '', cleared = '{}' WHERE NOT "
                   + HAS_ITS_FENCES);
           sql.run(DROP_INHERITED_PURGE);
           record.recall(sql);

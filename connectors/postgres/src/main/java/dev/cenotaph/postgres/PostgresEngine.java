@@ -7,6 +7,7 @@ import dev.cenotaph.participant.MirroredEngine;
 import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.Fence;
@@ -49,6 +50,12 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   /** Until the fences here are exactly the log's first ones, the hash is that of no log. */
   private static final String SET_HEAD =
       "UPDATE cenotaph.state SET position = ?, hash = CASE WHEN ? THEN ? ELSE hash END";
+
+  /** Progress from before the latest repair says nothing of the rows that the repair took in. */
+  private static final String SAVE_PROGRESS =
+      """
+      progress = ?, cleared = CASE WHEN repaired_at_ms > ? THEN '{}'
+        ELSE int8multirange(int8range(0, least(position, ?), '(]')) END""";
 
   /** One look-up for each subject: a hash index cannot serve "= ANY" without a bitmap scan. */
   private static final String POSITIONS =
@@ -176,7 +183,11 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
 
   @Override
   public void commit(Positions saved) throws IOException {
-    link.save("progress = ?", Database.encode(saved));
+    long repairedAtMs = ProgressMark.REPAIR.in(saved);
+    link.save(SAVE_PROGRESS, Database.encode(saved), repairedAtMs, saved.watermark());
+    if (repairedAtMs != ProgressMark.REPAIR.in(progress)) {
+      unsharing.startOver();
+    }
     progress = saved;
   }
 

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
  * policy cannot mask columns, and leaving the row out would give its live owner a wrong answer.
  *
  * <p>{@link Unsharing} usually clears the row before the acknowledgement, so this meets the rows
- * that it could not, and the versions that an older snapshot keeps. See shared-rows.sql.
+ * that it could not, those that have needed it since, and the versions that an older snapshot
+ * keeps. See shared-rows.sql.
  */
 final class SharedRowGuard {
   private static final String OWN_SNAPSHOT =
@@ -131,10 +132,11 @@ final class SharedRowGuard {
       ways.add(
           any(
               claims.byJoin(link, "t"),
-              "c.standing AND NOT (%s) AND %s AND NOT %s"
+              "c.standing AND NOT (%s) AND %s AND NOT %s AND NOT %s"
                   .formatted(
                       claims.isLive("c"),
                       uncleared(older),
+                      Shares.recorded(link, "t", "c"),
                       claims.anonymizedFor(table, "t", "c"))));
     }
     return Quote.any(ways, way -> "(" + way + ")");

@@ -45,6 +45,14 @@ final class Shares {
         .formatted(of(claims, link, "t"));
   }
 
+  /** That a sweep has recorded the row's key for the claim, whether as shared or not. */
+  static String recorded(Link.Via link, String row, String claim) {
+    return """
+        EXISTS (SELECT FROM cenotaph.key r WHERE (%s OR %s)
+          AND r.subject = %3$s.subject AND r.generation = %3$s.generation AND r.position > 0)"""
+        .formatted(link.files("r", row), KeyForm.matches(forms(link), "r.hash", row), claim);
+  }
+
   /** FROM and WHERE clauses for those rows. */
   static String from(Claims claims, Link.Via link) {
     return """

@@ -25,8 +25,8 @@ final class Surveyor {
 
   /** Has every erasure verified again. */
   static final String NOTE_REPAIR =
-      "UPDATE cenotaph.state SET repaired_at_ms = greatest(repaired_at_ms + 1, cenotaph.now_ms())"
-          + " WHERE position > 0";
+      "UPDATE cenotaph.state SET repaired_at_ms = greatest(repaired_at_ms + 1, cenotaph.now_ms()),"
+          + " cleared = '{}' WHERE position > 0";
 
   private static final String NOTE_TAKEN_IN =
       """

@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
@@ -17,9 +18,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +53,17 @@ final class Unsharing implements Closeable {
         WHERE (SELECT f.erased AND f.position <= spared_after AND NOT f.position <@ cleared
           FROM cenotaph.fence f WHERE f.subject = given.subject COLLATE "C"))""";
 
-  private static final String NOTE_CLEARED =
-      "cleared = ?::text::int8multirange, spared_after = NULL, spared_until_ms = NULL";
+  /** A running store sweeps a kept row sooner than this. A reopening has moved the fence. */
+  private static final String OVERDUE =
+      """
+      SELECT coalesce((SELECT f.position FROM cenotaph.fence f WHERE f.subject = e.subject), position)
+      FROM (SELECT position FROM cenotaph.reminder WHERE due_ms < (SELECT cenotaph.now_ms() - 2000)
+        ORDER BY due_ms DESC LIMIT 100000) due LEFT JOIN cenotaph.erasure e USING (position)""";
+
+  private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);
+
+  /** Reviews use the sweeps' connection, so each rests this many times as long as it took. */
+  private static final int REST_PER_REVIEW = 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(Unsharing.class);
   private static final Duration BETWEEN_RETRIES = Duration.ofSeconds(2);
@@ -93,9 +104,15 @@ final class Unsharing implements Closeable {
   /** The version of the rules, if they let no row be shared. */
   private volatile String unshareable = "";
 
-  /** What the database was last told: the fences that it had, and those of them still to do. */
-  private List<Positions> noted = List.of();
+  /** The erasures whose kept rows have fallen due, and wait for a sweep. */
+  private volatile Positions overdue = Positions.NONE;
 
+  private final AtomicBoolean mayReview = new AtomicBoolean(true);
+
+  /** The newest fence for which reads are no longer spared. */
+  private long refusedThrough = -1;
+
+  private long lastReviewed;
   private int failuresLeft;
   private long lastRetried;
   private final Stopwatch sinceRetry = Stopwatch.createStarted();
@@ -133,18 +150,66 @@ final class Unsharing implements Closeable {
     } while (newestLeft > after && waited.elapsed().compareTo(patience) < 0);
   }
 
-  /** Tells the database which of its fences are cleared, and to spare reads none of the others. */
+  /** Tells the database to spare reads none of these fences, and sees to it that reviews go on. */
   void refuseTheRest(Database.Link quick, long position) throws IOException {
-    Positions all = Positions.range(1, position);
-    Positions todo = todo();
-    if (noted.equals(List.of(all, todo))
-        || quick.transaction(sql -> sql.texts(RULES_VERSION)).contains(unshareable)) {
-      return;
+    if (position != refusedThrough
+        && !quick.transaction(sql -> sql.texts(RULES_VERSION)).contains(unshareable)) {
+      quick.save("spared_after = NULL, spared_until_ms = NULL");
+      refusedThrough = position;
     }
-    StringJoiner cleared = new StringJoiner(",", "{", "}");
-    all.minus(todo).forEachRange((first, last) -> cleared.add("[" + first + "," + last + "]"));
-    quick.save(NOTE_CLEARED, cleared.toString());
-    noted = List.of(all, todo);
+    if (mayReview.getAndSet(false)) {
+      loop.execute(this::review);
+    }
+  }
+
+  /** A repair may have brought in any subject's rows. */
+  void startOver() {
+    loop.execute(() -> done = Positions.NONE);
+  }
+
+  /**
+   * Looks again, in turn, at the fences that were cleared and still wait for a sweep. A hidden row
+   * may have gained a live owner, or a kept one may have fallen due.
+   */
+  private void review() {
+    Stopwatch took = Stopwatch.createUnstarted();
+    try {
+      List<Long> due =
+          link.holding(
+              "cenotaph.reminder", timed(took, sql -> sql.list(OVERDUE, row -> row.getLong(1))));
+      overdue = Positions.of(Longs.toArray(due));
+      Positions next = inTurn(waiting().intersect(done), lastReviewed, SUBJECTS_PER_PASS);
+      if (!next.isEmpty()) {
+        lastReviewed = next.last();
+        done = done.minus(link.acrossTables(timed(took, sql -> sharingAgain(sql, next))));
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Cannot yet review shared rows: {}", e.getMessage());
+    }
+    Duration rest = BETWEEN_REVIEWS.plus(took.elapsed().multipliedBy(REST_PER_REVIEW));
+    loop.schedule(rest, () -> mayReview.set(true));
+  }
+
+  /** It leaves out the wait for the connection. */
+  private static <T> Sql.Work<T> timed(Stopwatch watch, Sql.Work<T> work) {
+    return sql -> {
+      watch.start();
+      T result = work.run(sql);
+      watch.stop();
+      return result;
+    };
+  }
+
+  private static Positions sharingAgain(Sql sql, Positions positions) throws SQLException {
+    Map<Target, Long> fences = fences(sql, positions);
+    Targets targets = Targets.of(List.copyOf(fences.keySet()));
+    fences.keySet().retainAll(Set.copyOf(SharedRows.owners(sql, Schema.read(sql), targets, true)));
+    return Positions.of(Longs.toArray(fences.values()));
+  }
+
+  private static Positions inTurn(Positions all, long last, int most) {
+    Positions later = all.minus(Positions.range(1, last));
+    return (later.isEmpty() ? all : later).lowest(most);
   }
 
   private boolean canShare(Sql sql) throws SQLException {
@@ -171,8 +236,12 @@ final class Unsharing implements Closeable {
     return fresh;
   }
 
+  private Positions waiting() {
+    return unswept.get().plus(overdue);
+  }
+
   private Positions todo() {
-    return unswept.get().minus(done);
+    return waiting().minus(done);
   }
 
   /** Returns the newest fence for which another would do more at once, or 0. */
@@ -210,8 +279,7 @@ final class Unsharing implements Closeable {
 
   /** Takes the next one in turn. Only if that stays stuck does the one after it have to wait. */
   private void retry() {
-    Positions later = stuck.minus(Positions.range(1, lastRetried));
-    Positions next = (later.isEmpty() ? stuck : later).lowest(1);
+    Positions next = inTurn(stuck, lastRetried, 1);
     lastRetried = next.last();
     attempt(next);
     if (!stuck.intersect(next).isEmpty()) {
@@ -239,20 +307,22 @@ final class Unsharing implements Closeable {
     }
   }
 
-  private void unshare(Positions positions) throws IOException {
+  private static Map<Target, Long> fences(Sql sql, Positions positions) throws SQLException {
     Map<Target, Long> fences = new HashMap<>();
-    link.acrossTables(
-        sql -> {
-          sql.followIndexes();
-          return sql.list(
-              FENCES,
-              row -> {
-                long through = Generations.deadThrough(row.getLong(2));
-                return fences.merge(
-                    new Target(Ids.escape(row.getString(1)), through), row.getLong(3), Math::max);
-              },
-              (Object) positions.stream().toArray());
-        });
+    sql.followIndexes();
+    sql.list(
+        FENCES,
+        row -> {
+          long through = Generations.deadThrough(row.getLong(2));
+          return fences.merge(
+              new Target(Ids.escape(row.getString(1)), through), row.getLong(3), Math::max);
+        },
+        (Object) positions.stream().toArray());
+    return fences;
+  }
+
+  private void unshare(Positions positions) throws IOException {
+    Map<Target, Long> fences = link.acrossTables(sql -> fences(sql, positions));
     if (fences.isEmpty()) {
       done = done.plus(positions);
       return;

@@ -1,12 +1,16 @@
 -- Failing a read of a shared row that still has an erased owner. See SharedRowGuard.java.
 
--- The positions of the fences whose shared rows this snapshot may have as they were. A statement that
--- has a snapshot of its own is spared those that cannot have been acknowledged yet.
+-- The positions of the fences whose subjects may be in this snapshot's shared rows. Those are the fences from
+-- the first unswept one on, since a subject's later fence replaces its earlier one. They are all the fences while
+-- rows have come in unjudged, or a kept row has been due for longer than the agent takes to clear it.
+-- A statement that has a snapshot of its own is spared those that cannot have been acknowledged yet.
 CREATE OR REPLACE FUNCTION cenotaph_private.uncleared(own_snapshot boolean) RETURNS int8multirange STABLE
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN coalesce((SELECT int8multirange(int8range(0, CASE WHEN own_snapshot AND cenotaph.now_ms() < spared_until_ms
-      THEN spared_after ELSE (SELECT greatest(0, max(f.position)) FROM cenotaph.fence f) END, '(]')) - cleared
+      THEN spared_after ELSE (SELECT greatest(0, max(f.position)) FROM cenotaph.fence f) END, '(]'))
+    - CASE WHEN EXISTS (TABLE cenotaph.taken_in) OR (SELECT min(due_ms) FROM cenotaph.reminder) < cenotaph.now_ms() - 5000
+      THEN '{}' ELSE cleared END
     FROM cenotaph.state), '{(,)}');
 END $$;
 
@@ -25,5 +29,5 @@ CREATE OR REPLACE FUNCTION cenotaph_private.not_yet_cleared(relation regclass) R
 BEGIN
   RAISE 'cenotaph: a shared row of % still has an erased owner, as this transaction sees it', relation
     USING ERRCODE = 'serialization_failure', HINT = 'Retry the transaction. If that goes on failing, the agent '
-      'cannot clear the row: end the transaction that holds it, or mend what "cenotaph postgres doctor" names.';
+      'cannot clear the row: end the transaction that holds it, resume the store, or mend what "cenotaph postgres doctor" names.';
 END $$;

@@ -5,28 +5,11 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.cenotaph.core.Positions;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The right behaviour, where the README's known issues say that it is lacking. */
 class OpenBugsTest extends AttachedBank {
-  @Test
-  void aSharedRowOfATableThatIsAttachedLaterDoesNotShowItsErasedOwner() throws Exception {
-    erase("ann");
-    store.engine().commit(Positions.of(1));
-    store.engine().conceal(Duration.ofMinutes(1));
-    add(
-        "CREATE TABLE gifts (sender text, receiver text); INSERT INTO gifts VALUES ('ann', 'bo')",
-        "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
-    store.engine().conceal(Duration.ofMinutes(1));
-    List<String> seen = sql(app, "SELECT concat(sender, '>', receiver) FROM gifts");
-
-    expectedToFail("known-10", () -> assertThat(seen).containsExactly(">bo"));
-    assertThat(seen).containsExactly("ann>bo");
-  }
-
   @Test
   void noErasedRowShowsOnceRowLevelSecurityIsDisabledWithNoEventTrigger() throws Exception {
     fence("ann", 2);

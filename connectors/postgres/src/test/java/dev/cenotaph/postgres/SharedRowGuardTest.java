@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.saga.ProgressMark;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +27,7 @@ class SharedRowGuardTest extends AttachedBank {
   private static final Duration MINUTE = Duration.ofMinutes(1);
   private static final String GIFTS = "SELECT concat(sender, '>', receiver) FROM gifts";
   private static final String STATEMENTS = "SELECT concat(pot, heading) FROM statements";
+  private static final String LOANS = "SELECT concat(lender, '>', borrower) FROM loans";
   private static final String FAULT = "CREATE TABLE unlisted (gift text)";
 
   @BeforeEach
@@ -188,6 +191,25 @@ class SharedRowGuardTest extends AttachedBank {
     server.sql("UPDATE cenotaph.fence SET erased_at = erased_at - interval '2 years'");
 
     assertReadFailsOrLacksAnn("SELECT lender FROM loans");
+    awaitWithNoSweep(LOANS, ">bo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfItFallsDueAfterTheSweep(boolean reopened) throws Exception {
+    addAKeptLoan();
+    completeAnnsErasure();
+    if (reopened) {
+      fence("ann", 3);
+      store.engine().conceal(MINUTE);
+      save(Positions.of(1, 2));
+    }
+    assertThat(sql(app, LOANS)).containsExactly("ann>bo");
+    server.sql("UPDATE cenotaph.erasure SET at = at - interval '2 years'");
+    store.engine().remind(Map.of(1L, 1L));
+
+    assertReadFailsOrLacksAnn("SELECT lender FROM loans");
+    awaitWithNoSweep(LOANS, ">bo");
   }
 
   @Test
@@ -201,6 +223,51 @@ class SharedRowGuardTest extends AttachedBank {
     sql(app, Bank.customer("eve", 0));
 
     assertReadFailsOrLacksAnn("SELECT sender FROM letters");
+    awaitWithNoSweep("SELECT concat(sender, '>', name) FROM letters", ">name of eve");
+  }
+
+  @Test
+  void aSharedRowOfATableThatIsAttachedLaterDoesNotShowItsErasedOwner() throws Exception {
+    Positions earlier = completeAnnsErasure();
+    add(
+        "CREATE TABLE cards (sender text, receiver text); INSERT INTO cards VALUES ('ann', 'bo')",
+        "{\"name\": \"public.cards\", \"subject\": [\"sender\", \"receiver\"]}");
+    String cards = "SELECT concat(sender, '>', receiver) FROM cards";
+
+    assertFails("40001", app, cards);
+    store.engine().commit(earlier);
+    assertFails("40001", app, cards);
+    assertCleared(app);
+
+    save(Positions.NONE);
+    awaitWithNoSweep(cards, ">bo");
+  }
+
+  @Test
+  void norDoesOneThatArrivesWithAPartition() throws Exception {
+    add(
+        "CREATE TABLE cards (sender text, receiver text, year int) PARTITION BY LIST (year)",
+        "{\"name\": \"public.cards\", \"subject\": [\"sender\", \"receiver\"]}");
+    completeAnnsErasure();
+    server.sql(
+        """
+        CREATE TABLE old_cards (LIKE cards INCLUDING DEFAULTS); INSERT INTO old_cards VALUES ('ann', 'bo');
+        ALTER TABLE cards ATTACH PARTITION old_cards DEFAULT""");
+
+    assertFails("40001", app, "TABLE cards");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    assertFails("40001", app, "TABLE cards");
+  }
+
+  @Test
+  void aCoOwnersNewRowIsReadThroughAReopeningBeforeTheSweep() throws Exception {
+    fence("ann", 2);
+    store.engine().conceal(MINUTE);
+    sql(app, "INSERT INTO statements VALUES (1, 'Bo')");
+    fence("ann", 3);
+    store.engine().refuseUnconcealed();
+
+    assertThat(sql(app, STATEMENTS)).containsExactlyInAnyOrder("1", "1Bo", "2Di");
   }
 
   @Test
@@ -232,7 +299,35 @@ class SharedRowGuardTest extends AttachedBank {
     List<String> seen = new ArrayList<>();
     var unused = catchThrowable(() -> seen.addAll(sql(app, read)));
 
-    expectedToFail("known-10", () -> assertThat(seen).doesNotContain("ann"));
+    assertThat(seen).doesNotContain("ann");
+  }
+
+  /** Saves this progress, as an agent does that has seen the latest repair. */
+  private Positions save(Positions swept) throws Exception {
+    long repair = Long.parseLong(server.sql("SELECT repaired_at_ms FROM cenotaph.state").get(0));
+    Positions progress = ProgressMark.REPAIR.with(swept, repair);
+    store.engine().commit(progress);
+    return progress;
+  }
+
+  private Positions completeAnnsErasure() throws Exception {
+    erase("ann");
+    store.engine().conceal(MINUTE);
+    Positions progress = save(Positions.of(1));
+    assertThat(server.sql("SELECT cenotaph_private.uncleared(true)")).containsExactly("{}");
+    return progress;
+  }
+
+  /** Plays a paused agent. */
+  private void awaitWithNoSweep(String read, String... expected) {
+    await()
+        .atMost(MINUTE)
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(
+            () -> {
+              store.engine().conceal(MINUTE);
+              assertThat(sql(app, read)).containsExactly(expected);
+            });
   }
 
   private static void assertCleared(Connection reader) throws SQLException {

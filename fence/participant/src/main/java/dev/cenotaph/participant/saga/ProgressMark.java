@@ -44,11 +44,11 @@ public enum ProgressMark {
   }
 
   /** The number, or 0 if there is no mark. */
-  long in(Positions progress) {
+  public long in(Positions progress) {
     return Math.max(0, progress.intersect(range()).last() - base);
   }
 
-  Positions with(Positions progress, long number) {
+  public Positions with(Positions progress, long number) {
     return number == 0 ? progress : progress.minus(range()).plus(Positions.of(base + number));
   }
 
