@@ -3,6 +3,7 @@ package dev.cenotaph.postgres;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
@@ -18,12 +19,16 @@ import java.util.Optional;
 /**
  * A subject's rows for an export, as JSON objects. A row's key is a JSON array of its table and its
  * primary key, or its place in the table if it has none. A cursor is the last key given, or for a
- * table with no primary key, a place in {@link HeldRows}.
+ * table with no primary key, a place in {@link HeldRows}. For a table's partitions together, that
+ * place follows an empty text.
  */
 final class RowReader {
   private static final int PAGE_BYTES = 4 << 20;
   private static final int INLINE_BYTES = 8 << 20;
   private static final String CATALOG = "pg_catalog";
+
+  private static final int MOST_ROWS_AT_ONE_TIME = 50_000;
+  private static final String BEYOND = "SELECT FROM w, LATERAL (%s OFFSET %d LIMIT 1) t";
 
   private static final String KEY_COLUMNS =
       """
@@ -73,15 +78,25 @@ final class RowReader {
     return link.acrossTables(
         sql -> {
           UndatedRows.requireNone(sql, subject);
-          List<Table> tables = Table.all(sql, Schema.read(sql));
+          Schema schema = Schema.read(sql);
           sql.followIndexes();
-          int first = after.isEmpty() ? 0 : indexOf(tables, after);
-          for (int i = first; i < tables.size() && !page.full(); i++) {
-            fill(
-                sql,
-                page,
-                tables.get(i),
-                new Range(subject, ">", i == first ? after : List.of(), limit));
+          List<Table> tables = byRoot(Table.all(sql, schema));
+          boolean together = !after.isEmpty() && after.get(0).isEmpty();
+          List<String> key = together ? after.subList(1, after.size()) : after;
+          int next = key.isEmpty() ? 0 : indexOf(tables, key);
+          while (next < tables.size() && !page.full()) {
+            Table table = tables.get(next);
+            Range range = new Range(subject, ">", key, limit);
+            List<Table> parts =
+                tables.stream().filter(each -> each.root() == table.root()).toList();
+            if (key.isEmpty() ? table.equals(parts.get(0)) && fit(sql, range, parts) : together) {
+              fillFromCopy(sql, page, parts, range, List.of("", table.name()));
+              next = tables.indexOf(parts.get(0)) + parts.size();
+            } else {
+              fill(sql, page, table, range);
+              next++;
+            }
+            key = List.of();
           }
           return page.build();
         });
@@ -114,24 +129,62 @@ final class RowReader {
     link.transaction(held::closeErased);
   }
 
-  private void fill(Sql sql, Page page, Table table, Range range) throws SQLException {
-    Sql.Reader<Boolean> add = found -> page.add(row(range.subject, found));
-    List<KeyPart> key = keyOf(sql, table);
-    if (!key.equals(BY_PLACE)) {
-      query(table, key, range).stream(sql, add);
-      return;
+  private static List<Table> byRoot(List<Table> tables) {
+    return List.copyOf(Multimaps.index(tables, table -> table.root().id).values());
+  }
+
+  /**
+   * Whether to read these partitions at one time, since an update can move a row from one to
+   * another. A copy of many more rows would outlast the call for the first page, and a call for one
+   * row only probes the store.
+   */
+  private static boolean fit(Sql sql, Range range, List<Table> parts) throws SQLException {
+    if (parts.size() == 1 || range.limit == 1) {
+      return false;
     }
+    PersonalTable root = parts.get(0).root();
+    String rows =
+        new OwnedRows(new Claims(), OwnedRows.Scope.LIVE)
+            .select(root, root.name, link -> "1", "true");
+    return Targets.allOf(range.subject)
+        .query(sql, BEYOND.formatted(rows, MOST_ROWS_AT_ONE_TIME), row -> true)
+        .isEmpty();
+  }
+
+  private void fill(Sql sql, Page page, Table table, Range range) throws SQLException {
+    List<KeyPart> key = keyOf(sql, table);
+    if (key.equals(BY_PLACE)) {
+      fillFromCopy(sql, page, List.of(table), range, List.of(table.name()));
+    } else {
+      query(table, key, range).stream(sql, found -> page.add(row(range.subject, found)));
+    }
+  }
+
+  /** {@code label} begins the cursor. */
+  private void fillFromCopy(Sql sql, Page page, List<Table> parts, Range range, List<String> label)
+      throws SQLException {
+    Sql.Reader<Boolean> add = found -> page.add(row(range.subject, found));
     HeldRows.Place from;
     if (range.key.isEmpty()) {
-      Query all = query(table, key, new Range(range.subject, ">", List.of(), Long.MAX_VALUE));
-      from = held.hold(sql, range.subject, all.text, all.values);
+      List<Query> all = new ArrayList<>();
+      for (Table part : parts) {
+        all.add(
+            query(
+                part, keyOf(sql, part), new Range(range.subject, ">", List.of(), Long.MAX_VALUE)));
+      }
+      from =
+          held.hold(
+              sql,
+              range.subject,
+              Quote.join(all, " UNION ALL ", each -> "(" + each.text + ")"),
+              all.stream().flatMap(each -> each.values.stream()).toList());
     } else {
       checkArgument(
           range.key.size() == 3 && range.key.get(2).matches("\\d{1,18}"), "Malformed cursor");
       from = new HeldRows.Place(range.key.get(1), Long.parseLong(range.key.get(2)));
     }
-    List<String> next =
-        List.of(table.name(), from.name(), "" + held.read(sql, range.subject, from, add));
+    List<String> next = new ArrayList<>(label);
+    next.addAll(List.of(from.name(), "" + held.read(sql, range.subject, from, add)));
     page.rows.setNext(Io.call(() -> Json.MAPPER.writeValueAsString(next)));
   }
 
