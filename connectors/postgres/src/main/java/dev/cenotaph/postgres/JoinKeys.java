@@ -42,7 +42,7 @@ final class JoinKeys {
   /** A kept row still has a key that has passed on, and does not make it a shared one. */
   private static final String SHARERS =
       """
-      SELECT * FROM (%s) c WHERE c.subject = w.subject AND NOT (%s) AND NOT EXISTS (
+      SELECT * FROM (%s) c WHERE c.subject = w.subject AND NOT (%s) AND NOT %s AND NOT EXISTS (
         SELECT FROM cenotaph.key r WHERE %s AND r.subject = c.subject AND r.generation = c.generation AND r.position > 0)""";
 
   /** The keys that erased subjects had left are recorded by now, or are someone else's. */
@@ -111,7 +111,10 @@ final class JoinKeys {
                 link.present("k"),
                 claims.joinsLive(link, "k"),
                 SHARERS.formatted(
-                    claims.byJoin(link, "k"), claims.isLive("c"), link.files("r", "k")),
+                    claims.byJoin(link, "k"),
+                    claims.isLive("c"),
+                    Shares.allRecorded(link, "c"),
+                    link.files("r", "k")),
                 Quote.text(form.shared().kind()),
                 Shares.anonymizes(link),
                 "coalesce(%s, position)"

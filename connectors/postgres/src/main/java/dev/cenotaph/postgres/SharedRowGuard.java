@@ -21,8 +21,11 @@ final class SharedRowGuard {
   private static final String UNCLEARED =
       "(SELECT cenotaph_private.uncleared(" + OWN_SNAPSHOT + "))";
 
+  /** A cursor keeps the snapshot of the statement that declared it. */
   private static final String UNSEEN =
-      "CASE WHEN " + OWN_SNAPSHOT + " THEN '{}' ELSE " + Claims.UNSEEN + " END";
+      """
+      CASE WHEN %s AND (SELECT cenotaph.sees_all() OR NOT cenotaph_private.has_cursors()) THEN '{}' ELSE %s END"""
+          .formatted(OWN_SNAPSHOT, Claims.UNSEEN);
 
   private final Schema schema;
   private final PersonalTable table;
@@ -132,11 +135,12 @@ final class SharedRowGuard {
       ways.add(
           any(
               claims.byJoin(link, "t"),
-              "c.standing AND NOT (%s) AND %s AND NOT %s AND NOT %s"
+              "c.standing AND NOT (%s) AND %s AND NOT %s AND NOT %s AND NOT %s"
                   .formatted(
                       claims.isLive("c"),
                       uncleared(older),
                       Shares.recorded(link, "t", "c"),
+                      Shares.allRecorded(link, "c"),
                       claims.anonymizedFor(table, "t", "c"))));
     }
     return Quote.any(ways, way -> "(" + way + ")");

@@ -53,6 +53,17 @@ final class Shares {
         .formatted(link.files("r", row), KeyForm.matches(forms(link), "r.hash", row), claim);
   }
 
+  /**
+   * That every key which the claim's subject shared has been recorded. A target with no subject
+   * column can lead a kept row to more, but those have joined it since the erasure.
+   */
+  static String allRecorded(Link.Via link, String claim) {
+    return link.target().directLinks().isEmpty()
+        ? "EXISTS (SELECT FROM cenotaph.fence f, cenotaph.state s WHERE f.subject = %s.subject AND f.position <@ s.cleared)"
+            .formatted(claim)
+        : "false";
+  }
+
   /** FROM and WHERE clauses for those rows. */
   static String from(Claims claims, Link.Via link) {
     return """

@@ -12,6 +12,7 @@ final class Stamps {
     return """
         ALTER TABLE %1$s DROP IF EXISTS %2$s;
         SELECT cenotaph_private.change(%3$s || coalesce(max(position), 0)) FROM cenotaph.fence;
+        ALTER TABLE %1$s ALTER %2$s SET DEFAULT cenotaph.stamp();
         """
         .formatted(
             table.name,

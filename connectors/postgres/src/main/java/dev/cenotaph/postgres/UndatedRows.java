@@ -76,8 +76,26 @@ final class UndatedRows {
             table.object("find_heirs") + "(regclass, boolean) RETURNS void",
             "SET jit = off",
             "#variable_conflict use_column\nBEGIN\n"
+                + unmarkRefilled(table)
                 + Quote.join(table.viaLinks(), "", link -> findHeirs(link, gainsStamp))
                 + "END");
+  }
+
+  /** A restore brings a row back as it was, and leaves the record that it has been anonymized. */
+  private static String unmarkRefilled(PersonalTable table) {
+    return table.anonymized().isEmpty()
+        ? ""
+        : """
+        IF EXISTS (SELECT FROM cenotaph.key WHERE kind = %s) THEN
+          DELETE FROM cenotaph.key k USING %s t
+          WHERE ($1 IS NULL OR t.tableoid = $1) AND num_nonnulls(%s) > 0 AND k.hash = %s;
+        END IF;
+        """
+            .formatted(
+                Quote.text(table.anonymizedKind()),
+                table.name,
+                Quote.list(table.anonymized(), column -> column.in("t")),
+                KeyedHash.of(table.anonymizedKey("t")));
   }
 
   /**

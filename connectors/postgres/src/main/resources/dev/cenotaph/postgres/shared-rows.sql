@@ -14,6 +14,13 @@ BEGIN
     FROM cenotaph.state), '{(,)}');
 END $$;
 
+-- Whether the running query may be one that an earlier statement began.
+CREATE OR REPLACE FUNCTION cenotaph_private.has_cursors() RETURNS boolean STABLE LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_cursors WHERE name <> '' AND creation_time < statement_timestamp());
+END $$;
+
 -- Whether a subject has a fence that the snapshot lacks. The second argument is what unseen() gave.
 CREATE OR REPLACE FUNCTION cenotaph_private.fenced_since(subject text, unseen jsonb) RETURNS boolean STABLE
 LANGUAGE plpgsql AS $$
@@ -30,4 +37,12 @@ BEGIN
   RAISE 'cenotaph: a shared row of % still has an erased owner, as this transaction sees it', relation
     USING ERRCODE = 'serialization_failure', HINT = 'Retry the transaction. If that goes on failing, the agent '
       'cannot clear the row: end the transaction that holds it, resume the store, or mend what "cenotaph postgres doctor" names.';
+END $$;
+
+-- The date of a joined row that is written now. It is also the column's default, for the rows that are loaded
+-- into a table before it becomes a partition. See StampJudge.java.
+CREATE OR REPLACE FUNCTION cenotaph.stamp() RETURNS bigint LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN coalesce(cenotaph_private.newest('position', NULL)::bigint, 0);
 END $$;

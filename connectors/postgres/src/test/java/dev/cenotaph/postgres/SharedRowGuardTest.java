@@ -134,6 +134,15 @@ class SharedRowGuardTest extends AttachedBank {
   }
 
   @Test
+  void norIsACursorThatWasDeclaredBeforeIt() throws Exception {
+    sql(app, "BEGIN; DECLARE early CURSOR FOR " + GIFTS);
+    completeAnnsErasure();
+
+    assertCleared(app);
+    assertFails("40001", app, "FETCH ALL FROM early");
+  }
+
+  @Test
   void norOnceAnotherAgentHasTakenOver() throws Exception {
     fence("ann", 2);
     claim();
