@@ -37,12 +37,16 @@ In the third case, a row is new only if the same subscription has brought a row 
 - `anUpdateThatWaitsBehindAWriteWhichNeedsTheSweepIsApplied`. Letting the first write through could show the erased subject's rows as the key's new holder's.
 
 A second tester showed two more cases. Clearing a shared row noted the erasure early, so waiting updates of the subject's kept rows were dropped (brk11-8). Only a full sweep notes it now, as
-`itDoesChangeThoughItsOwnerHasBeenTakenOutOfASharedRow` checks. And an update that finds its row by all columns misses one that has been cleared (brk11-7). That is open, and
-`aWaitingUpdateFindsASharedRowByAllItsColumns` is expected to fail. Making the clearing wait too would fail the co-owner's reads for as long as the lag lasts, and was not built.
+`itDoesChangeThoughItsOwnerHasBeenTakenOutOfASharedRow` checks. And an update that finds its row by all columns misses one that has been cleared (brk11-7).
+
+A subscribed table with `REPLICA IDENTITY FULL` and no primary key is now a fault if its rows can be shared, and that fault holds back the clearing (`aWaitingUpdateFindsASharedRowByAllItsColumns`). That test then still failed, and showed
+a second cause: PostgreSQL 15 compares the columns that only the subscriber has too, so a generation column made such a table lose updates with no erasure at all. That is the same fault (`aColumnThatTheFenceAddsToSuchATableIsAFaultToo`).
+The fault does not bring those updates back. Still open: a subscriber cannot see that only the publisher's table has that identity, and `evenIfOnlyThePublishersTableSaysSo` is expected to fail. A fault for every table with no key would stop those that are only inserted into.
+
+A subscription that had lagged got past only one reused key in about 25 s, since that subject's sweep was by then on its longest retry (brk11-9, by the second tester). The survey now names the fence that stalls the store, and
+failed sweeps are tried again when that changes. `PostgresSubscriberTest` in `system-tests` failed before.
 
 ## Cost
-
-A subscription that has lagged gets past only one reused key in about 25 s, since that subject's sweep is by then on its longest retry (brk11-9, by the second tester). No test shows it, and no fix was tried.
 
 Erasures are partial while a subscription lags or is disabled, and for up to 90 s with an idle publisher: two pings and a retry. So is one whose kept rows fall due, after a restart of the agent.
 Each batch of a sweep makes one more query of the catalogue.

@@ -23,8 +23,9 @@ what that lacks while it stands by, and in the transaction in which it takes cha
 `orThatWasDownDuringTheSweep` is expected to fail: neither that agent nor the backup has ever had the key. Closing it would take a third place for the hashes,
 such as the authority, which was not tried.
 
-So is `evenIfItHasStoodBySinceTheOtherGaveTheKeyBack` (pg8-10, found by an independent tester). A key that is given back has no number, so a standby does not copy it, and a second restore loses it again.
-Numbering such keys was rejected on paper. A standby gives keys back too, beside the other's sweeps, so a higher number could commit first and hide a sweep's keys from every standby.
+A key that was given back had no number, so a standby did not copy it, and a second restore lost it again (pg8-10, found by an independent tester). Such keys cannot be numbered in turn, since a standby gives keys back beside the
+other's sweeps. They now get the number 0, and each record counts those that it gave. An agent copies them all when the others' count has risen, so its file grows by them once for each such restore.
+`evenIfItHasStoodBySinceTheOtherGaveTheKeyBack` failed before.
 
 ## Cost
 

@@ -59,7 +59,10 @@ building one keeps a large table locked. Refusing to drop a partition that has r
 For a table with no added column, filing owners under the primary key was dropped on paper. Not every table has one, and a restore or a
 truncation would hand a row's owner to the next row with that key.
 
-## Still open
+## Before the upgrade
 
-Rows that lost their parent before the upgrade. Release 0.2.0 kept no record of their owners. The upgrade could make them a fault, as a new join does, but that would keep
-every erasure partial in any database with guests' rows until the table is accepted. It was not tried. `UpgradeGapsTest.aRowThatLostItsParentBeforeItIsErasedOrIsAFault` is expected to fail.
+Release 0.2.0 kept no record of such rows' owners, so nothing can give them back. The upgrade now searches each joined table that no foreign key guards, and rows whose key leads nowhere are a fault
+until they are deleted, given a parent or accepted. So no erasure completes beside them. A database with guests' rows has partial erasures until it accepts their table.
+
+`UpgradeGapsTest.aRowThatLostItsParentBeforeItIsErasedOrIsAFault` and `thatFaultEndsOnceTheRowsAreDeletedOwnedOrAccepted` failed before. Rows whose parent is still there, with a null subject, are
+nobody's, as they were under 0.2.0.

@@ -22,17 +22,19 @@ Policies, triggers and views follow a renamed column. `attach` stores the names 
 them with the present names. It then puts the earlier rules under those names before it compares (`Renames`). Generations stay filed under a subject
 column's first name. The added column of a join that has really been replaced is cleared when the row gains any link.
 
+Release 0.2.0 stored no such list. The upgrade pairs the names that it did store with the columns' numbers in the parse trees of its policies and views (`format-2-columns.sql`).
+
 After a migration, only those tables are dated again that were damaged before, or in which the transaction's own counters show an insert or update. A rewrite
 counts too, where generations are filed under the row's values (`Migration`).
 
 ## Test
 
 `RenamedColumnsTest`, of which eight of the first ten cases failed before, and `MigrationTest.aReopenedSubjectsRowsAreUndatedOnlyWhereItMayHaveWrittenThem`.
+For the upgrade, `UpgradeGapsTest.aColumnThatWasRenamedBeforeItHidesNoLiveRow` and `norDoRenamedSubjectAndJoinedColumnsWhoseErasedKeysStayKnown`.
 
 ## Cost
 
-None on the write path. A column that is renamed between the last attach of release 0.2.0 and the upgrade is still a new link. So is one that is
-renamed in the same step as the fence loses another column.
+None on the write path. A column that is renamed in the same step as the fence loses another column is still a new link.
 
 ## What failed
 
@@ -41,5 +43,4 @@ Storing the columns' numbers was dropped on paper, since a dump closes the gaps 
 
 ## Still open
 
-The renames under Cost. `UpgradeGapsTest.aColumnThatWasRenamedBeforeItHidesNoLiveRow` is expected to fail for a renamed join column, and shows that `rows_are_new` brings
-the rows back. A renamed subject column hid nothing in a table with a generation column. The rename in the step that loses a column has no test. No fix was tried.
+The rename in the step that loses a column, which has no test.

@@ -23,8 +23,8 @@ which stops sweeps, confirmations and exports. If it keeps rows with no foreign 
 
 A copy that meets an erased owner's row, whose join may yet lead to a live one, fails. The server begins it again, and it passes once the joined tables have come.
 
-Still open: a copy whose subscription is dropped before any agent has looked leaves no trace in the catalogue, so its rows are in no doubt (found by a second tester).
-`anErasedOnesKeptRowStaysHiddenIfTheSubscriptionGoesBeforeAnAgentLooks` is expected to fail. No fix was tried.
+A copy whose subscription was dropped before any agent had looked left no trace in the catalogue, so its rows were in no doubt (brk11-6, found by a second tester). A statement trigger now notes the doubt in the copy's own transaction.
+`anErasedOnesKeptRowStaysHiddenIfTheSubscriptionGoesBeforeAnAgentLooks` failed before.
 
 ## Test
 

@@ -14,13 +14,14 @@ A joined write had to state its generation only under a key that a sweep had rec
 
 ## Fix
 
-A join to the subject's id has the same key in every generation, so a write through it now always states a reopened subject's generation.
+A join to the subject's id has the same key in every generation, so a write through it now always states a reopened subject's generation. A second tester showed two more cases: the id of a subject who is
+still erased, and an id that is reached through two joins. The id is now followed through any chain, and a row that joins nothing is judged as a write for that id.
 
-Still open: another key that she had before and has again, such as an address. Her old row was deleted before anything joined that column, so nothing is left that tells a reused key from a new one. A second tester showed two more cases, for which no fix was tried: the id of a subject who is still erased, where no foreign key refuses the row, and an id that is reached through two joins.
+Still open: another key that she had before and has again, such as an address. Her old row was deleted before anything joined that column, so nothing is left that tells a reused key from a new one. So is the id of an erased subject in a subscriber's row, if its table has other links or is joined.
 
 ## Test
 
-`LateJoinsTest`, whose last two cases are expected to fail.
+`LateJoinsTest`, whose last case is expected to fail.
 
 ## Cost
 

@@ -58,6 +58,7 @@ final class AttachScript {
       Schema.Entry was = choice.earlier(table.oid, table.name);
       LooseRows.requireColumns(table, was);
       if (was != null && !config.accept().contains(table.name)) {
+        choice.newParents.requireNoneForgotten(table);
         ChangedLinks.requireOwners(
             sql, leftBehind, table, was.rule(), migration.renames().replaced(table, renamed));
         if (leftBehind.anyErased) {
@@ -126,6 +127,7 @@ final class AttachScript {
     for (String name : config.accept()) {
       script.append("INSERT INTO cenotaph.accepted VALUES (%s);\n".formatted(Quote.text(name)));
     }
+    script.append(DeletedAccounts.functions(sql, schema));
     for (PersonalTable table : schema.tables) {
       script.append(new FenceScript(schema, table, wasStamped(table)).sql());
       script.append(takeInRows(schema, table));
@@ -141,6 +143,8 @@ final class AttachScript {
         + KnownRules.noteAttached(config)
         + Sql.resource("privileges.sql")
         + ClearedRows.NOTE_KEYS
+        + ";\n"
+        + EnumLabels.NOTE
         + ";\n"
         + """
         UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id);
@@ -173,6 +177,7 @@ final class AttachScript {
             "undated.sql",
             "shared-rows.sql",
             "subscriptions.sql",
+            "enum-labels.sql",
             "repair.sql",
             "event-triggers.sql"));
     return scripts;

@@ -44,7 +44,7 @@ final class CatchUp {
         ON w.subid = s.oid AND w.relid IS NULL AND latest_end_time = last_msg_send_time
       WHERE s.oid IN (SELECT srsubid FROM pg_subscription_rel JOIN cenotaph.member ON relation = srrelid)""";
 
-  private static final String STALLED_BY = "SELECT pg_sequence_last_value('cenotaph.stalled_by')";
+  static final String STALLED_BY = "SELECT pg_sequence_last_value('cenotaph.stalled_by')";
 
   private static final String ANY_ROW = "SELECT FROM w, LATERAL (%s LIMIT 1) t LIMIT 1";
 

@@ -150,12 +150,14 @@ final class Claims {
   /** The same for a join by id, whose parent must be of its subject's first generation. */
   String joinsNeverErased(Link.Via link, String row) {
     String joined = alias();
-    Link.Direct owner = (Link.Direct) link.target().listedLinks().get(0);
-    return "(SELECT true %s AND %s AND %s OPERATOR(pg_catalog.=) 1 LIMIT 1) IS TRUE"
+    Link owner = link.target().listedLinks().get(0);
+    return "(SELECT true %s AND %s AND %s LIMIT 1) IS TRUE"
         .formatted(
             joined(link, row, joined),
             anyLive(link.target().links, joined),
-            generation(owner, joined));
+            owner instanceof Link.Via via
+                ? joinsNeverErased(via, joined)
+                : generation((Link.Direct) owner, joined) + " OPERATOR(pg_catalog.=) 1");
   }
 
   /**

@@ -49,10 +49,17 @@ final class ErasureRecord implements Closeable {
 
   private static final String COPIED = "SELECT max(copied) FROM cenotaph.recalled WHERE file = ?";
 
+  /**
+   * Agents give rows back side by side, so those have no order, and a count shows that more have
+   * come.
+   */
+  private static final String NEWLY_GIVEN =
+      "SELECT sum(CASE WHEN file = ? THEN -others_gave ELSE gave END)::bigint FROM cenotaph.recalled";
+
   private static final String NOTE_COPIED =
       """
-      INSERT INTO cenotaph.recalled VALUES (?, ?, ?)
-      ON CONFLICT (file) DO UPDATE SET through = excluded.through, copied = excluded.copied""";
+      INSERT INTO cenotaph.recalled AS r VALUES (?, ?, ?, 0, ?) ON CONFLICT (file) DO UPDATE
+      SET through = excluded.through, copied = excluded.copied, others_gave = r.others_gave + excluded.others_gave""";
 
   private static final String FROM_A_SEQUENCE =
       """
@@ -62,29 +69,28 @@ final class ErasureRecord implements Closeable {
           JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
           WHERE adrelid = a.attrelid AND adnum = a.attnum)))""";
 
-  private static final String ADVANCE =
-      """
-      INSERT INTO cenotaph.recalled VALUES (?, ?)
-      ON CONFLICT (file) DO UPDATE SET through = excluded.through""";
-
   /** A key comes back with no position, so it takes no row from whoever had it in the backup. */
   private static final String RECALL =
       """
       WITH given AS (SELECT ?::jsonb AS rows),
-      keys AS (INSERT INTO cenotaph.key SELECT hash, subject, generation, kind, 0, false, NULL
-        FROM given, jsonb_populate_recordset(NULL::cenotaph.key, rows) WHERE hash IS NOT NULL ON CONFLICT DO NOTHING),
-      erasures AS (INSERT INTO cenotaph.erasure AS e SELECT r.*
-        FROM given, jsonb_populate_recordset(NULL::cenotaph.erasure, rows) r WHERE at IS NOT NULL
-        ON CONFLICT (subject, generation) DO UPDATE SET at = least(e.at, excluded.at))
-      """
-          + ADVANCE;
+      keys AS (INSERT INTO cenotaph.key SELECT hash, subject, generation, kind, 0, false, 0
+        FROM given, jsonb_populate_recordset(NULL::cenotaph.key, rows) WHERE hash IS NOT NULL
+        ON CONFLICT DO NOTHING RETURNING 1),
+      erasures AS (INSERT INTO cenotaph.erasure AS e SELECT subject, generation, position, at, last_table_id, 0
+        FROM given, jsonb_populate_recordset(NULL::cenotaph.erasure, rows) WHERE at IS NOT NULL
+        ON CONFLICT (subject, generation) DO UPDATE SET at = excluded.at, n = 0 WHERE excluded.at < e.at RETURNING 1)
+      INSERT INTO cenotaph.recalled AS r VALUES (?, ?, 0, (SELECT count(*) FROM keys) + (SELECT count(*) FROM erasures))
+      ON CONFLICT (file) DO UPDATE SET through = excluded.through, gave = r.gave + excluded.gave""";
 
   private final Disk disk;
   private @Nullable RecordFile file;
   private String id = "";
   private boolean closed;
 
-  /** The newest number when a standby last found nothing that needs a file. */
+  /**
+   * The newest number, plus the rows given back, when a standby last found nothing that needs a
+   * file.
+   */
   private long passedOver = -1;
 
   ErasureRecord(Disk disk) throws IOException {
@@ -126,9 +132,12 @@ final class ErasureRecord implements Closeable {
   synchronized void follow(Sql sql) throws SQLException, IOException {
     recall(sql);
     long newest = sql.number(NEWEST);
-    if (file == null ? newest != passedOver : newest > sql.number(COPIED, id)) {
+    long given = sql.number(NEWLY_GIVEN, id);
+    if (file == null
+        ? newest + given != passedOver
+        : given > 0 || newest > sql.number(COPIED, id)) {
       add(sql, Schema.read(sql));
-      passedOver = newest;
+      passedOver = newest + given;
     }
   }
 
@@ -143,14 +152,19 @@ final class ErasureRecord implements Closeable {
       throw new IOException("The store is closed");
     }
     long newest = sql.number(NEWEST);
+    long given = sql.number(NEWLY_GIVEN, id);
     try {
       RecordFile to = file;
       if (to != null) {
         long copied = sql.number(COPIED, id);
-        if (newest <= copied) {
+        if (newest <= copied && given == 0) {
           return;
         }
-        append(sql, to, "n > %d AND n <= %d".formatted(copied, newest), kinds);
+        append(
+            sql,
+            to,
+            "(n > %d AND n <= %d OR n = 0 AND %b)".formatted(copied, newest, given > 0),
+            kinds);
       } else if (kinds.length > 0 || keepsRows(schema)) {
         begin(sql, kinds);
       } else {
@@ -159,7 +173,7 @@ final class ErasureRecord implements Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    sql.run(NOTE_COPIED, id, Objects.requireNonNull(file).end(), newest);
+    sql.run(NOTE_COPIED, id, Objects.requireNonNull(file).end(), newest, given);
   }
 
   /**

@@ -45,6 +45,7 @@ final class Faults {
     faults.addAll(LeftBehind.faults(sql));
     faults.addAll(LooseRows.faults(sql));
     faults.addAll(ClearedRows.faults(sql));
+    faults.addAll(EnumLabels.faults(sql));
     faults.addAll(Subscriptions.faults(sql));
     faults.addAll(FirstCopies.faults(sql));
     for (Unclassified table : Unclassified.tables(sql)) {

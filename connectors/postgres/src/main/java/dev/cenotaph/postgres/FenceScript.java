@@ -54,7 +54,8 @@ final class FenceScript {
                 format(
                     new Policies(schema, table).script()
                         + new KeyHolders(schema, table).truncateTrigger()
-                        + VacantKeys.truncateTrigger(table)),
+                        + VacantKeys.truncateTrigger(table)
+                        + FirstCopies.trigger(table)),
                 format(
                     Quote.join(
                         triggers.entrySet(),

@@ -30,10 +30,7 @@ final class FirstCopies {
       """
       WITH ended AS (INSERT INTO cenotaph.copied SELECT srrelid, srsublsn FROM cenotaph_private.unnoted_copy
         WHERE srsubstate = 'r' ON CONFLICT DO NOTHING)
-      INSERT INTO cenotaph.unvouched AS u
-      SELECT DISTINCT id, EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)
-      FROM cenotaph_private.unnoted_copy JOIN cenotaph.member ON relation = srrelid
-      ON CONFLICT (attached) DO UPDATE SET after_erasure = u.after_erasure OR excluded.after_erasure""";
+      SELECT cenotaph_private.doubt(id) FROM cenotaph_private.unnoted_copy JOIN cenotaph.member ON relation = srrelid""";
 
   private static final String DOUBTED =
       """
@@ -67,6 +64,8 @@ final class FirstCopies {
       return;
     }
     Schema schema = Schema.read(sql);
+    sql.run(
+        Surveyor.NOTE_REPAIR + " AND EXISTS (SELECT FROM cenotaph.unvouched WHERE NOT searched)");
     sql.run(
         "DELETE FROM cenotaph.unvouched WHERE attached NOT IN (SELECT id FROM cenotaph.attached)");
     for (PersonalTable table : schema.tables) {
@@ -125,6 +124,17 @@ final class FirstCopies {
     }
     sql.script("ROLLBACK TO search");
     return found;
+  }
+
+  /** A copy notes its own doubt too, since its subscription may be gone before an agent looks. */
+  static String trigger(PersonalTable table) {
+    return table.viaLinks().isEmpty()
+        ? ""
+        : FenceScript.statementTrigger(
+            "zzz_cen_copied",
+            "AFTER INSERT",
+            "WHEN (current_setting('session_replication_role') = 'replica')",
+            "cenotaph_private.note_copy(%d)".formatted(table.id));
   }
 
   /** That a row of the table which has no owner may have one that is yet to come, or unknown. */

@@ -66,7 +66,7 @@ final class FormerKeys {
           "DELETE FROM cenotaph.former f WHERE check_at = now() + '1 day' AND CASE kind WHEN %s THEN NOT %s OR %s END"
               .formatted(
                   Quote.text(first.form.kind()),
-                  leadsToRows(alike),
+                  isNeeded(alike),
                   first.test(new Claims().joinsLiveRow(first.link, "k"))));
     }
     return true;
@@ -91,8 +91,7 @@ final class FormerKeys {
       targets.run(
           sql,
           "DELETE FROM cenotaph.former f USING w WHERE %s AND CASE WHEN f.kind = %s AND f.generation <= w.through THEN NOT %s END"
-              .formatted(
-                  JoinKeys.ofSubject("f", form), Quote.text(form.kind()), leadsToRows(alike)));
+              .formatted(JoinKeys.ofSubject("f", form), Quote.text(form.kind()), isNeeded(alike)));
     }
   }
 
@@ -113,6 +112,10 @@ final class FormerKeys {
         END"""
             .formatted(Quote.text(form.kind()), form.columns("f.key"));
     return "DO " + Quote.body(body) + ";\n";
+  }
+
+  private static String isNeeded(List<Use> alike) {
+    return "(%s OR %s)".formatted(leadsToRows(alike), DeletedAccounts.had(alike.get(0).link));
   }
 
   static String leadsToRows(List<Use> alike) {

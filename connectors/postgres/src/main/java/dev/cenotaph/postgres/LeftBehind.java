@@ -139,6 +139,8 @@ final class LeftBehind {
           was == null || was.oid() != table.oid || !was.has(link) || lostItsKeys(link, was);
       boolean orphaned =
           foundBefore
+              // That format kept no record of the keys that subjects had left.
+              || (format == 2 && was != null)
               || (anyErased && unjudged)
               || (was != null && lostItsKeys(link, was) && hasFormerHolders(link))
               || hasLostPart(link.target());

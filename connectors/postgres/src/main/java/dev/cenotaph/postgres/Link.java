@@ -3,6 +3,7 @@ package dev.cenotaph.postgres;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,13 +93,24 @@ sealed interface Link {
       return pairs.stream().map(Pair::own).toList();
     }
 
-    /** Whether its key is or includes the id of the target's only owner. */
-    boolean isById() {
+    /**
+     * The part of its key that is the id of the target's only owner, through any chain of joins.
+     */
+    Optional<Pair> id() {
       List<Link> owners = target.listedLinks();
-      return listed
-          && owners.size() == 1
-          && owners.get(0) instanceof Direct owner
-          && pairs.stream().anyMatch(pair -> pair.other().equals(owner.column()));
+      if (!listed || owners.size() != 1) {
+        return Optional.empty();
+      }
+      Optional<Column> id =
+          owners.get(0) instanceof Via via
+              ? via.id().map(Pair::own)
+              : Optional.of(((Direct) owners.get(0)).column());
+      return id.flatMap(
+          column -> pairs.stream().filter(pair -> pair.other.equals(column)).findFirst());
+    }
+
+    boolean isById() {
+      return id().isPresent();
     }
 
     /** The target as rules read it. The empty one of {@link LooseRows} needs no view. */

@@ -51,10 +51,10 @@ final class Renames {
   Renames(Sql sql, int format) throws SQLException {
     this.sql = sql;
     fenced =
-        format < 3
+        format < 2
             ? List.of()
             : sql.list(
-                FENCED,
+                format == 2 ? Sql.resource("format-2-columns.sql") : FENCED,
                 row -> new Fenced(row.getInt(1), row.getLong(2), row.getInt(3), row.getString(4)));
   }
 

@@ -47,12 +47,14 @@ final class RuleChoice {
 
   private final Sql sql;
   private final List<Schema.Entry> earlier;
+  final NewParents newParents;
   private int lastId;
 
   /** The ids up to {@code lastId} are taken, by earlier tables or by their recorded keys. */
-  RuleChoice(Sql sql, List<Schema.Entry> earlier, int lastId) {
+  RuleChoice(Sql sql, List<Schema.Entry> earlier, int lastId) throws SQLException {
     this.sql = sql;
     this.earlier = underPresentNames(earlier);
+    newParents = new NewParents(sql, this.earlier);
     this.lastId = lastId;
   }
 
@@ -165,6 +167,7 @@ final class RuleChoice {
                 earlier.stream()
                     .filter(entry -> entry.isGone() && entry.rule().listed().name().equals(name))
                     .findFirst())
+        .or(() -> newParents.replacedBy(oid))
         .orElse(null);
   }
 

@@ -27,6 +27,20 @@ final class Subscriptions {
       "has yet to finish its first copy of %s, so rows may have come before their owners'; if that"
           + " does not pass, enable the subscription and look for its errors in the server's log";
 
+  /** The publisher's replica identity cannot be seen here, but a copied schema has the same. */
+  private static final String FOUND_BY_ALL_COLUMNS =
+      """
+      SELECT DISTINCT a.relation::text FROM cenotaph.attached a JOIN cenotaph.member m USING (id)
+      JOIN pg_class c ON c.oid = m.relation AND relkind = 'r' AND relreplident = 'f'
+      WHERE EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid IN (m.relation, m.root))
+        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)
+        AND a.relation::text NOT IN (TABLE cenotaph.accepted)""";
+
+  private static final String LOSES_UPDATES =
+      "loses updates and deletes, since its subscription finds a row by all its columns, and the"
+          + " fence has added one or clears those of shared rows; give it a primary key, or if its"
+          + " rows never change or stay equal to the publisher's, name it in \"accept\" and attach again";
+
   /** A first copy may have begun and ended since the last look. */
   private static final String BROUGHT_IN =
       """
@@ -40,14 +54,30 @@ final class Subscriptions {
   private Subscriptions() {}
 
   static List<StoreFault> faults(Sql sql) throws SQLException {
-    return sql.list(
-        COPYING,
-        row ->
-            Faults.of(
-                StoreFault.Kind.COPY,
-                row.getString(1),
-                STILL_COPYING.formatted(row.getString(2)),
-                true));
+    List<StoreFault> faults =
+        sql.list(
+            COPYING,
+            row ->
+                Faults.of(
+                    StoreFault.Kind.COPY,
+                    row.getString(1),
+                    STILL_COPYING.formatted(row.getString(2)),
+                    true));
+    List<String> keyless = sql.texts(FOUND_BY_ALL_COLUMNS);
+    if (!keyless.isEmpty() && Faults.ofTheFence(sql).isEmpty()) {
+      Schema schema = Schema.read(sql);
+      for (PersonalTable table : schema.tables) {
+        boolean widened =
+            table.rule.stamped()
+                || !table.rule.generations().isEmpty()
+                || !table.rule.loose().isEmpty();
+        if (keyless.contains(table.name) && (widened || SharedRows.canExist(schema, table))) {
+          // A fault of this kind holds back the clearing of shared rows too.
+          faults.add(Faults.of(StoreFault.Kind.COPY, table.name, LOSES_UPDATES, false));
+        }
+      }
+    }
+    return faults;
   }
 
   /** For the agent. Has every erasure verified again after a first copy, or an undated row. */

@@ -132,6 +132,7 @@ final class Surveyor {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNDATED_ROWS, table.getKey(), table.getValue(), false));
     }
+    survey.setStalledBy(sql.number(CatchUp.STALLED_BY));
     // This comes last, so that a survey which misses a mended fault sees its repair.
     return sql.one(
         "SELECT cenotaph.now_ms(), repaired_at_ms FROM cenotaph.state",
@@ -141,6 +142,7 @@ final class Surveyor {
   private Survey tablesAndFaults(Sql sql) throws SQLException {
     LeftBehind.followLostParts(sql);
     sql.run(ClearedRows.NOTE_KEYS);
+    sql.run(EnumLabels.NOTE);
     Subscriptions.follow(sql);
     Survey.Builder survey = Survey.newBuilder();
     Schema.entries(sql).stream()

@@ -15,8 +15,14 @@ import java.util.function.BiFunction;
 final class VacantKeys {
   private VacantKeys() {}
 
-  /** Statements for the judge of a joined row. A sweep ends such claims by itself. */
+  /**
+   * Statements for the judge of a joined row. A sweep ends such claims by itself, and an id is
+   * never vacant.
+   */
   static String beforeWrite(Schema schema, Link.Via link) {
+    if (link.isById()) {
+      return "";
+    }
     return forEachForm(
         schema,
         link,
@@ -24,7 +30,7 @@ final class VacantKeys {
             """
             PERFORM cenotaph_private.vacate(f, ARRAY[%s], ARRAY[%s], '%s')
             FROM (SELECT * FROM cenotaph.former_holder f WHERE f.hash = %s ORDER BY f.n DESC LIMIT 1) f
-            WHERE CASE WHEN f.kind = %s AND NOT cenotaph.sweeping() THEN NOT %s END;
+            WHERE CASE WHEN f.kind = %s AND NOT cenotaph.sweeping() THEN NOT %s AND NOT %s END;
             """
                 .formatted(
                     Quote.list(alike, each -> each.test(Announcements.name(each.link(), "k"))),
@@ -32,7 +38,8 @@ final class VacantKeys {
                     TableFunctions.questionName("used", link),
                     use.form().hash("NEW"),
                     Quote.text(use.form().kind()),
-                    FormerKeys.leadsToRows(alike)));
+                    FormerKeys.leadsToRows(alike),
+                    DeletedAccounts.had(link)));
   }
 
   static String functions(Schema schema, PersonalTable table) {

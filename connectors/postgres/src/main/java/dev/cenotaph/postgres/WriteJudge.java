@@ -411,8 +411,14 @@ final class WriteJudge {
         link.cutBy().isEmpty()
             ? "\" shared\""
             : "\" shared\" AND NOT \" waited\" AND %s AND %s".formatted(UPDATE, unchanged(link));
+    // A subscriber may have yet to get the row's live owner, or the owner to record its keys for.
+    String newlyKeyed =
+        "NOT (%s AND %s)".formatted(UPDATE, unchanged(link))
+            + (table.links.size() > 1 || !schema.linksTo(table).isEmpty()
+                ? " AND NOT cenotaph_private.replicating()"
+                : "");
     return """
-            IF NOT cenotaph_private.admit_joined('%s', jsonb_build_array(%s), ARRAY[%s], %s, %b) THEN
+            IF NOT cenotaph_private.admit_joined('%s', jsonb_build_array(%s), ARRAY[%s], %s, %s, %s) THEN
               %s
             END IF;
         """
@@ -421,7 +427,8 @@ final class WriteJudge {
             Quote.list(table.judgedColumns(), column -> column.in("NEW")),
             Quote.list(link.forms(), form -> form.hash("NEW")),
             excused,
-            link.isById(),
+            link.id().map(id -> id.type().text(id.own().in("NEW"))).orElse("NULL"),
+            newlyKeyed,
             drop(link));
   }
 

@@ -1,7 +1,7 @@
 -- A text that changes whenever anything does that faults.sql, leaks.sql, unclassified.sql or a repair reads.
 -- A catalogue row gets a new xmin when it is changed. VACUUM and ANALYZE write in place, and leave it.
 SELECT concat_ws(' ', count(*), sum(hashtextextended(xmin::text, 0)), current_setting('fsync'),
-  EXISTS (SELECT FROM pg_largeobject_metadata),
+  EXISTS (SELECT FROM pg_largeobject_metadata), (SELECT count(*) FROM cenotaph.unvouched WHERE NOT searched),
   (SELECT sum(hashtextextended(concat_ws(' ', oid, rolname, rolsuper, rolbypassrls, rolinherit), 0)) FROM pg_roles))
 FROM (
   -- Apps may make temporary tables all the time.
@@ -10,6 +10,7 @@ FROM (
     OR attname IN ('cenotaph_generation', 'cenotaph_since') OR attrelid IN (SELECT relation::oid FROM cenotaph.attached))
   UNION ALL SELECT xmin FROM pg_namespace
   UNION ALL SELECT xmin FROM pg_inherits
+  UNION ALL SELECT xmin FROM pg_enum
   UNION ALL SELECT xmin FROM pg_policy
   UNION ALL SELECT xmin FROM pg_trigger
   UNION ALL SELECT xmin FROM pg_event_trigger

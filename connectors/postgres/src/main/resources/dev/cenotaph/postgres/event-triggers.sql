@@ -110,6 +110,12 @@ BEGIN
   DROP EVENT TRIGGER IF EXISTS cenotaph_start;
   DROP EVENT TRIGGER IF EXISTS cenotaph_drop;
   DROP EVENT TRIGGER IF EXISTS cenotaph_path;
+  DROP EVENT TRIGGER IF EXISTS cenotaph_labels_start;
+  DROP EVENT TRIGGER IF EXISTS cenotaph_labels;
+  CREATE EVENT TRIGGER cenotaph_labels_start ON ddl_command_start WHEN TAG IN ('ALTER TYPE')
+  EXECUTE FUNCTION cenotaph_private.keep_labels();
+  CREATE EVENT TRIGGER cenotaph_labels ON ddl_command_end WHEN TAG IN ('ALTER TYPE')
+  EXECUTE FUNCTION cenotaph_private.keep_labels();
   CREATE EVENT TRIGGER cenotaph_path ON ddl_command_start WHEN TAG IN ('ALTER TABLE', 'DROP TABLE')
   EXECUTE FUNCTION cenotaph_private.note_path();
   CREATE EVENT TRIGGER cenotaph_drop ON sql_drop WHEN TAG IN ('DROP TABLE', 'DROP VIEW', 'DROP FUNCTION', 'DROP SCHEMA')
@@ -121,6 +127,8 @@ BEGIN
   WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER',
     'CREATE TABLE', 'CREATE SCHEMA', 'CREATE POLICY', 'CREATE RULE')
   EXECUTE FUNCTION cenotaph_private.follow_ddl();
+  ALTER EVENT TRIGGER cenotaph_labels_start ENABLE ALWAYS;
+  ALTER EVENT TRIGGER cenotaph_labels ENABLE ALWAYS;
   ALTER EVENT TRIGGER cenotaph_path ENABLE ALWAYS;
   ALTER EVENT TRIGGER cenotaph_drop ENABLE ALWAYS;
   ALTER EVENT TRIGGER cenotaph_start ENABLE ALWAYS;

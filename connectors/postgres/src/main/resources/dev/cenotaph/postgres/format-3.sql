@@ -51,6 +51,9 @@ ALTER TABLE cenotaph.left_behind ADD nulled boolean NOT NULL DEFAULT false;
 -- The subject and join columns that a foreign key may have set to null with no record of the owner.
 CREATE TABLE cenotaph.cleared (attached integer, name text, PRIMARY KEY (attached, name));
 
+-- The labels that the enums in keys have had. See enum-labels.sql.
+CREATE TABLE cenotaph.label (type regtype, label name, PRIMARY KEY (type, label));
+
 -- The search for rows under keys that have changed hands needs no fence, so it runs once.
 ALTER TABLE cenotaph.dating ADD searched boolean NOT NULL DEFAULT false;
 
@@ -75,8 +78,8 @@ CREATE TABLE cenotaph.erasure (
   PRIMARY KEY (subject, generation)
 );
 
--- The order in which agents copy keys and erasures to their own records. It is null for older rows, and for
--- those that came from such a record or that a subscriber noted.
+-- The order in which agents copy keys and erasures to their own records. It is 0 for those that came from such
+-- a record, and null for older rows and those that a subscriber noted.
 ALTER TABLE cenotaph.key ADD n bigint;
 ALTER TABLE cenotaph.key ALTER n SET DEFAULT nextval('cenotaph.key_order');
 ALTER TABLE cenotaph.erasure ADD n bigint DEFAULT nextval('cenotaph.key_order');
@@ -84,7 +87,14 @@ CREATE INDEX ON cenotaph.key (n) WHERE n IS NOT NULL AND kind LIKE 'key %';
 CREATE INDEX ON cenotaph.erasure (n) WHERE n IS NOT NULL;
 
 -- How much of each agent's record this copy of the database has, and the last n that the record has of it.
-CREATE TABLE cenotaph.recalled (file text PRIMARY KEY, through bigint NOT NULL, copied bigint NOT NULL DEFAULT 0);
+CREATE TABLE cenotaph.recalled (
+  file text PRIMARY KEY,
+  through bigint NOT NULL,
+  copied bigint NOT NULL DEFAULT 0,
+  -- How many rows the record has given back, and how many the other records had when it last copied those.
+  gave bigint NOT NULL DEFAULT 0,
+  others_gave bigint NOT NULL DEFAULT 0
+);
 
 -- The rules of every file that has been attached, each as a hash.
 CREATE TABLE cenotaph.description (digest text PRIMARY KEY, attached_at_ms bigint NOT NULL);

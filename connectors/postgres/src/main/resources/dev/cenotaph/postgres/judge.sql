@@ -355,13 +355,28 @@ BEGIN
   RETURN true;
 END $$;
 
+-- A row whose key leads to no owner is stale if the key is an erased subject's id, if its transaction has declared
+-- an old generation, or if an erased subject had the key before someone who has left it since.
+CREATE OR REPLACE FUNCTION cenotaph_private.admit_ownerless(id text, hashes bytea[]) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF id IS NOT NULL AND NOT cenotaph_private.admit(id, cenotaph_private.observed(id, 1, NULL, NULL)) THEN
+    RETURN false;
+  END IF;
+  RETURN NOT EXISTS (SELECT FROM (
+      SELECT key, value::bigint FROM jsonb_each_text(nullif(current_setting('cenotaph.declared', true), '')::jsonb)
+      UNION ALL SELECT subject, generation FROM cenotaph.key
+      WHERE hash = ANY (hashes) AND released AND id IS NULL AND NOT cenotaph_private.replicating() OFFSET 0) c (subject, generation)
+    WHERE NOT cenotaph_private.admit(subject, generation));
+END $$;
+
 DROP FUNCTION IF EXISTS cenotaph_private.admit_joined(text, jsonb, bytea, boolean);
 
 -- The same for a row that has its owners by a join. The question gives the best claim to the row:
 -- a live one if there is any. A dead one is excused if the row is a live owner's by another link.
 -- A join by the subject's id has the same key in every generation, recorded or not.
 CREATE OR REPLACE FUNCTION cenotaph_private.admit_joined(
-  question text, fields jsonb, hashes bytea[], excused boolean, by_id boolean)
+  question text, fields jsonb, hashes bytea[], excused boolean, id text, newly_keyed boolean)
 RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   open boolean := cenotaph.leased() OR cenotaph.sweeping();
@@ -388,7 +403,7 @@ BEGIN
       RETURN false;
     END IF;
     -- A key that its owner also had before an erasure does not say which generation is writing.
-    IF claim -> 'generation' > '1' AND (by_id OR reopened OR EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = ANY (hashes)
+    IF claim -> 'generation' > '1' AND (id IS NOT NULL OR reopened OR EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = ANY (hashes)
         AND k.subject = claim ->> 'subject' AND k.generation < (claim -> 'generation')::bigint)) THEN
       IF NOT cenotaph_private.admit(claim ->> 'subject',
           cenotaph_private.observed(claim ->> 'subject', (claim -> 'generation')::bigint, NULL, NULL)) THEN
@@ -397,6 +412,8 @@ BEGIN
     END IF;
     UPDATE cenotaph.key SET released = true WHERE hash = ANY (hashes) AND NOT released;
     RETURN true;
+  ELSIF claim IS NULL AND newly_keyed AND NOT excused THEN
+    RETURN cenotaph_private.admit_ownerless(id, hashes);
   END IF;
   RETURN excused OR cenotaph_private.admit_claim(claim);
 END $$;

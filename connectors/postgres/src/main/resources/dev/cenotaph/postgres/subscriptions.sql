@@ -25,6 +25,21 @@ BEGIN
     WHERE srsubstate IN ('i', 'd') AND id = ANY (tables));
 END $$;
 
+CREATE OR REPLACE FUNCTION cenotaph_private.doubt(id integer) RETURNS void LANGUAGE sql AS $$
+  INSERT INTO cenotaph.unvouched AS u VALUES (id, EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1))
+  ON CONFLICT (attached) DO UPDATE SET after_erasure = u.after_erasure OR excluded.after_erasure
+$$;
+
+-- It runs at the end of a copy, so that the agent's own note does not wait for this one.
+CREATE OR REPLACE FUNCTION cenotaph_private.note_copy() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF cenotaph_private.replicating() AND cenotaph_private.copying(ARRAY[TG_ARGV[0]::integer]) THEN
+    PERFORM cenotaph_private.doubt(TG_ARGV[0]::integer);
+  END IF;
+  RETURN NULL;
+END $$;
+
 -- A sweep waits for the subscriptions (CatchUp.java), so one that fails for want of a sweep must say
 -- whose. This holds that fence's position, because a sequence outlasts the error.
 CREATE UNLOGGED SEQUENCE IF NOT EXISTS cenotaph.stalled_by;

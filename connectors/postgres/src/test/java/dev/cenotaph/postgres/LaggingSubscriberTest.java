@@ -14,6 +14,11 @@ import org.junit.jupiter.api.Test;
 
 /** Changes that were committed on the publisher before an erasure, and arrive after it. */
 class LaggingSubscriberTest extends SubscribedBank {
+  private static final String GIFT_WITH_GENERATIONS =
+      """
+      ALTER TABLE gifts ADD cenotaph_generation bigint DEFAULT 1, ADD cenotaph_generation_receiver bigint DEFAULT 1;
+      INSERT INTO gifts VALUES ('cy', 'di', 'sent')""";
+
   @Test
   void aRowUnderAKeyThatAnErasedSubjectTookInAWaitingUpdateIsHidden() throws Exception {
     eraseBehind(
@@ -180,9 +185,47 @@ class LaggingSubscriberTest extends SubscribedBank {
   @Test
   void aWaitingUpdateFindsASharedRowByAllItsColumns() throws Exception {
     feed(
-        "CREATE TABLE gifts (sender text, receiver text, state text); ALTER TABLE gifts REPLICA IDENTITY FULL",
+        "CREATE TABLE gifts (sender text, receiver text, state text, id serial); ALTER TABLE gifts REPLICA IDENTITY FULL",
         "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
-    publish("INSERT INTO gifts VALUES ('cy', 'di', 'sent')");
+    publish(GIFT_WITH_GENERATIONS);
+
+    concealBehind("UPDATE gifts SET state = 'opened'");
+    assertThat(store.verifier().survey().getFaultsList().toString())
+        .contains("gifts", "primary key");
+    assertFails("40001", app, "SELECT sender FROM gifts");
+    server.sql("ALTER TABLE gifts ADD PRIMARY KEY (id)");
+    store.engine().conceal(Duration.ofMinutes(1));
+
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    sweepOnceCaughtUp("cy");
+    assertThat(sql(app, "SELECT concat(sender, state) FROM gifts")).containsExactly("opened");
+  }
+
+  @Test
+  void aColumnThatTheFenceAddsToSuchATableIsAFaultToo() throws Exception {
+    feed(
+        "CREATE TABLE hats (id int, who text, state text); ALTER TABLE hats REPLICA IDENTITY FULL",
+        "{\"name\": \"public.hats\", \"subject\": \"who\"}");
+    publish("INSERT INTO hats VALUES (1, 'di', 'sent'); UPDATE hats SET state = 'lost'");
+    assertThat(sql(app, "SELECT state FROM hats")).containsExactly("sent");
+    assertThat(store.verifier().survey().getFaultsList().toString())
+        .contains("hats", "primary key");
+
+    server.sql("ALTER TABLE hats ADD PRIMARY KEY (id)");
+    publish("UPDATE hats SET state = 'worn'");
+
+    assertThat(sql(app, "SELECT state FROM hats")).containsExactly("worn");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+  }
+
+  @Test
+  void evenIfOnlyThePublishersTableSaysSo() throws Exception {
+    feed(
+        "CREATE TABLE gifts (sender text, receiver text, state text)",
+        "{\"name\": \"public.gifts\", \"subject\": [\"sender\", \"receiver\"]}");
+    publish("ALTER TABLE gifts REPLICA IDENTITY FULL;" + GIFT_WITH_GENERATIONS);
+    publish("UPDATE gifts SET state = 'delivered'");
+    assertThat(sql(app, "SELECT state FROM gifts")).containsExactly("delivered");
 
     concealBehind("UPDATE gifts SET state = 'opened'");
     List<String> seen = sql(app, "SELECT state FROM gifts");

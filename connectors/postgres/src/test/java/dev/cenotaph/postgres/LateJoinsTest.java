@@ -41,7 +41,23 @@ class LateJoinsTest extends AttachedBank {
 
     Throwable refusal = catchThrowable(() -> sql(app, "INSERT INTO letters VALUES ('di')"));
 
-    expectedToFail("pg8-6", () -> assertThat(refusal).isNotNull());
+    assertThat(refusal).isNotNull();
+    assertThat(refusals()).containsExactly("di ERASED 2 1");
+  }
+
+  @Test
+  void soIsOneThatReachesAnIdThroughTwoJoins() throws Exception {
+    erase("di");
+    add(
+        "CREATE TABLE letters (sent_to text); CREATE TABLE stamps (paid_by text)",
+        LETTERS.formatted("id")
+            + """
+            , {"name": "public.stamps", "via": {"table": "public.letters", "on": {"paid_by": "sent_to"}}}""");
+    sql(app, "SELECT cenotaph.carry('cy', 3); INSERT INTO letters VALUES ('cy')");
+
+    assertFails("CE001", app, "INSERT INTO stamps VALUES ('cy')");
+    assertFails("CE001", app, "INSERT INTO stamps VALUES ('di')");
+    sql(app, "SELECT cenotaph.carry('cy', 3); INSERT INTO stamps VALUES ('cy'), ('a guest')");
   }
 
   @Test

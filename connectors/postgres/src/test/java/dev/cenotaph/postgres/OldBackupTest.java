@@ -163,7 +163,7 @@ class OldBackupTest extends AttachedBank {
     Throwable refusal =
         catchThrowable(() -> sql(app, "INSERT INTO letters VALUES ('name of cy', 'late')"));
 
-    expectedToFail("conn6-3", () -> assertThat(refusal).isNotNull());
+    assertThat(refusal).isNotNull();
   }
 
   @Test

@@ -148,7 +148,8 @@ class SubscriberTest extends SubscribedBank {
 
     List<String> seen = sql(app, "SELECT email FROM letters");
 
-    expectedToFail("pg8-4", () -> assertThat(seen).doesNotContain("left"));
+    assertThat(seen).doesNotContain("left");
+    assertThat(faults()).singleElement().asString().contains("letters", "after an erasure");
   }
 
   @Test

@@ -62,6 +62,7 @@ public final class Saga {
   private long incarnation;
   private boolean halted;
   private long takenAt;
+  private long stalledBy;
   private boolean beganEmpty;
 
   /**
@@ -266,7 +267,9 @@ public final class Saga {
   /** Gives each idle lane whatever is due. */
   public void advance(Directives directives) {
     loop.checkOnLoop();
-    if (tools.budget().obey(directives, quarantined())) {
+    long stalledBefore = stalledBy;
+    stalledBy = tools.surveyor().stalledBy();
+    if (tools.budget().obey(directives, quarantined()) || stalledBy != stalledBefore) {
       exceptions.hurry();
     }
     inspections.obey(directives);

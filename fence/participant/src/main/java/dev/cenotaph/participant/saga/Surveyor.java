@@ -78,6 +78,11 @@ public final class Surveyor {
     return survey;
   }
 
+  /** By the last survey. */
+  long stalledBy() {
+    return last.getStalledBy();
+  }
+
   /** The same scan, but no pass goes on or ends while a fault stands. */
   public RowScan guard(RowScan scan) {
     return new RowScan() {

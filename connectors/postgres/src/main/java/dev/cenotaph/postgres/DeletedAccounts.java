@@ -1,0 +1,72 @@
+package dev.cenotaph.postgres;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * An app often deletes an account and then asks for its erasure. The subject has not given up the
+ * keys that went with it, so the erasure records them though they lead to no row. An account is a
+ * row of a table whose only link is a unique subject column.
+ */
+final class DeletedAccounts {
+  private static final String IS_UNIQUE =
+      """
+      SELECT EXISTS (SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
+        WHERE indrelid = ?::bigint AND attname = ? AND indisunique AND indnkeyatts = 1 AND indpred IS NULL)""";
+
+  private DeletedAccounts() {}
+
+  /** That the entry {@code f} of {@code cenotaph.former} is such a key of an erased subject. */
+  static String had(Link.Via link) {
+    return link.listed() ? link.target().object("deleted") + "(f.subject, f.generation)" : "false";
+  }
+
+  static String functions(Sql sql, Schema schema) throws SQLException {
+    List<Link.Direct> accounts = new ArrayList<>();
+    for (PersonalTable table : schema.tables) {
+      if (table.links.size() == 1
+          && table.links.get(0) instanceof Link.Direct link
+          && sql.holds(IS_UNIQUE, table.oid, link.column().name())) {
+        accounts.add(link);
+      }
+    }
+    return Quote.join(
+        schema.tables.stream().filter(table -> !schema.linksTo(table).isEmpty()).toList(),
+        "",
+        table -> function(table, accounts));
+  }
+
+  /** The subject has no account, and no row through which the target's rows could be theirs. */
+  private static String function(PersonalTable target, List<Link.Direct> accounts) {
+    List<Link.Direct> emptied = new ArrayList<>(roots(target).toList());
+    if (Collections.disjoint(emptied, accounts)) {
+      emptied.addAll(accounts);
+    }
+    return TableFunctions.function(
+        target.object("deleted") + "(text, bigint) RETURNS boolean",
+        "SET jit = off",
+        """
+        BEGIN
+          RETURN %b AND cenotaph.generation($1) > $2 AND NOT %s;
+        EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+          RETURN false;
+        END"""
+            .formatted(!accounts.isEmpty(), Quote.any(emptied, DeletedAccounts::hasRow)));
+  }
+
+  private static String hasRow(Link.Direct link) {
+    return """
+        EXISTS (SELECT FROM cenotaph_private.as_target($1 COLLATE "default", $2) w, %s t WHERE %s AND %s = $2)"""
+        .formatted(
+            link.table().name, OwnedRows.sameValue(link, "t"), new Claims().generation(link, "t"));
+  }
+
+  private static Stream<Link.Direct> roots(PersonalTable table) {
+    return Stream.concat(
+        table.directLinks().stream(),
+        table.viaLinks().stream().filter(Link::listed).flatMap(link -> roots(link.target())));
+  }
+}
