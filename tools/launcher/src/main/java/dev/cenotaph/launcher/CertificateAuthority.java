@@ -24,6 +24,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -34,6 +35,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 
 /** A cluster's own certificate authority, as PEM text. Every key is ECDSA on P-256. */
 record CertificateAuthority(String certificatePem, String keyPem) {
@@ -84,6 +86,23 @@ record CertificateAuthority(String certificatePem, String keyPem) {
       return new Tls(certificatePem, sign(certificate, signer), privatePem(keys));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot certify " + node + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Whether both parts can be read, and what the key signs is trusted under the certificate. */
+  boolean works() {
+    try {
+      X509CertificateHolder own = (X509CertificateHolder) parse(certificatePem);
+      X509CertificateHolder trial =
+          (X509CertificateHolder) parse(certify("trial", "localhost").certificatePem());
+      return trial.isSignatureValid(new JcaContentVerifierProviderBuilder().build(own));
+    } catch (IOException
+        | GeneralSecurityException
+        | OperatorCreationException
+        | CertException
+        | RuntimeException unreadable) {
+      // The parser answers bad text with null, another type, or any of several exceptions.
+      return false;
     }
   }
 

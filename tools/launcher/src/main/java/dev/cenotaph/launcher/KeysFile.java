@@ -24,6 +24,11 @@ record KeysFile(
   KeysFile {
     Formats.check(format, FORMAT);
     checkArgument(ca != null && nodeTokens != null, "it needs \"ca\" and \"node_tokens\"");
+    checkArgument(ca.works(), "\"ca\" needs a \"certificate_pem\" and its own \"key_pem\"");
+    nodeTokens.forEach(
+        (node, token) ->
+            checkArgument(token != null && token.matches("[!-~]+"), "%s has no valid token", node));
+    checkArgument(sealKey == null || !sealKey.isEmpty(), "\"seal_key\" cannot be empty");
   }
 
   static Path in(Path dir) {

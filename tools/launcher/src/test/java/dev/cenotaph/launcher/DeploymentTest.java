@@ -3,7 +3,10 @@ package dev.cenotaph.launcher;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -16,11 +19,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files that init writes. Nothing is started, so the addresses are never called. */
@@ -134,6 +140,38 @@ class DeploymentTest {
     NodeConfig after = config("a.example", "authority-0");
     assertThat(after.token()).isNotEqualTo(before.token());
     assertThat(after.sealKey()).isNotNull().isEqualTo(before.sealKey());
+  }
+
+  static Stream<Arguments> edits() throws IOException {
+    CertificateAuthority other = CertificateAuthority.create("other");
+    return Stream.of(
+        argumentSet("empty ca", "", "ca", Map.of()),
+        argumentSet("no PEM", "/ca", "certificate_pem", "text"),
+        argumentSet("bad base64", "/ca", "key_pem", other.keyPem().replace('M', '!')),
+        argumentSet("swapped parts", "/ca", "key_pem", other.certificatePem()),
+        argumentSet("another's key", "/ca", "key_pem", other.keyPem()),
+        argumentSet("null token", "/node_tokens", "ledger-0", null),
+        argumentSet("empty token", "/node_tokens", "ledger-0", ""),
+        argumentSet("empty seal key", "", "seal_key", ""));
+  }
+
+  @ParameterizedTest
+  @MethodSource("edits")
+  void aBadlyEditedKeysFileCountsAsDamaged(String parent, String field, Object value)
+      throws IOException {
+    init(TOPOLOGY, false);
+    NodeConfig before = config("a.example", "authority-0");
+    JsonNode keys = Json.read(KeysFile.in(dir), JsonNode.class);
+    ((ObjectNode) keys.at(parent)).putPOJO(field, value);
+    Json.MAPPER.writeValue(KeysFile.in(dir).toFile(), keys);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> init(TOPOLOGY, false))
+        .withMessageContainingAll("keys.json", field, "--new-keys");
+    assertThat(config("a.example", "authority-0")).isEqualTo(before);
+    init(TOPOLOGY, true);
+
+    assertThat(config("a.example", "authority-0").sealKey()).isEqualTo(before.sealKey());
   }
 
   @Test
