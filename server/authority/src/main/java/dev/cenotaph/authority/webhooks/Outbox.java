@@ -101,7 +101,7 @@ final class Outbox {
     offer(Feed.ACKNOWLEDGED, fences, catalog.entries(fences).stream().map(Outbox::acknowledged));
     long nextTurn = offerCompleted(told, turn, share.apply(Feed.COMPLETED));
     if (owed(Feed.REVERSALS).isEmpty()) {
-      reversals.next(catalog, done).ifPresent(passed::setReversal);
+      reversals.next(view, done).ifPresent(passed::setReversal);
     } else if (!due.apply(Feed.REVERSALS).isEmpty()) {
       messages.add(Reversals.message(done.getReversal()));
     }

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.webhooks;
 
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Reversal;
 import dev.cenotaph.core.Positions;
@@ -17,6 +18,12 @@ import java.util.function.Predicate;
 final class Reversals {
   private static final int ERASURES_PER_MESSAGE = 1000;
 
+  /**
+   * The sequence counts these, because old disks take a message's number back and not the time. It
+   * adds the era, whose leap at each recovery outweighs a clock that is three centuries behind.
+   */
+  private static final long SEQUENCE_TICK_MS = 10;
+
   /** Where the next search goes on. Searches take turns over a longer backlog. */
   private volatile long after;
 
@@ -26,15 +33,15 @@ final class Reversals {
         reversal.getToPartial() ? "erasures.partial_again" : "erasures.complete_again",
         reversal.getAtMs(),
         Map.of(
-            // A restore of the authority takes the number back, and not the time.
             "sequence",
-            reversal.getAtMs(),
+            reversal.getEra() + reversal.getAtMs() / SEQUENCE_TICK_MS,
             "erasure_ids",
             Positions.from(reversal.getErasures()).stream().mapToObj(Long::toString).toList()));
   }
 
   /** The reversal that follows the last, which the endpoint has accepted. */
-  Optional<Reversal> next(Catalog catalog, Deliveries done) {
+  Optional<Reversal> next(View view, Deliveries done) {
+    Catalog catalog = view.catalog();
     Positions partial = Positions.from(done.getReversal().getPartial());
     Positions unsettled = catalog.unsettled();
     Positions settled = partial.minus(unsettled).lowest(ERASURES_PER_MESSAGE);
@@ -54,7 +61,10 @@ final class Reversals {
     return Optional.of(
         Reversal.newBuilder()
             .setNumber(done.getReversal().getNumber() + 1)
-            .setAtMs(Math.max(System.currentTimeMillis(), done.getReversal().getAtMs() + 1))
+            .setAtMs(
+                Math.max(
+                    System.currentTimeMillis(), done.getReversal().getAtMs() + SEQUENCE_TICK_MS))
+            .setEra(view.controls().saved().getRecoveredIn())
             .setToPartial(toPartial)
             .setErasures((toPartial ? turned : back).toMessage())
             .setPartial((toPartial ? partial.plus(turned) : partial.minus(back)).toMessage())

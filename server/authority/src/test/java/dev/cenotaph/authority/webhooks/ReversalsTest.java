@@ -3,9 +3,12 @@ package dev.cenotaph.authority.webhooks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.FenceMachine;
+import dev.cenotaph.authority.state.FenceState;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Deliveries;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Reversal;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,18 +30,32 @@ class ReversalsTest {
 
     try (FenceMachine restored = new FenceMachine(folder, "test")) {
       restored.reset();
+      // The least that a recovery can give, which is on a clock at 1970.
+      Change.Builder recovery =
+          Change.newBuilder().setRecover(Recover.newBuilder().setRevision(1L << 40));
+      restored.apply(
+          1,
+          Command.newBuilder()
+              .setFormat(FenceState.FORMAT)
+              .addChanges(recovery)
+              .build()
+              .toByteString());
       Reversal next =
           restored
-              .read(view -> new Reversals().next(view.catalog(), backedUp.build()).orElseThrow())
+              .read(view -> new Reversals().next(view, backedUp.build()).orElseThrow())
               .orElseThrow();
-      long sequence = sequence(next.getNumber(), next.getAtMs());
+      long sequence = sequence(next);
 
-      KnownBug.expectedToFail("webhooks-and-lists", () -> assertThat(sequence).isGreaterThan(last));
+      assertThat(sequence).isGreaterThan(last);
+      assertThat(sequence(next.toBuilder().setAtMs(0).build())).isGreaterThan(last);
     }
   }
 
   private static long sequence(long number, long atMs) {
-    Reversal reversal = Reversal.newBuilder().setNumber(number).setAtMs(atMs).build();
+    return sequence(Reversal.newBuilder().setNumber(number).setAtMs(atMs).build());
+  }
+
+  private static long sequence(Reversal reversal) {
     return (Long) Reversals.message(reversal).data().get("sequence");
   }
 }
