@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.http.Bodies;
@@ -106,15 +107,18 @@ final class TokenRoutes {
     List<String> known = stores.names();
     limit.forEach(store -> checkArgument(known.contains(store), "No store is named %s", store));
 
-    // The text is made again for a repeat of the call, from the first sending's salt.
+    // The text is made again for a repeat of the call, from the first sending's salt. It also
+    // takes the call's key, which no file holds, and which is random if the caller gave none.
+    Requester caller = Calls.caller(context);
     String creator = Objects.requireNonNull(context.header(Header.AUTHORIZATION));
     String salt = Grant.newToken();
     Token.Builder token =
-        Grant.of(name, role, Grant.derivedToken(creator, salt)).toMessage().toBuilder()
+        Grant.of(name, role, Grant.derivedToken(creator, salt + caller.key()))
+            .toMessage()
+            .toBuilder()
             .addAllStores(new TreeSet<>(limit));
-    String firstSalt =
-        Calls.await(controls.createToken(change(token).setSalt(salt), Calls.caller(context)));
-    String secret = Grant.derivedToken(creator, firstSalt);
+    String firstSalt = Calls.await(controls.createToken(change(token).setSalt(salt), caller));
+    String secret = Grant.derivedToken(creator, firstSalt + caller.key());
     Token created = find(name);
     if (!created.getSha256().equals(Grant.of(name, role, secret).tokenSha256())) {
       throw new Problem(

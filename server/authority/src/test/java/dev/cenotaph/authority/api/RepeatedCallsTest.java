@@ -210,6 +210,22 @@ class RepeatedCallsTest extends ApiTest {
       throws Exception {
     String created =
         api.post("/v1/tokens", "{'name': 'dpo', 'role': 'operator'}").json().get("token").asText();
+
+    List<String> derived = derivedAfterRevoking(files, "");
+
+    assertThat(derived).isNotEmpty().doesNotContain(created);
+  }
+
+  @Test
+  void norDoTheyIfTheCallsKeyIsGuessed(@TempDir Path files) throws Exception {
+    String answer = keyed("/v1/tokens", "1", "{\"name\": \"dpo\", \"role\": \"operator\"}");
+
+    List<String> derived = derivedAfterRevoking(files, "1");
+
+    KnownBug.expectedToFail("core2-3", () -> assertThat(derived).noneMatch(answer::contains));
+  }
+
+  private List<String> derivedAfterRevoking(Path files, String key) throws Exception {
     assertThat(api.post("/v1/tokens/the-OPERATOR/revoke", "").status()).isEqualTo(200);
     api.fences.snapshot(files);
 
@@ -219,11 +235,11 @@ class RepeatedCallsTest extends ApiTest {
       for (entry.seekToFirst(); entry.isValid(); entry.next()) {
         SALT.matcher(new String(entry.value(), US_ASCII))
             .results()
-            .forEach(salt -> derived.add(Grant.derivedToken("Bearer OPERATOR", salt.group(1))));
+            .forEach(
+                salt -> derived.add(Grant.derivedToken("Bearer OPERATOR", salt.group(1) + key)));
       }
     }
-
-    KnownBug.expectedToFail("core2-3", () -> assertThat(derived).doesNotContain(created));
+    return derived;
   }
 
   private void eraseAndReopen(String reopenedBy) throws Exception {
