@@ -1,9 +1,15 @@
 package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.KnownDisks;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.KnownDisk;
+import java.util.List;
 
-/** The last pause and limit that a copy has heard of, for a recovery of the authority. */
+/**
+ * The last pause and limit that a copy has heard of, and its store's disks, for a recovery of the
+ * authority.
+ */
 final class OrderMemory {
   static final Remembered.Kind<Directives> KIND =
       new Remembered.Kind<>("orders", 1, Directives.parser());
@@ -24,6 +30,8 @@ final class OrderMemory {
   void heard(Directives now) {
     Directives old = orders.get();
     if (now.getVersion() > old.getVersion()) {
+      // An authority on old disks must not make the copy forget any.
+      List<KnownDisk> disks = KnownDisks.union(old.getDisksList(), now.getDisksList());
       orders.set(
           Directives.newBuilder()
               .setVersion(now.getVersion())
@@ -31,8 +39,10 @@ final class OrderMemory {
               .setRowsPerS(now.getRowsPerS())
               .setPauseChangedAtMs(now.getPauseChangedAtMs())
               .setLimitChangedAtMs(now.getLimitChangedAtMs())
+              .addAllDisks(disks)
               .build(),
-          now.getPaused() != old.getPaused()
+          !disks.equals(old.getDisksList())
+              || now.getPaused() != old.getPaused()
               || now.getRowsPerS() != old.getRowsPerS()
               || now.getPauseChangedAtMs() != old.getPauseChangedAtMs()
               || now.getLimitChangedAtMs() != old.getLimitChangedAtMs());

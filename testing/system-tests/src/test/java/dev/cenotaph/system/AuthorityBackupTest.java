@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
 import java.io.ByteArrayInputStream;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,32 @@ class AuthorityBackupTest extends RecoveryFixture {
     JsonNode stores = cluster.awaitComplete(id).get("stores");
     has(stores.get("copy"), "lapses", "1");
     has(stores.get("ledger"), "lapses", "0");
+  }
+
+  @Test
+  void aCertificateStillNamesADiskThatCameAndWentAfterTheBackup() throws IOException {
+    String backup = backup();
+    for (int disk = 0; disk < 2; disk++) {
+      cluster.wipe(COPY);
+      FileTrees.delete(cluster.layout.folder(COPY).log());
+      FileTrees.delete(cluster.layout.folder(COPY).auditSpool());
+      cluster.restart(COPY);
+      cluster.awaitCount(COPY, "ann", 1);
+    }
+    String id = cluster.erase("ann");
+    List<String> disks =
+        cluster.awaitComplete(id).get("written_off_disks").findValuesAsText("disk_id");
+    assertThat(disks).hasSize(2);
+    wipeAuthority();
+    cluster.processes.stop(COPY);
+    cluster.node(COPY).start();
+    awaitListening(COPY);
+
+    run(0, "restore", "authority-0", "--from", backup);
+
+    cluster.awaitComplete(id);
+    JsonNode certificate = cluster.look("/v1/erasures/" + id + "/certificate").expect(200).json();
+    assertThat(certificate.get("written_off_disks").findValuesAsText("disk_id")).isEqualTo(disks);
   }
 
   @Test

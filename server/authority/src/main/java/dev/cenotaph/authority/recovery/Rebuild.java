@@ -150,13 +150,15 @@ final class Rebuild {
     doubts.reopenedInDoubt(state).forEach((subject, asked) -> erase(subject, asked, holds));
     Map<String, Intent> spared = doubts.settle(deferred.keySet());
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
+    SurvivingOrders orders = new SurvivingOrders(state, forks, histories.stores(), notes);
+    recover.addAllKnownDisks(orders.disks());
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
     holds.salvage();
     deferred.keySet().removeAll(spared.keySet());
     deferred.forEach(holds::defer);
     Maps.filterKeys(spared, subject -> !state.view().subject(subject).getErased())
         .forEach(holds::spare);
-    new SurvivingOrders(state, forks, histories.stores(), notes).repeat();
+    orders.repeat();
     return longest;
   }
 

@@ -10,13 +10,17 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.protocol.KnownDisks;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.KnownDisk;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +45,30 @@ record SurvivingOrders(
     retire();
     Map<Target, Order> latest = steerSweeps();
     state.view().storesInService().forEach(store -> askNodes(store, latest));
+  }
+
+  /** The disks that other histories and each store's own nodes know of, and the state may lack. */
+  List<KnownDisk> disks() {
+    List<KnownDisk> disks = new ArrayList<>();
+    for (String store : state.view().storesInService()) {
+      disks.addAll(
+          Stream.concat(forks.stream().map(fork -> directives(fork.view(), store)), heardBy(store))
+              .map(Directives::getDisksList)
+              .reduce(List.of(), KnownDisks::union)
+              .stream()
+              .filter(
+                  disk ->
+                      disk.getId() != 0
+                          && disk.getNode().matches(Pattern.quote(store) + "-[0-9]{1,9}"))
+              .toList());
+    }
+    return disks;
+  }
+
+  private Stream<Directives> heardBy(String store) {
+    return nodes.stream()
+        .filter(node -> StoreSpec.storeOfNode(node.name()).equals(store))
+        .map(Chain::orders);
   }
 
   /** A node is believed only about its own store, whose sweeps it could hold up anyway. */
@@ -81,9 +109,7 @@ record SurvivingOrders(
             .map(image -> directives(image.asLoaded(), store))
             .mapToLong(changedAtMs)
             .reduce(latest.containsKey(target) ? latest.get(target).atMs : 0, Math::max);
-    return nodes.stream()
-        .filter(node -> StoreSpec.storeOfNode(node.name()).equals(store))
-        .map(Chain::orders)
+    return heardBy(store)
         .filter(heard -> changedAtMs.applyAsLong(heard) > latestOnDisk)
         .max(comparingLong(changedAtMs));
   }

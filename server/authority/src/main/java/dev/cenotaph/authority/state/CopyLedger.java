@@ -11,6 +11,8 @@ import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.WriteOff;
 import dev.cenotaph.authority.state.v1.WrittenOff;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.KnownDisks;
+import dev.cenotaph.protocol.v1.KnownDisk;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -31,9 +33,14 @@ record CopyLedger(
     NodeLedger nodes,
     CustodyLedger custody,
     ControlLedger controls,
+    DirectiveLedger orders,
     Function<Intent, Stamp> stamps) {
   private static final String REPLACED = "The node started on another disk";
   private static final String RETURNED = "The disk came back after it was written off";
+  private static final String FORGOTTEN = "The disk joined in records that a recovery lacked";
+
+  /** Older commands must replay to the directives that they first gave. */
+  private static final int FIRST_FORMAT_TO_LIST_DISKS = 3;
 
   /** Registers a copy in each of these places that has none. */
   Registration add(StoreCopies copies, List<Place> places, Intent intent) {
@@ -88,11 +95,16 @@ record CopyLedger(
     members.stream()
         .filter(member -> !member.writtenOff())
         .forEach(member -> writeOff(copies, member, off, store));
-    return store.build();
+    Registration after = store.build();
+    for (Member member : members) {
+      after = writeOffForgotten(after, member.id(), intent.getAtMs());
+    }
+    return after;
   }
 
   /** Takes in what a start says of its disks, before the start itself is applied. */
-  Registration started(StoreCopies copies, Member member, StartRequest request, long atMs) {
+  Registration started(
+      StoreCopies copies, Member member, StartRequest request, long atMs, int format) {
     Intent intent = Intent.newBuilder().setBy(member.name()).setAtMs(atMs).build();
     NodeState node = nodes.get(member);
     long diskId = request.getDiskId();
@@ -107,9 +119,56 @@ record CopyLedger(
         }
       }
     }
+    if (diskId != 0 && format >= FIRST_FORMAT_TO_LIST_DISKS) {
+      store = writeOffForgotten(store, member.id(), atMs);
+      // In a store with more copies than fit, a restart must not push a new disk out.
+      if (diskId != node.disk().id() || orders.disks(store.getStore()).size() < KnownDisks.MOST) {
+        orders.addDisk(
+            KnownDisk.newBuilder()
+                .setNode(member.name())
+                .setShard(member.shard())
+                .setId(diskId)
+                .build());
+      }
+    }
     return request.getWipedDiskId() == 0
         ? store
         : wiped(new StoreCopies(store), member, request.getWipedDiskId(), intent);
+  }
+
+  /**
+   * Adds a written-off copy for each disk that a recovery heard of in a place, and that the
+   * registry lacks. That waits for the place's next start or write-off, since until then any may be
+   * in use. Nothing is known of what such a disk confirmed or purged.
+   */
+  private Registration writeOffForgotten(Registration store, CopyId place, long atMs) {
+    for (KnownDisk disk : orders.disks(store.getStore())) {
+      if (place.equals(new CopyId(disk.getNode(), disk.getShard()))) {
+        store = writeOffIfUnknown(new StoreCopies(store), place, disk.getId(), atMs);
+      }
+    }
+    return store;
+  }
+
+  private Registration writeOffIfUnknown(StoreCopies copies, CopyId place, long diskId, long atMs) {
+    List<Member> known =
+        copies.all(place.shard()).stream().filter(member -> member.id().equals(place)).toList();
+    if (known.stream().anyMatch(member -> nodes.get(member).disk().id() == diskId)) {
+      return copies.store();
+    }
+    Member present = known.get(known.size() - 1);
+    Intent intent = Intent.newBuilder().setBy(Act.UNKNOWN_AUTHOR).setAtMs(atMs).build();
+    Stamp stamp = stamps.apply(intent);
+    Copy copy =
+        late(copies, present.copy().getPlace(), NodeState.NEW, stamp).toBuilder()
+            .setWrittenOff(WrittenOff.newBuilder().setStamp(stamp).setReason(FORGOTTEN))
+            .build();
+    Member gone = new Member(copies.store(), copy);
+    NodeState node = nodes.get(gone);
+    nodes.set(gone, node.on(node.disk().record().toBuilder().setId(diskId)));
+    controls.events().add(event("disk_written_off", gone, intent).putDetails("reason", FORGOTTEN));
+    // The last copy in a place holds it.
+    return copies.store().toBuilder().addCopies(copies.all().indexOf(present), copy).build();
   }
 
   /** Whether a sole copy's first known disk may stand in for one that only a lost state knew. */

@@ -1,7 +1,9 @@
 package dev.cenotaph.authority.state;
 
 import com.google.common.collect.ImmutableSortedMap;
+import dev.cenotaph.protocol.KnownDisks;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.KnownDisk;
 import dev.cenotaph.protocol.v1.RecheckOrder;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,16 @@ final class DirectiveLedger {
         store,
         byStore.getOrDefault(store, Directives.getDefaultInstance()).toBuilder()
             .setVersion(version));
+  }
+
+  List<KnownDisk> disks(String store) {
+    return byStore.getOrDefault(store, Directives.getDefaultInstance()).getDisksList();
+  }
+
+  void addDisk(KnownDisk disk) {
+    String store = Registry.storeOf(disk.getNode());
+    List<KnownDisk> all = KnownDisks.union(disks(store), List.of(disk));
+    change(store, directives -> directives.clearDisks().addAllDisks(all));
   }
 
   /** Replaces any earlier order for the same erasure, whose caller the new answer serves too. */

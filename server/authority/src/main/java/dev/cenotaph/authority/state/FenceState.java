@@ -96,7 +96,7 @@ public final class FenceState {
     calls = new CallLedger(log, controls, () -> ++revision);
     inspections = new InspectionLedger(records, log, orders, controls);
     nodes = new NodeLedger(summary, log, records, custody, inspections, controls.alerts());
-    copies = new CopyLedger(nodes, custody, controls, this::stamp);
+    copies = new CopyLedger(nodes, custody, controls, orders, this::stamp);
     shards = new ShardLedger(summary.getShardsMap());
     shards.follow(registry, epoch);
     view = newView();
@@ -127,12 +127,13 @@ public final class FenceState {
   /** Takes an encoded {@link Command}, and gives an encoded {@link Answer}. */
   public ByteString apply(ByteString encoded) {
     Command command = Io.call(() -> Command.parseFrom(encoded));
-    checkFormat("command", command.getFormat());
+    int format = command.getFormat();
+    checkFormat("command", format);
     List<Outcome.Builder> outcomes = new ArrayList<>();
     for (Change change : command.getChangesList()) {
       long atMs = change.getAgreedAtMs() == 0 ? command.getAtMs() : change.getAgreedAtMs();
       Intent intent = Intent.newBuilder().setBy(change.getBy()).setAtMs(atMs).build();
-      outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent)));
+      outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent, format)));
       shards.follow(registry, epoch);
     }
     long mark = controls.mark(command.getMarkId());
@@ -145,14 +146,14 @@ public final class FenceState {
     return answer.build().toByteString();
   }
 
-  private Outcome.Builder apply(Change change, Intent intent) {
+  private Outcome.Builder apply(Change change, Intent intent, int format) {
     return switch (change.getKindCase()) {
       case ERASE ->
           controls.holds().unconfirmed()
               ? conflict(controls.holds().whyUnconfirmed())
               : new EraseJudge(log, controls.holds(), change, intent).finish(this::append);
       case REOPEN -> reopen(change.getReopen(), change.getAwaitsLateStores(), intent);
-      case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent.getAtMs()));
+      case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent, format));
       case RECEIPT ->
           Outcome.newBuilder()
               .setConfirmed(
@@ -215,7 +216,8 @@ public final class FenceState {
     controls.appended(fences, intent);
   }
 
-  private StartReply.Builder start(StartRequest request, long atMs) {
+  private StartReply.Builder start(StartRequest request, Intent intent, int format) {
+    long atMs = intent.getAtMs();
     Member member = registry.member(CopyId.of(request));
     if (member == null || member.store().hasRetired()) {
       return StartReply.newBuilder().setHead(log.head()).setStanding(Standing.UNREGISTERED);
@@ -226,7 +228,8 @@ public final class FenceState {
           .setShards(member.store().getShards());
     }
     if (nodes.accepts(member, request)) {
-      Registration store = copies.started(registry.copiesOf(member.store()), member, request, atMs);
+      Registration store =
+          copies.started(registry.copiesOf(member.store()), member, request, atMs, format);
       if (!store.equals(member.store())) {
         registry = registry.with(store);
         member = Objects.requireNonNull(registry.member(member.id()));
@@ -389,6 +392,7 @@ public final class FenceState {
   private Outcome.Builder recover(Recover recover, Intent intent) {
     revision = recover.getRevision();
     rechecks = revision;
+    recover.getKnownDisksList().forEach(orders::addDisk);
     registry.stores().forEach(store -> orders.leap(store.getStore(), revision));
     epoch = new RecoveryEpoch(stamp(intent));
     controls.recovered(recover);

@@ -4,37 +4,14 @@ import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.View;
-import dev.cenotaph.authority.state.v1.Change;
-import dev.cenotaph.protocol.v1.StartRequest;
-import dev.cenotaph.protocol.v1.WrittenOffDisk;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The right behaviour, where the README's known issues say that a recovery lacks it. */
 class RecoveryGapsTest {
   @TempDir Path dir;
-
-  @Test
-  void aDiskThatCameAndWentAfterTheBackupIsNamed() throws IOException {
-    try (Timeline now = new Timeline(dir);
-        Survivors found = new Survivors(dir)) {
-      now.register("ledger");
-      now.apply(startOn(101, now.view()));
-      Timeline old = now.copy();
-      now.apply(startOn(102, now.view())).erase("ann");
-      now.apply(startOn(103, now.view()));
-      assertThat(namedDisks(now.view())).contains(102L);
-
-      Image recovered = found.backup(old).store("ledger-0", now).recover().state();
-      recovered.apply(startOn(103, recovered.view()));
-      List<Long> named = namedDisks(recovered.view());
-
-      expectedToFail("known-7", () -> assertThat(named).contains(102L));
-    }
-  }
 
   @Test
   void anErasureThatFollowsASparedOneKeepsItsId() throws IOException {
@@ -48,21 +25,5 @@ class RecoveryGapsTest {
 
       expectedToFail("recovery-limits", () -> assertThat(id).isEqualTo(2));
     }
-  }
-
-  private static Change.Builder startOn(long disk, View view) {
-    return Change.newBuilder()
-        .setStart(
-            StartRequest.newBuilder()
-                .setNode("ledger-0")
-                .setBootId(disk)
-                .setDiskId(disk)
-                .setReplaces(view.stores().get(0).nodes().get(0).incarnation()));
-  }
-
-  private static List<Long> namedDisks(View view) {
-    return view.erasure(1).orElseThrow().getWrittenOffDisksList().stream()
-        .map(WrittenOffDisk::getDiskId)
-        .toList();
   }
 }

@@ -1,0 +1,106 @@
+package dev.cenotaph.authority.recovery;
+
+import static dev.cenotaph.core.KnownBug.expectedToFail;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.WrittenOffDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Disks that joined in commands which a recovery lacks. */
+class ForgottenDisksTest {
+  @TempDir Path dir;
+
+  @Test
+  void aDiskThatCameAndWentAfterTheBackupIsNamed() throws IOException {
+    try (Timeline now = new Timeline(dir);
+        Survivors found = new Survivors(dir)) {
+      now.register("ledger");
+      now.apply(startOn(101, now.view()));
+      Timeline old = now.copy();
+      now.apply(startOn(102, now.view())).erase("ann");
+      now.apply(startOn(103, now.view()));
+      assertThat(namedDisks(now.view())).contains(102L);
+
+      Image recovered = found.backup(old).store("ledger-0", now).recover().state();
+      recovered.apply(startOn(103, recovered.view()));
+      List<Long> named = namedDisks(recovered.view());
+
+      assertThat(named).containsExactly(101L, 102L);
+    }
+  }
+
+  @Test
+  void oneThatWasStillInUseIsNamedOnceItsNodeStartsOnAnotherEvenAfterASecondRecovery()
+      throws IOException {
+    try (Timeline now = new Timeline(dir);
+        Survivors found = new Survivors(dir)) {
+      Survivors.Result first =
+          found.backup(backUpAndChangeDisks(now)).store("ledger-0", now).recover();
+      assertThat(namedDisks(first.state().view())).doesNotContain(102L);
+      found.stores.clear();
+
+      Image recovered = found.disk("a", first).recover().state();
+      recovered.apply(startOn(103, recovered.view()));
+      recovered.apply(startOn(104, recovered.view()));
+
+      assertThat(namedDisks(recovered.view())).containsExactly(101L, 102L, 103L);
+    }
+  }
+
+  @Test
+  void oneThatIsInUseIsNotNamed() throws IOException {
+    try (Timeline now = new Timeline(dir);
+        Survivors found = new Survivors(dir)) {
+      Image recovered =
+          found.backup(backUpAndChangeDisks(now)).store("ledger-0", now).recover().state();
+
+      recovered.apply(startOn(102, recovered.view()));
+
+      assertThat(namedDisks(recovered.view())).containsExactly(101L);
+    }
+  }
+
+  @Test
+  void oneThatNoNodeOfItsStoreRemembersIsNamed() throws IOException {
+    try (Timeline now = new Timeline(dir);
+        Survivors found = new Survivors(dir)) {
+      Image recovered =
+          found.backup(backUpAndChangeDisks(now)).store("notes-0", now).recover().state();
+      recovered.apply(startOn(103, recovered.view()));
+      List<Long> named = namedDisks(recovered.view());
+
+      expectedToFail("known-7", () -> assertThat(named).contains(102L));
+    }
+  }
+
+  private static Timeline backUpAndChangeDisks(Timeline now) throws IOException {
+    now.register("ledger");
+    now.apply(startOn(101, now.view()));
+    Timeline old = now.copy();
+    now.apply(startOn(102, now.view())).erase("ann");
+    return old;
+  }
+
+  private static Change.Builder startOn(long disk, View view) {
+    return Change.newBuilder()
+        .setStart(
+            StartRequest.newBuilder()
+                .setNode("ledger-0")
+                .setBootId(disk)
+                .setDiskId(disk)
+                .setReplaces(view.stores().get(0).nodes().get(0).incarnation()));
+  }
+
+  private static List<Long> namedDisks(View view) {
+    return view.erasure(1).orElseThrow().getWrittenOffDisksList().stream()
+        .map(WrittenOffDisk::getDiskId)
+        .toList();
+  }
+}
