@@ -14,22 +14,25 @@ Each sending drew a new secret, whose hash went into the call's id. The authorit
 
 ## Fix
 
-A token is now the HMAC-SHA-256 of a random salt, keyed by its creator's `Authorization` header. The call's id leaves out the salt and the hash, and its outcome holds the salt that won.
-So any node can make the token again, for the same caller with the same key and request, for as long as it keeps the outcome. No node keeps a token.
+A token is now the HMAC-SHA-256 of a random salt and the call's idempotency key, keyed by its creator's `Authorization` header. The call's id leaves out the salt and the hash, and its outcome holds the salt that won.
+So any node can make the token again, for the same caller with the same key and request, for as long as it keeps the outcome. No node keeps a token or a key, and a call with no key is given a random one.
 
 ## Test
 
 `RepeatedCallsTest.aRepeatedCreationIsGivenTheSameTokenAndNoOtherCallIs`. `ConsoleAnswersTest` now expects the token where it expected the conflict.
+`RepeatedCallsTest.theFilesAndARevokedTokenDoNotGiveTheTokensThatItCreated` fails if the key is left out.
 
 ## Cost
 
-Someone who has both the authority's files and an operator's token, even a revoked one, can work out the tokens that this operator created while their salts are still in the log or the outcomes. Either alone gives nothing.
+The authority's files, an operator's token and a call's key together give the token that the call created. The command line and the console draw keys of over 120 random bits.
 
 ## What failed
 
 The first fix kept the 409 and wrote it into the manual. Making the token from the idempotency key and the creator's token alone was rejected on paper: a leaked token and a weak key would give it away, with no access to any node.
 
+The second left the key out, so the files and a revoked token were enough. Dropping the salts when their creator is revoked would have left them in the log and in backups.
+
 ## Still open
 
-The leak under Cost. `RepeatedCallsTest.theFilesAndARevokedTokenDoNotGiveTheTokensThatItCreated` derives a token from a snapshot, and is expected to fail. No fix was
-tried. Dropping the salts when their creator is revoked would leave them in the log and in backups.
+A caller's own key that can be guessed, or that leaks too. `RepeatedCallsTest.norDoTheyIfTheCallsKeyIsGuessed` is expected to fail. While any node must answer a repeat, whoever has
+the whole request and a node's files from before the revocation can start that node and ask it. Refusing short keys would not tell a random key from a long, guessable one.

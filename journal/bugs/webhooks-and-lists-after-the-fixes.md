@@ -18,21 +18,17 @@ that is under way, which is then sent again.
 ## Fix
 
 The filter uses the request's time, and a stretch of the log with such a request is never skipped as too new. The sequence is now
-the message's time in milliseconds, and at least one more than the last. The slow lift has [its own page](brk1-4-erasures-starve-a-lift.md).
+the last recovery's number plus the message's time in hundredths of a second, and at least one more than the last. Each recovery leaps by 2^40, which outweighs a clock that is three centuries behind. The slow lift has [its own page](brk1-4-erasures-starve-a-lift.md).
 
 ## Test
 
-`IntentTimesTest.aRequestThatWasHeldIsNotLeftOutOfAnEarlierSpan` and `ReversalsTest`.
+`IntentTimesTest.aRequestThatWasHeldIsNotLeftOutOfAnEarlierSpan` and `ReversalsTest`. Its case of a slow clock now applies a recovery to the restored state, as every restore does, and fails if the time alone counts.
 
 ## Cost
 
-A list by age reads more of the log where requests were held. The sequence can still go back if a restore and a clock that is behind
-coincide.
+A list by age reads more of the log where requests were held. The sequence is only as sound as the recoveries' numbers: one that finds no store, disk or backup that knows of the recovery before it outranks that one by the clock alone.
 
 ## What failed
 
 Letting the counter leap at a recovery was dropped, because every lower number counts as a message that is owed.
-
-## Still open
-
-The sequence after a restore on a slow clock. `ReversalsTest.andThoughTheClockIsBehindThatOfTheLastMessage` is expected to fail. Nothing more was tried.
+The time alone, which was the first fix, went back after a restore on a slow clock. The recovery's number plus a counter was rejected on paper, since put-back disks take the counter back before any recovery.

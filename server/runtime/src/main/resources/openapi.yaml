@@ -1651,7 +1651,7 @@ components:
         type: {type: string}
         format: {type: integer}
         cluster: {type: string}
-        authority_recovered: {type: boolean, description: "If so, a disk that joined and left in records which were lost is not listed"}
+        authority_recovered: {type: boolean, description: "If so, a disk that joined in records which were lost is listed only if a node of its store remembered it"}
         erasure_id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: integer}

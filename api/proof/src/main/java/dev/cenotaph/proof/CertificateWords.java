@@ -61,7 +61,7 @@ public record CertificateWords(JsonNode certificate) {
     certificate.path("written_off_disks").forEach(disk -> cautions.add(writtenOff(disk)));
     if (certificate.path("authority_recovered").asBoolean()) {
       cautions.add(
-          "The authority has been recovered. A disk that joined and left in records which were lost then is not named here.");
+          "The authority has been recovered. A disk that joined and left in records which were lost then may be missing here.");
     }
     for (Map.Entry<String, JsonNode> store : certificate.path("stores").properties()) {
       for (JsonNode word : store.getValue().path("other_subjects")) {

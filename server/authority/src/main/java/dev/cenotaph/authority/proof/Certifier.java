@@ -29,7 +29,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
    *     request, of whose data nothing is known
    * @param state partial while any rows are retained, and otherwise complete
    * @param writtenOffDisks those that had not purged the erasure, of whose data nothing is known
-   * @param authorityRecovered a disk that came and went in commands which were lost is not listed
+   * @param authorityRecovered a disk that came and went in commands which were lost may be missing
    * @param nothingFound no store that confirmed held a row
    */
   record Statement(
