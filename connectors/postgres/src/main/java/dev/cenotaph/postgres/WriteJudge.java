@@ -54,7 +54,7 @@ final class WriteJudge {
                 LooseRows.rejoin(table)
                     + Subscriptions.waitingUpdate(schema, table, anonymize())
                     + Quote.join(table.links, "", this::keepDeadClaim),
-                stamp(),
+                new StampJudge(schema, table, anonymize()).steps(),
                 dropOwnerlessCopy(),
                 Quote.all(table.links, this::plainlyLive),
                 UPDATE,
@@ -208,21 +208,6 @@ final class WriteJudge {
             Quote.join(link.cutBy(), "", column -> column.in("NEW") + " := NULL;\n"),
             "IF \" claim\" IS NOT NULL THEN " + anonymize() + " END IF;",
             drop);
-  }
-
-  private String stamp() {
-    if (!table.rule.stamped()) {
-      return "";
-    }
-    return """
-          NEW.%1$s := CASE WHEN %2$s AND %3$s THEN OLD.%1$s
-            ELSE cenotaph_private.newest('position', NULL)::bigint END;
-        """
-        .formatted(Rule.STAMP.sql(), UPDATE, Quote.any(table.viaLinks(), this::staysJoined));
-  }
-
-  private String staysJoined(Link.Via link) {
-    return "(" + link.present("NEW") + " AND " + unchanged(link) + ")";
   }
 
   /** That the link needs no closer look, which is so for nearly every write. */

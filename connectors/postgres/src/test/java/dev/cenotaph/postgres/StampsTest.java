@@ -1,0 +1,181 @@
+package dev.cenotaph.postgres;
+
+import static dev.cenotaph.core.KnownBug.expectedToFail;
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.saga.ProgressMark;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Which rows under a shared key an erasure anonymizes, as rows are copied, moved and restored. */
+class StampsTest extends AttachedBank {
+  private static final String MEMOS = "SELECT concat(id, memo) FROM bills ORDER BY id";
+  private static final String KEEP = ", \"keep\": {\"for\": \"1 year\", \"why\": \"law\"}";
+  private static final String FALL_DUE = "UPDATE cenotaph.erasure SET at = at - interval '2 years'";
+
+  private void addBills(String rule) throws Exception {
+    add(
+        """
+        CREATE TABLE pots (id int PRIMARY KEY, holder text, partner text);
+        CREATE TABLE bills (id int, state text, pot int REFERENCES pots, memo text, PRIMARY KEY (id, state))
+          PARTITION BY LIST (state);
+        CREATE TABLE open_bills PARTITION OF bills FOR VALUES IN ('open');
+        CREATE TABLE paid_bills PARTITION OF bills FOR VALUES IN ('paid');
+        INSERT INTO pots VALUES (1, 'ann', 'bo'), (2, 'bo', NULL); INSERT INTO bills VALUES (1, 'open', 1, 'Ann')""",
+        """
+        {"name": "public.pots", "subject": ["holder", "partner"]},
+        {"name": "public.bills", "via": {"table": "public.pots", "on": {"pot": "id"}}, "anonymize": ["memo"]%s}"""
+            .formatted(rule));
+  }
+
+  @Test
+  void aTriggersCopyOfWhatTheSweepClearsIsDropped() throws Exception {
+    addBills("");
+    server.sql(
+        """
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO bills VALUES (2, 'open', OLD.id, OLD.holder); RETURN NULL; END $$;
+        CREATE TRIGGER audit AFTER UPDATE ON pots FOR EACH ROW EXECUTE FUNCTION audit()""");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+
+    erase("ann");
+
+    assertThat(server.sql(MEMOS)).containsExactly("1");
+  }
+
+  @Test
+  void rowsThatAreLoadedIntoAFuturePartitionAreNewerThanEarlierErasures() throws Exception {
+    addBills("");
+    erase("ann");
+    server.sql(
+        """
+        CREATE TABLE new_bills (LIKE bills INCLUDING ALL); INSERT INTO new_bills VALUES (2, 'new', 1, 'Bo');
+        ALTER TABLE bills ATTACH PARTITION new_bills FOR VALUES IN ('new')""");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+
+    assertThat(sweep("ann", 100)).isZero();
+    assertThat(sql(app, MEMOS)).containsExactly("1", "2Bo");
+  }
+
+  @Test
+  void aKeptRowMayChangeItsPartitionButNotLeaveItsKey() throws Exception {
+    addBills(KEEP);
+    erase("ann");
+    sql(app, "INSERT INTO bills VALUES (2, 'open', 1, 'Bo'), (3, 'open', 1, 'Bo')");
+
+    sql(app, "UPDATE bills SET state = 'paid'; UPDATE bills SET pot = 2 WHERE id = 3");
+    assertFails("CE001", app, "UPDATE bills SET pot = 2 WHERE id = 1");
+    assertThat(sql(app, MEMOS)).containsExactly("1Ann", "2Bo", "3Bo");
+    server.sql(FALL_DUE);
+    sweep("ann", 100);
+
+    assertThat(sql(app, MEMOS)).containsExactly("1", "2Bo", "3Bo");
+    assertThat(sql(app, "UPDATE bills SET pot = 2 RETURNING id")).hasSize(3);
+  }
+
+  @Test
+  void aRestoredRowKeepsItsDateAndAnAppsRowCannotStateOne() throws Exception {
+    addBills("");
+    erase("ann");
+    server.sql("TRUNCATE bills");
+    String row = "INSERT INTO bills VALUES (%d, 'open', 1, %s, 0)";
+
+    assertFails("CE001", connect("postgres"), row.formatted(1, "'Ann'"));
+    server.sql(row.formatted(1, "NULL"));
+    sql(app, row.formatted(2, "'Bo'"));
+    server.sql("INSERT INTO bills VALUES (3, 'open', 1, 'Bo')");
+
+    assertThat(sweep("ann", 100)).isZero();
+    assertThat(sql(app, MEMOS)).containsExactly("1", "2Bo", "3Bo");
+    assertFails("CE001", app, "UPDATE bills SET memo = 'Ann' WHERE id = 1");
+  }
+
+  @Test
+  void aRestoredPartitionIsAnonymizedAgain() throws Exception {
+    addBills("");
+    server.sql("CREATE SCHEMA reference; CREATE TABLE reference.dump AS TABLE bills");
+    fence("ann", 2);
+    sweep("ann", 100);
+    server.sql(
+        """
+        DROP TABLE open_bills; CREATE TABLE open_bills (LIKE bills INCLUDING ALL);
+        INSERT INTO open_bills TABLE reference.dump; DROP TABLE reference.dump;
+        ALTER TABLE bills ATTACH PARTITION open_bills FOR VALUES IN ('open')""");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+
+    assertThat(sweep("ann", 100)).isOne();
+    assertThat(sql(app, MEMOS)).containsExactly("1");
+  }
+
+  private void addPages(String ruleOfMembers) throws Exception {
+    add(
+        """
+        CREATE TABLE members (team int, who text); CREATE TABLE projects (id int PRIMARY KEY, team int);
+        CREATE TABLE pages (id int PRIMARY KEY, project int REFERENCES projects, shown_to int, body text);
+        INSERT INTO members VALUES (1, 'ann'), (1, 'bo'), (2, 'bo');
+        INSERT INTO projects VALUES (2, 2); INSERT INTO pages VALUES (2, 2, NULL, 'Bo')""",
+        """
+        {"name": "public.members", "subject": "who"%s},
+        {"name": "public.projects", "via": {"table": "public.members", "on": {"team": "team"}}},
+        {"name": "public.pages", "anonymize": ["body"], "via": [
+          {"table": "public.projects", "on": {"project": "id"}}, {"table": "public.members", "on": {"shown_to": "team"}}]}"""
+            .formatted(ruleOfMembers));
+  }
+
+  @Test
+  void anOldRowThatJoinsASharedKeyAfterTheErasureIsSpared() throws Exception {
+    addPages("");
+    erase("ann");
+    sql(app, "UPDATE pages SET shown_to = 1");
+
+    sweep("ann", 100);
+
+    assertThat(sql(app, "SELECT body FROM pages")).containsExactly("Bo");
+  }
+
+  @Test
+  void soIsOneWhoseParentDoes() throws Exception {
+    addPages(KEEP);
+    erase("ann");
+    long repair = store.verifier().survey().getRepairedAtMs();
+    store.engine().commit(ProgressMark.REPAIR.with(Positions.of(1), repair));
+    sql(app, "UPDATE projects SET team = 1");
+
+    store.engine().remind(Map.of(1L, 1L));
+    store.engine().refuseUnconcealed();
+    assertThat(sql(app, "SELECT body FROM pages")).containsExactly("Bo");
+    server.sql(FALL_DUE);
+    sweep("ann", 100);
+
+    assertThat(sql(app, "SELECT body FROM pages")).containsExactly("Bo");
+  }
+
+  @Test
+  void evenBeforeTheFirstSweep() throws Exception {
+    addPages("");
+    fence("ann", 2);
+    store.engine().conceal(Duration.ofMinutes(1));
+    sql(app, "UPDATE projects SET team = 1");
+    sweep("ann", 100);
+    List<String> left = sql(app, "SELECT concat(body) FROM pages");
+
+    expectedToFail("pg9-11", () -> assertThat(left).containsExactly("Bo"));
+    assertThat(left).containsExactly("");
+  }
+
+  @Test
+  void aSecondJoinDoesNotFreeARowOfItsErasedOwner() throws Exception {
+    addPages("");
+    sql(app, "UPDATE projects SET team = 1");
+    fence("ann", 2);
+    sql(app, "UPDATE pages SET shown_to = 2");
+
+    sweep("ann", 100);
+
+    assertThat(sql(app, "SELECT concat(body) FROM pages")).containsExactly("");
+  }
+}
