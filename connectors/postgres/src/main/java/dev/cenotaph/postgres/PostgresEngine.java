@@ -6,8 +6,8 @@ import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.MirroredEngine;
 import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.RetainingEngine;
+import dev.cenotaph.participant.SavedProgress;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.Fence;
@@ -183,9 +183,9 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
 
   @Override
   public void commit(Positions saved) throws IOException {
-    long repairedAtMs = ProgressMark.REPAIR.in(saved);
+    long repairedAtMs = SavedProgress.repairedAtMs(saved);
     link.save(SAVE_PROGRESS, Database.encode(saved), repairedAtMs, saved.watermark());
-    if (repairedAtMs != ProgressMark.REPAIR.in(progress)) {
+    if (repairedAtMs != SavedProgress.repairedAtMs(progress)) {
       unsharing.startOver();
     }
     progress = saved;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.participant.saga.ProgressMark;
+import dev.cenotaph.participant.SavedProgress;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -314,7 +314,7 @@ class SharedRowGuardTest extends AttachedBank {
   /** Saves this progress, as an agent does that has seen the latest repair. */
   private Positions save(Positions swept) throws Exception {
     long repair = Long.parseLong(server.sql("SELECT repaired_at_ms FROM cenotaph.state").get(0));
-    Positions progress = ProgressMark.REPAIR.with(swept, repair);
+    Positions progress = SavedProgress.afterRepair(swept, repair);
     store.engine().commit(progress);
     return progress;
   }

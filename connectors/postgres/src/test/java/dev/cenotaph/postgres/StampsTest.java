@@ -5,7 +5,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.participant.saga.ProgressMark;
+import dev.cenotaph.participant.SavedProgress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +142,7 @@ class StampsTest extends AttachedBank {
     addPages(KEEP);
     erase("ann");
     long repair = store.verifier().survey().getRepairedAtMs();
-    store.engine().commit(ProgressMark.REPAIR.with(Positions.of(1), repair));
+    store.engine().commit(SavedProgress.afterRepair(Positions.of(1), repair));
     sql(app, "UPDATE projects SET team = 1");
 
     store.engine().remind(Map.of(1L, 1L));

@@ -1,0 +1,29 @@
+# A restored partition showed what an erasure had anonymized
+
+## Found by
+
+An independent tester of the PostgreSQL connector.
+
+## How it showed
+
+A partition was dropped, loaded from a dump that was older than an erasure, and attached. Apps read the erased address, and the erasure stayed complete.
+
+## Cause
+
+The mark that a row has been anonymized ends the erased owner's claim. It outlasted the partition, and matched the restored row.
+
+## Fix
+
+When the agent takes in rows that the fence has not judged, it drops the marks of those whose anonymized columns are filled. The repeated sweep then finds them.
+
+## Test
+
+`StampsTest.aRestoredPartitionIsAnonymizedAgain`, which failed before the fix. The tester's script passes unchanged.
+
+## Cost
+
+One more scan of such a partition, if any row of its table has been anonymized. The rows show until the agent's next look at the catalogue, which is about a second.
+
+## What failed
+
+Nothing.
