@@ -149,8 +149,7 @@ final class AttachScript {
         + """
         UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id);
         INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member;
-        INSERT INTO cenotaph.dating (attached, link, part) SELECT DISTINCT attached, unnest(unstated), t.relation
-          FROM cenotaph.taken_in t JOIN cenotaph.attached a ON a.id = attached;
+        INSERT INTO cenotaph.dating (attached, link, part) TABLE cenotaph_private.arrived;
         UPDATE cenotaph.state SET last_table_id = greatest(last_table_id, (SELECT max(id) FROM cenotaph.attached));
         DELETE FROM cenotaph.dating WHERE attached NOT IN (SELECT id FROM cenotaph.attached);
         SELECT cenotaph.pad(), cenotaph_private.find_undated(), cenotaph_private.mend();
@@ -178,6 +177,7 @@ final class AttachScript {
             "shared-rows.sql",
             "subscriptions.sql",
             "enum-labels.sql",
+            "kept-rows.sql",
             "repair.sql",
             "event-triggers.sql"));
     return scripts;
@@ -211,7 +211,7 @@ final class AttachScript {
       if (lacksGenerations(link, was, columns)) {
         script.append(
             "INSERT INTO cenotaph.dating (attached, link) SELECT %d, %s WHERE %s;\n"
-                .formatted(table.id, UndatedRows.name(link), ifItHasRows));
+                .formatted(table.id, UndatedRows.ownName(link), ifItHasRows));
       }
     }
     if (was != null) {

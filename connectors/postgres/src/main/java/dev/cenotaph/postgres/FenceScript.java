@@ -34,6 +34,7 @@ final class FenceScript {
         + new KeyHolders(schema, table).functions()
         + VacantKeys.functions(schema, table)
         + LooseRows.functions(table)
+        + new KeptRowGuard(schema, table).function()
         + UndatedRows.functions(table, gainsStamp())
         + """
         INSERT INTO cenotaph.attached VALUES (%d, %s, %s, ARRAY[%s], ARRAY[%s], %b,
@@ -54,6 +55,7 @@ final class FenceScript {
                 format(
                     new Policies(schema, table).script()
                         + new KeyHolders(schema, table).truncateTrigger()
+                        + new KeptRowGuard(schema, table).truncateTrigger()
                         + VacantKeys.truncateTrigger(table)
                         + FirstCopies.trigger(table)),
                 format(

@@ -38,7 +38,7 @@ final class Renames {
       """
       UPDATE cenotaph.dating SET link = coalesce(%2$s, link) WHERE attached = %1$d;
       WITH was AS (DELETE FROM cenotaph.undated_link WHERE attached = %1$d RETURNING *)
-      INSERT INTO cenotaph.undated_link SELECT subject, generation, attached, coalesce(%2$s, link), predecessor, hidden
+      INSERT INTO cenotaph.undated_link SELECT subject, generation, attached, coalesce(%2$s, link), predecessor, hidden, part
       FROM was ORDER BY 1 ON CONFLICT DO NOTHING;
       """;
 

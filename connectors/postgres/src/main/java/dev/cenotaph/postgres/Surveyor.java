@@ -30,9 +30,8 @@ final class Surveyor {
 
   private static final String NOTE_TAKEN_IN =
       """
-      WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING attached, relation),
-      noted AS (INSERT INTO cenotaph.dating (attached, link, part)
-        SELECT attached, unnest(unstated), taken.relation FROM taken JOIN cenotaph.attached a ON a.id = attached)
+      WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING 1),
+      noted AS (INSERT INTO cenotaph.dating (attached, link, part) TABLE cenotaph_private.arrived)
       """
           + NOTE_REPAIR
           + " AND EXISTS (TABLE taken) RETURNING 1";

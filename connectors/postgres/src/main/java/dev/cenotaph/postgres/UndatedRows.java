@@ -50,6 +50,11 @@ final class UndatedRows {
     return Quote.text(link instanceof Link.Direct direct ? direct.column().name() : "");
   }
 
+  /** What asks for a search of this link, and of no join on other columns. */
+  static String ownName(Link link) {
+    return Quote.text(link.columns().get(0).name());
+  }
+
   static List<Link> unstated(PersonalTable table) {
     return table.links.stream().filter(link -> !link.stated()).toList();
   }
@@ -71,12 +76,17 @@ final class UndatedRows {
   /** The table's own parts of find_undated() and date_rows(). */
   static String functions(PersonalTable table, boolean gainsStamp) {
     return forEachLink(table, "find_undated", "name, regclass", UndatedRows::find)
-        + forEachLink(table, "date_rows", "name, text, bigint, boolean", UndatedRows::date)
+        + forEachLink(
+            table, "date_rows", "name, text, bigint, boolean, regclass", UndatedRows::date)
         + TableFunctions.function(
-            table.object("find_heirs") + "(regclass, boolean) RETURNS void",
+            table.object("unmark_refilled") + "(regclass) RETURNS void",
+            "SET jit = off",
+            "BEGIN\n" + unmarkRefilled(table) + "END")
+        + TableFunctions.function(
+            table.object("find_heirs") + "(regclass, boolean, name[] = ARRAY['']) RETURNS void",
             "SET jit = off",
             "#variable_conflict use_column\nBEGIN\n"
-                + unmarkRefilled(table)
+                + "PERFORM %s($1);\n".formatted(table.object("unmark_refilled"))
                 + Quote.join(table.viaLinks(), "", link -> findHeirs(link, gainsStamp))
                 + "END");
   }
@@ -100,14 +110,14 @@ final class UndatedRows {
 
   /**
    * Notes the live subjects who have rows under a key that an erased one had. The arguments are a
-   * partition or null, and whether to hide the rows. It reads all of them, if any key is recorded.
-   * Only an upgrade leaves them in view. Until then, a table with no stamps gave a reopened subject
-   * its own kept rows too.
+   * partition or null, whether to hide the rows, and which links to search. It reads all of them,
+   * if any key is recorded. Only an upgrade leaves them in view. Until then, a table with no stamps
+   * gave a reopened subject its own kept rows too.
    */
   private static String findHeirs(Link.Via link, boolean gainsStamp) {
     Claims claims = new Claims();
     return """
-        IF EXISTS (SELECT FROM cenotaph.key WHERE kind IN (%s)) THEN
+        IF $3 && ARRAY['', %s]::name[] AND EXISTS (SELECT FROM cenotaph.key WHERE kind IN (%s)) THEN
           INSERT INTO cenotaph.undated_link AS u SELECT DISTINCT c.subject, c.generation, %d, '', k.subject, $2
           FROM %s t, LATERAL (SELECT * FROM cenotaph.key k WHERE %s OFFSET 0) k, LATERAL (%s) c
           WHERE ($1 IS NULL OR t.tableoid = $1) AND c.standing AND %s
@@ -116,6 +126,7 @@ final class UndatedRows {
         END IF;
         """
         .formatted(
+            ownName(link),
             Quote.list(link.forms(), form -> Quote.text(form.kind())),
             link.table().id,
             link.table().name,
@@ -131,7 +142,9 @@ final class UndatedRows {
         Quote.join(
             table.links,
             "",
-            link -> "  IF $1 = %s THEN\n%s\n  END IF;\n".formatted(name(link), step.apply(link)));
+            link ->
+                "  IF $1 IN (%s, %s) THEN\n%s\n  END IF;\n"
+                    .formatted(name(link), ownName(link), step.apply(link)));
     return TableFunctions.function(
         "%s(%s) RETURNS void".formatted(table.object(name), parameters),
         "SET jit = off",
@@ -140,14 +153,23 @@ final class UndatedRows {
 
   private static String find(Link link) {
     String older =
-        link.stated()
-            ? new Claims().generation((Link.Direct) link, "t") + " < w.generation"
-            : "true";
+        link.stated() ? mayBeNew((Link.Direct) link, "$2") : "($2 IS NULL OR t.tableoid = $2)";
     return """
-        INSERT INTO cenotaph.undated_link SELECT w.subject, w.generation, %d, $1
-        FROM cenotaph_private.reopened w
-        WHERE EXISTS (SELECT %s AND %s AND ($2 IS NULL OR t.tableoid = $2)) ON CONFLICT DO NOTHING;"""
-        .formatted(link.table().id, rows(link, OwnedRows.Scope.BOTH), older);
+        INSERT INTO cenotaph.undated_link (subject, generation, attached, link, part)
+        SELECT w.subject, w.generation, %d, %s, %s FROM cenotaph_private.reopened w
+        WHERE EXISTS (SELECT %s AND %s) ON CONFLICT DO NOTHING;"""
+        .formatted(
+            link.table().id,
+            name(link),
+            link.stated() ? "coalesce($2::oid, 0)" : "0",
+            rows(link, OwnedRows.Scope.BOTH),
+            older);
+  }
+
+  /** In a loaded partition, only the column's default is in doubt. Null is the whole table. */
+  private static String mayBeNew(Link.Direct link, String part) {
+    return "%1$s < w.generation AND (%2$s IS NULL OR (t.tableoid = %2$s AND %1$s = 1))"
+        .formatted(new Claims().generation(link, "t"), part);
   }
 
   /** A link with no column cannot mark a row as old, so it must have none that would show. */
@@ -184,16 +206,17 @@ final class UndatedRows {
     }
     String update =
         """
-        UPDATE %s t SET %s = w.generation FROM cenotaph_private.reopened w
-        WHERE %s AND %s = w.subject AND %s < w.generation AND (w.subject, w.generation) = \
-        """
+        UPDATE %s t SET %s = w.generation FROM cenotaph_private.reopened w, " asked" a
+        WHERE %s AND %s = w.subject AND %s AND (w.subject, w.generation) = (a.subject, a.generation)"""
             .formatted(
                 table.name,
                 generation.sql(),
                 OwnedRows.sameValue(link, "t"),
                 link.subject("t"),
-                generation.in("t"));
-    return "PERFORM cenotaph_private.quietly(%d, %s || format('(%%L, %%s)', $2, $3))"
+                mayBeNew(link, "a.part"));
+    return """
+        PERFORM cenotaph_private.quietly(%d,
+          format('WITH " asked" (subject, generation, part) AS (SELECT %%L, %%s, %%L::oid) ', $2, $3, $5::oid) || %s)"""
         .formatted(table.id, Quote.text(update));
   }
 

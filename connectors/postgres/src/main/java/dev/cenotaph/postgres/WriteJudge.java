@@ -306,7 +306,7 @@ final class WriteJudge {
                     link.number(),
                     "CASE WHEN " + UPDATE + " THEN OLD.ctid::pg_catalog.text END");
     return """
-            " observed" := cenotaph_private.observed(%1$s, %2$s);
+            " observed" := cenotaph_private.observed(%1$s, %2$s, %6$s);
             IF NOT cenotaph_private.admit(%1$s, " observed")%3$s THEN
               %5$s
             ELSE
@@ -320,7 +320,8 @@ final class WriteJudge {
             generation == null
                 ? Subscriptions.unlessUndated(schema, link, fileGeneration(link))
                 : generation.in("NEW") + " := \" observed\"",
-            drop(link));
+            drop(link),
+            UPDATE + " AND " + same(link.columns()));
   }
 
   /**

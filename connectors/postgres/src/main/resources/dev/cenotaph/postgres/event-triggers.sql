@@ -6,15 +6,22 @@ BEGIN
   PERFORM pg_catalog.set_config('cenotaph.path', pg_catalog.current_schemas(true)::pg_catalog.text, true);
 END $$;
 
+-- Every word that follows these keywords in a statement, as a name with its schema, which may be empty.
+CREATE OR REPLACE FUNCTION cenotaph_private.names_after(keywords text, statements text)
+RETURNS TABLE (schema text, name text) ROWS 3 LANGUAGE sql SET standard_conforming_strings = on AS $$
+  SELECT concat(replace(word[1], '""', '"'), lower(word[2])), concat(replace(word[3], '""', '"'), lower(word[4]))
+  FROM regexp_matches(statements, '(?:' || keywords || ')\s([^;]*)', 'gi') statement,
+    regexp_matches(statement[1], '(?:(?:"((?:[^"]|"")+)"|([\w$]+))\s*\.\s*)?(?:"((?:[^"]|"")+)"|([\w$]+))', 'g') word
+$$;
+
 -- A partition that is dropped or detached takes its keys with it, and runs no trigger. An event trigger
 -- is told which it was only afterwards, so this goes by the names in the statements. Noting too much
 -- does no harm, and the agent looks for ownerless rows after any partition that this has missed.
 CREATE OR REPLACE FUNCTION cenotaph_private.note_leaving(statements text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   -- Each is "schema.name", or ".name" if it has no schema.
-  names text[] := ARRAY(SELECT concat(replace(word[1], '""', '"'), lower(word[2]), '.', replace(word[3], '""', '"'), lower(word[4]))
-    FROM regexp_matches(statements, '(?:drop\s+table|detach\s+partition)\s([^;]*)', 'gi') statement,
-      regexp_matches(statement[1], '(?:(?:"((?:[^"]|"")+)"|([\w$]+))\s*\.\s*)?(?:"((?:[^"]|"")+)"|([\w$]+))', 'g') word);
+  names text[] := ARRAY(SELECT n.schema || '.' || n.name
+    FROM cenotaph_private.names_after('drop\s+table|detach\s+partition', statements) n);
   path name[] := nullif(current_setting('cenotaph.path', true), '');
   item record;
 BEGIN
@@ -55,6 +62,7 @@ BEGIN
   IF current_setting('cenotaph.changing', true) = 'on' THEN
     RETURN;
   ELSIF TG_EVENT = 'sql_drop' THEN
+    PERFORM cenotaph_private.require_kept();
     -- Apps may drop temporary tables all the time, so only a cascade that reaches the fence costs anything.
     IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects()
         WHERE object_type IN ('policy', 'trigger') AND address_names[3] ~ '^(cenotaph_|aaa_cen|zzz_cen)') THEN
@@ -65,6 +73,8 @@ BEGIN
   GET DIAGNOSTICS statements = PG_CONTEXT;
   statements := statements || ';' || current_query();
   IF TG_EVENT = 'ddl_command_start' THEN
+    -- This reads whole tables, so it comes before any lock that would keep apps waiting.
+    PERFORM cenotaph_private.note_kept(statements) WHERE TG_TAG = 'DROP TABLE';
     IF TG_TAG IN ('DROP TABLE', 'ALTER TABLE') THEN
       PERFORM cenotaph_private.note_leaving(statements);
     END IF;

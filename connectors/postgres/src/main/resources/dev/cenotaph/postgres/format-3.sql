@@ -63,8 +63,13 @@ ALTER TABLE cenotaph.undated_link
   ADD predecessor text COLLATE "C" NOT NULL DEFAULT 'invalid:',
   -- An upgrade doubts rows that apps have been using, and leaves them in view.
   ADD hidden boolean NOT NULL DEFAULT true,
+  -- The partition whose generation column is in doubt, or 0 for the whole table.
+  ADD part regclass NOT NULL DEFAULT 0,
   DROP CONSTRAINT undated_link_pkey,
-  ADD PRIMARY KEY (subject, generation, attached, link, predecessor);
+  ADD PRIMARY KEY (subject, generation, attached, link, predecessor, part);
+
+-- It is a partition that was never fenced, so its rows may have their generations by the column's default.
+ALTER TABLE cenotaph.taken_in ADD loaded boolean NOT NULL DEFAULT false;
 
 -- A fence says only when its subject was last erased, and moves at a reopening. Where rows can be
 -- kept, each erasure's own place and time are needed for as long as they are.

@@ -255,8 +255,11 @@ BEGIN
 END $$;
 
 -- The generation that a write carries. The place is that of the row which an UPDATE changes, and
--- the link is null if the table has no generation column.
-CREATE OR REPLACE FUNCTION cenotaph_private.observed(subject text, stored bigint, link text, place text)
+-- the link is null if the table has no generation column. The stored generation is not the subject's
+-- own in a new row, or in one that was another subject's.
+DROP FUNCTION IF EXISTS cenotaph_private.observed(text, bigint, text, text);
+CREATE OR REPLACE FUNCTION cenotaph_private.observed(
+  subject text, stored bigint, link text, place text, own boolean DEFAULT true)
 RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   nested boolean := pg_trigger_depth() > 1;
@@ -266,7 +269,9 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF nested AND context LIKE '%UPDATE % WHERE $_%OPERATOR(%' THEN
     -- A foreign key's action changes the row as it stands, and brings no data of its own.
-    RETURN stored;
+    IF own OR (link IS NOT NULL AND place IS NULL AND stored <> 1) THEN
+      RETURN stored;
+    END IF;
   ELSIF link IS NULL THEN
     IF cenotaph_private.replicating() THEN
       RETURN cenotaph.generation(subject);
@@ -360,7 +365,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.admit_ownerless(id text, hashes bytea[]) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF id IS NOT NULL AND NOT cenotaph_private.admit(id, cenotaph_private.observed(id, 1, NULL, NULL)) THEN
+  IF id IS NOT NULL AND NOT cenotaph_private.admit(id, cenotaph_private.observed(id, 1, NULL, NULL, false)) THEN
     RETURN false;
   END IF;
   RETURN NOT EXISTS (SELECT FROM (

@@ -102,8 +102,10 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.take_in(relation regclass, attached integer) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE format('INSERT INTO cenotaph.taken_in (attached, relation) SELECT $1, $2 FROM ONLY %s LIMIT 1', relation)
-    USING attached, relation;
+  EXECUTE format('INSERT INTO cenotaph.taken_in (attached, relation, loaded) SELECT $1, $2, $3 FROM ONLY %s LIMIT 1', relation)
+    USING attached, relation, EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
+      AND NOT EXISTS (SELECT FROM cenotaph.judged j WHERE j.relation = take_in.relation)
+      AND NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_fence');
   -- A write to a parent is judged by the parent's policy, and lands in a partition.
   PERFORM cenotaph_private.take_in(inhrelid, attached) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
   WHERE inhparent = relation AND relkind <> 'f';
@@ -143,7 +145,7 @@ BEGIN
   END LOOP;
   FOR item IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger
       WHERE tgfoid IN ('cenotaph_private.note_stated'::regproc, 'cenotaph_private.begin_write'::regproc,
-        'cenotaph_private.end_write'::regproc) AND tgparentid = 0 LOOP
+        'cenotaph_private.end_write'::regproc, to_regproc('cenotaph_private.spare_kept')) AND tgparentid = 0 LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', item.tgname, item.relation);
   END LOOP;
   FOR item IN SELECT oid::regclass AS index FROM pg_class
@@ -216,6 +218,11 @@ BEGIN
     -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
     EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
     PERFORM cenotaph_private.take_in(member.relation, member.id);
+    BEGIN
+      EXECUTE format('SELECT cenotaph_rules.unmark_refilled_%s($1)', member.id) USING member.relation;
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+      -- A broken fence must not stop the statement. The attach that mends it does this too.
+    END;
     INSERT INTO cenotaph.judged VALUES (member.relation, member.id);
     IF member.fenced THEN
       -- Its policies may be those of an earlier attach.

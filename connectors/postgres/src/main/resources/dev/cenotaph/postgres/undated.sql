@@ -25,6 +25,11 @@ CREATE OR REPLACE VIEW cenotaph_private.reopened AS
 SELECT w.* FROM cenotaph_private.fence f, cenotaph_private.as_target(f.subject COLLATE "default", f.generation) w
 WHERE f.generation > 1 AND NOT erased;
 
+-- What to search in the tables that have been taken in. An empty link stands for all of a table's joins.
+CREATE OR REPLACE VIEW cenotaph_private.arrived AS
+SELECT DISTINCT attached, link, t.relation AS part FROM cenotaph.taken_in t JOIN cenotaph.attached a ON a.id = attached,
+  unnest(unstated || ARRAY(SELECT jsonb_object_keys(rule -> 'generations')::name WHERE loaded)) link;
+
 -- A generation column hides an undated row by its default of 1. Any other link needs a policy, which
 -- slows every query, so a table has it only while it has such rows.
 CREATE OR REPLACE FUNCTION cenotaph_private.hide_undated() RETURNS void LANGUAGE plpgsql AS $$
@@ -50,9 +55,9 @@ BEGIN
       EXECUTE format('SELECT cenotaph_rules.find_undated_%s($1, $2)', item.attached) USING item.link, item.part;
     END LOOP;
   END IF;
-  FOR item IN WITH begun AS (UPDATE cenotaph.dating SET searched = true WHERE link = '' AND NOT searched RETURNING *)
-      SELECT DISTINCT attached, part FROM begun LOOP
-    EXECUTE format('SELECT cenotaph_rules.find_heirs_%s($1, true)', item.attached) USING item.part;
+  FOR item IN WITH begun AS (UPDATE cenotaph.dating SET searched = true WHERE NOT searched RETURNING *)
+      SELECT attached, part, array_agg(link) AS links FROM begun GROUP BY 1, 2 LOOP
+    EXECUTE format('SELECT cenotaph_rules.find_heirs_%s($1, true, $2)', item.attached) USING item.part, item.links;
   END LOOP;
   IF EXISTS (SELECT FROM cenotaph.dating) THEN
     PERFORM cenotaph_private.hide_undated();
@@ -81,11 +86,14 @@ RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_secu
 DECLARE
   item record;
 BEGIN
-  FOR item IN DELETE FROM cenotaph.undated_link l USING cenotaph.undated u
-      WHERE (u.relation, u.subject) = (date_rows.relation, date_rows.subject)
-        AND (l.subject, l.generation, l.attached) = (u.subject, u.generation, u.attached) RETURNING l.* LOOP
-    EXECUTE format('SELECT cenotaph_rules.date_rows_%s($1, $2, $3, $4)', item.attached)
-      USING item.link, item.subject COLLATE "default", item.generation, are_new;
+  FOR item IN WITH dated AS (DELETE FROM cenotaph.undated_link l USING cenotaph.undated u
+        WHERE (u.relation, u.subject) = (date_rows.relation, date_rows.subject)
+          AND (l.subject, l.generation, l.attached) = (u.subject, u.generation, u.attached) RETURNING l.*)
+      SELECT *, bool_or(part IN (SELECT m.relation FROM cenotaph.member m)) OVER () AS placed FROM dated LOOP
+    -- If their partitions have been replaced, as by a restore, the rows may be anywhere in the table.
+    EXECUTE format('SELECT cenotaph_rules.date_rows_%s($1, $2, $3, $4, $5)', item.attached)
+      USING item.link, item.subject COLLATE "default", item.generation, are_new,
+        CASE WHEN item.placed AND item.part <> 0 THEN item.part END;
   END LOOP;
   IF NOT FOUND THEN
     RAISE 'cenotaph: % has no undated rows of that subject', relation
