@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.cenotaph.protocol.Json;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -28,6 +29,8 @@ public final class ExportCheck {
 
   /** A whole export. {@code positions} has the last position of each log that it reaches. */
   public record Result(JsonNode header, long entries, JsonNode positions) {}
+
+  public static final int MAX_DOCUMENT_BYTES = 32 << 20;
 
   private static final byte[] CHECKPOINT = opening(DocumentType.CHECKPOINT);
   private static final byte[] HEADER = opening(DocumentType.AUDIT_EXPORT);
@@ -54,22 +57,23 @@ public final class ExportCheck {
   }
 
   /** What a key file lists for an export, a certificate or a checkpoint. It checks nothing. */
-  public static String digestOf(InputStream in, int maxBytes) throws IOException {
-    byte[] document = isExport(in) ? new Lines(in).next() : in.readNBytes(maxBytes);
-    return KeyRing.digest(Json.parse(document == null ? new byte[0] : document, ObjectNode.class));
+  public static String digestOf(InputStream in) throws IOException {
+    return KeyRing.digest(Json.parse(firstDocument(in), ObjectNode.class));
   }
 
   /**
-   * The place where an export, or a file with one checkpoint, ends. Reads only the first line. Its
-   * key may have been replaced, since a forged place is one that no true chain passes through.
+   * The place where an export, or a file with one checkpoint, ends. Its key may have been replaced,
+   * since a forged place is one that no true chain passes through.
    */
   public static Point endOf(InputStream earlier, KeyRing keys) throws IOException {
-    byte[] first = new Lines(earlier).next();
-    return Point.of(
-        keys.signed(
-            first == null ? new byte[0] : first,
-            DocumentType.CHECKPOINT,
-            DocumentType.AUDIT_EXPORT));
+    byte[] first = firstDocument(new BufferedInputStream(earlier));
+    return Point.of(keys.signed(first, DocumentType.CHECKPOINT, DocumentType.AUDIT_EXPORT));
+  }
+
+  /** An export's header, or all of any other file, which may have been indented. */
+  private static byte[] firstDocument(InputStream in) throws IOException {
+    byte[] document = isExport(in) ? new Lines(in).next() : in.readNBytes(MAX_DOCUMENT_BYTES);
+    return document == null ? new byte[0] : document;
   }
 
   /**

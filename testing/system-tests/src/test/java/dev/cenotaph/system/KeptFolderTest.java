@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -171,6 +172,12 @@ class KeptFolderTest {
     Run.cenotaph(
             desk,
             List.of("verify", "new.jsonl", "--key", "key.pem", "--extends", "checkpoint.json"))
+        .expect(0);
+    Files.writeString(
+        desk.resolve("indented.json"),
+        Json.MAPPER.readTree(desk.resolve("checkpoint.json").toFile()).toPrettyString());
+    Run.cenotaph(
+            desk, List.of("verify", "new.jsonl", "--key", "key.pem", "--extends", "indented.json"))
         .expect(0);
   }
 

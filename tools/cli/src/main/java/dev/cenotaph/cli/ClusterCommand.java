@@ -68,7 +68,7 @@ public abstract class ClusterCommand implements Callable<Integer> {
 
   /** Empty on a host's bundle, unless the environment has one. */
   protected static String tokenIfAny(ClusterFile cluster) {
-    return System.getenv().getOrDefault(TOKEN_VARIABLE, cluster.tokens().operator());
+    return System.getenv().getOrDefault(TOKEN_VARIABLE, cluster.tokens().operator()).trim();
   }
 
   protected static String token(ClusterFile cluster) {

@@ -33,14 +33,27 @@ public final class Destination {
       source.copyTo(new FileOutputStream(FileDescriptor.out));
       return Optional.empty();
     }
-    Path draft = Files.createTempFile(output.toAbsolutePath().resolveSibling(""), "export", null);
-    try (ExitGuard ignored = new ExitGuard(() -> Io.run(() -> Files.deleteIfExists(draft)))) {
-      try (OutputStream out = Files.newOutputStream(draft)) {
-        source.copyTo(out);
-      }
-      DurableFiles.sync(draft);
-      DurableFiles.rename(draft, output);
+    if (Files.exists(output) && !Files.isRegularFile(output)) {
+      // A pipe or a device.
+      copy(source, output);
+    } else {
+      replace(Files.isSymbolicLink(output) ? output.toRealPath() : output.toAbsolutePath(), source);
     }
     return Optional.of(output);
+  }
+
+  private static void replace(Path file, Source source) throws IOException {
+    Path draft = Files.createTempFile(file.resolveSibling(""), "export", null);
+    try (ExitGuard ignored = new ExitGuard(() -> Io.run(() -> Files.deleteIfExists(draft)))) {
+      copy(source, draft);
+      DurableFiles.sync(draft);
+      DurableFiles.rename(draft, file);
+    }
+  }
+
+  private static void copy(Source source, Path file) throws IOException {
+    try (OutputStream out = Files.newOutputStream(file)) {
+      source.copyTo(out);
+    }
   }
 }

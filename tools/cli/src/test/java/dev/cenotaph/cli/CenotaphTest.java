@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -92,6 +93,13 @@ class CenotaphTest {
         .contains("erasure_requested", "write_refused");
     assertThat(run("reopen", subject, "--json").expect(0).json().get("generation").asInt())
         .isEqualTo(3);
+  }
+
+  @Test
+  void aTokenFromAFileWithWindowsLineEndsWorks() throws Exception {
+    String token = Layout.readClusterFile(dir).tokens().operator() + "\r";
+
+    runWith(Map.of("CENOTAPH_TOKEN", token), "", "token", "list").expect(0);
   }
 
   @Test
@@ -231,6 +239,11 @@ class CenotaphTest {
   }
 
   private Run answering(String input, String... args) throws Exception {
+    return runWith(Map.of(), input, args);
+  }
+
+  private Run runWith(Map<String, String> environment, String input, String... args)
+      throws Exception {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -245,8 +258,10 @@ class CenotaphTest {
     command.addAll(List.of(args));
     command.addAll(List.of("--dir", dir.toString()));
     Path err = dir.resolve("stderr");
+    var builder = new ProcessBuilder(command);
+    builder.environment().putAll(environment);
     Process process =
-        new ProcessBuilder(command)
+        builder
             .redirectInput(Files.writeString(dir.resolve("stdin"), input).toFile())
             .redirectError(Redirect.to(err.toFile()))
             .start();

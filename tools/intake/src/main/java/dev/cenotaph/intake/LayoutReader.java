@@ -4,6 +4,7 @@ import static dev.cenotaph.intake.Findings.quote;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import dev.cenotaph.intake.Rows.Row;
 import dev.cenotaph.protocol.Ids;
 import java.util.ArrayList;
@@ -182,10 +183,36 @@ final class LayoutReader {
     for (Optional<Row> row = rows.next(); row.isPresent(); row = rows.next()) {
       if (!blank(row.get())) {
         readRow(table, row.get().line(), row.get().cells());
+        if (row.get().lastLine() > row.get().line()) {
+          findSwallowedRows(table, row.get());
+        }
       }
     }
     if (rows.broken()) {
       found.flaw(rows.line(), UNPAIRED + " within %,d characters".formatted(Rows.MAX_CHARS));
+    }
+  }
+
+  /** Two stray quotes, such as ditto marks, make one cell of the rows between them. */
+  private void findSwallowedRows(Table table, Row row) {
+    String own = cell(row.cells(), table.idColumn());
+    Splitter unquoted = Splitter.on(table.header().delimiter());
+    for (int n = row.line(); n <= row.lastLine(); n++) {
+      List<String> cells = unquoted.splitToList(line(n).replace("\"", ""));
+      String id = Cells.trim(cell(cells, table.idColumn()));
+      boolean fullWidth = cells.size() == table.header().names().size();
+      if (id.equals(own) || Ids.flaw(id) != null || !(fullWidth || SuspectIds.isIdLike(id))) {
+        continue;
+      }
+      String where =
+          "%s is inside the quotes that span lines %d to %d"
+              .formatted(quote(id), row.line(), row.lastLine());
+      if (fullWidth && SuspectIds.alike(id, own)) {
+        found.flaw(
+            n, where + ", but looks like a row's id; remove those quotes, or their line breaks");
+      } else {
+        found.note(n, where + ", and is not taken for an id");
+      }
     }
   }
 

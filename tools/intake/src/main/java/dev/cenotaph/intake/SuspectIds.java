@@ -157,6 +157,15 @@ final class SuspectIds {
     return cell.chars().anyMatch(c -> Character.isDigit(c) || c == '@');
   }
 
+  /** Whether two cells are both addresses, or have digits, one punctuation and about one length. */
+  static boolean alike(String one, String other) {
+    return (one.contains("@") && other.contains("@"))
+        || (isIdLike(one)
+            && isIdLike(other)
+            && Math.abs(one.length() - other.length()) <= 1
+            && one.replaceAll("\\p{Alnum}", "").equals(other.replaceAll("\\p{Alnum}", "")));
+  }
+
   private static boolean capitalised(String text) {
     return text.length() > 1
         && Character.isUpperCase(text.charAt(0))

@@ -132,6 +132,12 @@ class SubjectFileTest {
         arguments("subject,ticket\na;T-1", 2, "another delimiter"),
         arguments("subject,case\na,1\ncase,subject\n2,b", 3, "second"),
         arguments("subject,note\na,x\nb,\"open\nc,y", 3, "quotes"),
+        arguments("subject\tnote\ncus-9\t\"\ncus-10\t\"", 3, "inside the quotes"),
+        arguments(
+            "subject,note\ncus-1,\"urgent\na@example.test,x\ncus-3,screen 24\"",
+            4,
+            "inside the quotes"),
+        arguments("note,subject\n\",ann@example.test\n\",bo@example.test", 2, "inside the quotes"),
         arguments("subject,erasure_id,state\na,h1,cancelled", 2, "cancelled"));
   }
 
@@ -156,6 +162,13 @@ class SubjectFileTest {
   void theOperatorNamesTheColumn(String lines, String column) {
     SubjectFile file = SubjectFile.parse(lines.replace('/', '\n').getBytes(UTF_8), 9, column);
     assertThat(file.entries()).extracting(Entry::subject).containsExactly("a|1", "Bo");
+  }
+
+  @Test
+  void aCellOfSeveralLinesIsTakenAndNotedIfOneCouldBeARow() {
+    SubjectFile file = read("subject,address\n1001,\"Flat 2\n12, High Street\"");
+    assertThat(file.entries()).extracting(Entry::subject).containsExactly("1001");
+    assertThat(file.notes()).extracting(Remark::line).contains(3);
   }
 
   @Test

@@ -28,6 +28,13 @@ public final class Grants {
   private volatile Map<String, Grant> byHash;
   private volatile CompletableFuture<?> current = CompletableFuture.completedFuture(null);
 
+  /** A later store's node may get the name of an app's token. */
+  private record Holder(String name, boolean isNode) {
+    static Holder of(Token token) {
+      return new Holder(token.getName(), token.getRole().equals(Role.NODE.name()));
+    }
+  }
+
   public Grants(List<Grant> grants) {
     this(grants, null);
   }
@@ -44,11 +51,11 @@ public final class Grants {
    * replaces the listed token of that name, so that new keys for a node shut out its old ones.
    */
   public static List<Token> merge(List<Token> configured, TokenList tokenList) {
-    Set<String> names = configured.stream().map(Token::getName).collect(toSet());
+    Set<Holder> holders = configured.stream().map(Holder::of).collect(toSet());
     Map<String, Token> byHash = new LinkedHashMap<>();
     configured.forEach(token -> byHash.put(token.getSha256(), token));
     tokenList.getTokensList().stream()
-        .filter(token -> token.getRevokedIn() != 0 || !names.contains(token.getName()))
+        .filter(token -> token.getRevokedIn() != 0 || !holders.contains(Holder.of(token)))
         .forEach(token -> byHash.put(token.getSha256(), token));
     return List.copyOf(byHash.values());
   }

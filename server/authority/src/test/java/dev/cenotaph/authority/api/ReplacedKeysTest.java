@@ -199,7 +199,7 @@ class ReplacedKeysTest extends ApiTest {
   }
 
   private KeyRing keysFor(JsonNode document) throws Exception {
-    return keys("?digest=" + ExportCheck.digestOf(stream(document.toPrettyString()), 1 << 20));
+    return keys("?digest=" + ExportCheck.digestOf(stream(document.toPrettyString())));
   }
 
   private KeyRing keys(String query) throws Exception {

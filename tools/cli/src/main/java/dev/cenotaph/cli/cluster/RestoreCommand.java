@@ -73,7 +73,7 @@ public final class RestoreCommand extends RecoverCommand {
 
   /** A host's bundle holds no token, and whoever can write to its folders needs none. */
   private List<BackupInfo> restore(NodeConfig config) throws IOException {
-    String token = System.getenv().getOrDefault(TOKEN_VARIABLE, clusterFile().tokens().operator());
+    String token = tokenIfAny(clusterFile());
     return Restore.eachCopy(
         config,
         token.isEmpty() ? Restore.localUser() : operator(config),

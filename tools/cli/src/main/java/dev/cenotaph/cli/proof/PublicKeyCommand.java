@@ -36,7 +36,7 @@ public final class PublicKeyCommand extends DocumentCommand {
       return calls.publicKey();
     }
     try (InputStream in = VerifyCommand.open(document)) {
-      return calls.publicKeyFor(ExportCheck.digestOf(in, VerifyCommand.MAX_DOCUMENT_BYTES));
+      return calls.publicKeyFor(ExportCheck.digestOf(in));
     } catch (NotProvenException e) {
       throw new IllegalArgumentException(document + " is no export: " + e.getMessage(), e);
     }

@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.proof;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.cenotaph.proof.ExportCheck.MAX_DOCUMENT_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -43,7 +44,6 @@ import picocli.CommandLine.Spec;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class VerifyCommand implements Callable<Integer> {
-  static final int MAX_DOCUMENT_BYTES = 32 << 20;
 
   @Spec CommandSpec spec;
 
