@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +69,7 @@ public final class Deployment {
     placement = TopologyFile.read(topologyFile, file -> file.placement(before));
     relays = new Relays(placement.topology(), placement.hosts());
     map = placement.after(before);
+    checkLeases();
     tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
     keys = keys(newKeys ? null : kept, earlier == null ? Secrets.token() : keptSealKey(kept));
   }
@@ -91,19 +95,55 @@ public final class Deployment {
     if (kept != null) {
       return kept.sealKey();
     }
-    return placement.hosts().stream()
-        .flatMap(host -> before.authority().stream().flatMap(node -> bundledSealKey(host, node)))
+    return before.authority().stream()
+        .flatMap(this::bundled)
+        .flatMap(config -> Stream.ofNullable(config.sealKey()))
         .findFirst()
         .orElse(null);
   }
 
-  private Stream<String> bundledSealKey(Host host, NodeSpec node) {
-    Path config = NodeFolder.of(bundleOf(host), node.name()).config();
-    try {
-      return Stream.ofNullable(Json.read(config, NodeConfig.class).sealKey());
-    } catch (IllegalArgumentException missingOrDamaged) {
-      return Stream.empty();
+  /** A node's configuration from the last time, if its bundle still has a sound one. */
+  private Stream<NodeConfig> bundled(NodeSpec node) {
+    return placement.hosts().stream()
+        .map(host -> NodeFolder.of(bundleOf(host), node.name()).config())
+        .filter(Files::exists)
+        .flatMap(
+            file -> {
+              try {
+                return Stream.of(Json.read(file, NodeConfig.class))
+                    .filter(config -> config.cluster().id().equals(before.id()));
+              } catch (IllegalArgumentException damaged) {
+                return Stream.empty();
+              }
+            });
+  }
+
+  /** Otherwise a lease that was edited in a bundle would go back to the topology's in silence. */
+  private void checkLeases() {
+    for (StoreSpec old : before.stores()) {
+      map.nodes().stream()
+          .filter(node -> old.name().equals(node.store()))
+          .flatMap(this::bundled)
+          .forEach(
+              config -> {
+                var own = config.cluster().store(old.name()).lease();
+                checkArgument(
+                    Objects.equals(own, old.lease())
+                        || Objects.equals(own, map.store(old.name()).lease()),
+                    "The lease in the bundle of %s was edited, and the topology would undo that; make the topology's \"leases\" say the same, or delete that node.json from the bundle",
+                    config.name());
+              });
     }
+  }
+
+  /** With any that an administrator added to the node's bundle, as after losing every token. */
+  private List<Grant> grantsOf(NodeSpec node, List<Grant> issued) {
+    Set<String> names = issued.stream().map(Grant::name).collect(Collectors.toSet());
+    Stream<Grant> added =
+        bundled(node)
+            .flatMap(config -> config.grants().stream())
+            .filter(grant -> grant.role() != Role.NODE && !names.contains(grant.name()));
+    return Stream.concat(issued.stream(), added).toList();
   }
 
   private KeysFile keys(@Nullable KeysFile earlier, @Nullable String sealKey) throws IOException {
@@ -182,7 +222,7 @@ public final class Deployment {
         map,
         host.listensOn(),
         Objects.requireNonNull(keys.nodeTokens().get(node.identity())),
-        grants,
+        grantsOf(node, grants),
         keys.ca().certify(node.identity(), host.address()),
         node.store() == null ? null : host.foldersOf(node.name()),
         node.store() == null ? WebhooksFile.read(dir) : List.of(),

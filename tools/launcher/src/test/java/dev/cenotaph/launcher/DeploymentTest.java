@@ -10,7 +10,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.Role;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -236,6 +239,43 @@ class DeploymentTest {
     assertThat(config("a.example", "ledger-1").relay()).isEqualTo(relay);
     assertThat(config("a.example", "ledger-0").relay()).isNull();
     assertThat(config("a.example", "authority-0").relay()).isNull();
+  }
+
+  @Test
+  void aTokenThatWasAddedToABundleIsKept() throws IOException {
+    init(TOPOLOGY, false);
+    Grant rescue = Grant.of("rescue", Role.OPERATOR, "secret");
+    edit("authority-0", file -> file.withArray("grants").addPOJO(rescue));
+
+    init(TOPOLOGY, false);
+    init(TOPOLOGY, false);
+
+    assertThat(config("a.example", "authority-0").grants())
+        .contains(rescue)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLeaseThatWasTakenOutOfABundleDoesNotComeBack() throws IOException {
+    String leased =
+        TOPOLOGY.replace(
+            "\"copies\"",
+            "\"leases\": {\"ledger\": {\"seconds\": 5, \"use\": \"always\"}}, \"copies\"");
+    init(leased, false);
+    edit("ledger-1", file -> ((ObjectNode) file.at("/cluster/stores/0")).putNull("lease"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> init(leased, false))
+        .withMessageContainingAll("ledger-1", "\"leases\"");
+    init(TOPOLOGY, false);
+    assertThat(config("a.example", "ledger-1").cluster().store("ledger").lease()).isNull();
+  }
+
+  private void edit(String node, Consumer<ObjectNode> change) throws IOException {
+    Path file = NodeFolder.of(dir.resolve("hosts/a.example"), node).config();
+    ObjectNode contents = Json.read(file, ObjectNode.class);
+    change.accept(contents);
+    Secrets.write(file, contents);
   }
 
   @Test
