@@ -15,14 +15,15 @@ The mark that a row has been anonymized ends the erased owner's claim. It outlas
 ## Fix
 
 When the agent takes in rows that the fence has not judged, it drops the marks of those whose anonymized columns are filled. The repeated sweep then finds them.
+The event trigger does so inside the `ATTACH PARTITION`, which hides the rows at once.
 
 ## Test
 
-`StampsTest.aRestoredPartitionIsAnonymizedAgain`, which failed before the fix. The tester's script passes unchanged.
+`StampsTest.aRestoredPartitionIsAnonymizedAgain`, which failed before the fix. `LoadedPartitionsTest` also reads before the agent has looked. The tester's script passes unchanged.
 
 ## Cost
 
-One more scan of such a partition, if any row of its table has been anonymized. The rows show until the agent's next look at the catalogue, which is about a second.
+One more scan of such a partition, if any row of its table has been anonymized. The `ATTACH PARTITION` waits for it. With no event trigger, the rows show until the agent's next look at the catalogue, which is about a second.
 
 ## What failed
 

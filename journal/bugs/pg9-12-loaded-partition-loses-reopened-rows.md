@@ -14,8 +14,8 @@ The copy got the generation column's default of 1, outside the fence. Only links
 
 ## Fix
 
-In a partition that was never fenced, a reopened subject's rows of generation 1 are undated. The record names the partition, so `cenotaph.rows_are_new` does not revive
-the subject's kept rows elsewhere in the table. A partition that comes back with its policies, or is repaired, keeps its generations.
+In a partition that was never fenced, or was loaded while detached, a reopened subject's rows of generation 1 are undated. The record names the partition, so `cenotaph.rows_are_new` does not revive
+the subject's kept rows elsewhere in the table. A partition that comes back unloaded with its policies, or is repaired, keeps its generations.
 
 ## Test
 
@@ -24,7 +24,9 @@ the subject's kept rows elsewhere in the table. A partition that comes back with
 ## Cost
 
 Rows in such a partition that really are from before the erasure now wait, hidden, for `cenotaph.rows_are_old`. `cenotaph.undated_link` and `cenotaph.taken_in` gain a column each.
+An `INSERT` that names a partition runs one more trigger for the statement.
 
 ## What failed
 
-Nothing. Refusing the copy would need a column with no default, which would break every load of customers who were never erased.
+The first fix trusted any partition that still had its policies. But a role that bypasses them can load a detached one, and that row was still swept.
+Refusing the copy would need a column with no default, which would break every load of customers who were never erased.

@@ -64,6 +64,19 @@ BEGIN
   PERFORM set_config('cenotaph.changing', coalesce(changing, ''), true);
 END $$;
 
+-- The partitions that have been loaded while they were detached, and so had no trigger to judge their rows.
+CREATE TABLE IF NOT EXISTS cenotaph.loaded (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), part regclass NOT NULL);
+
+CREATE OR REPLACE FUNCTION cenotaph_private.note_loaded() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT cenotaph_private.has_judge(TG_RELID) THEN
+    INSERT INTO cenotaph.loaded (part) SELECT TG_RELID::regclass UNION SELECT relid FROM pg_partition_tree(TG_RELID)
+    EXCEPT SELECT part FROM cenotaph.loaded;
+  END IF;
+  RETURN NULL;
+END $$;
+
 -- Gives a table the fence's policies, in place of what is left of them.
 CREATE OR REPLACE FUNCTION cenotaph_private.secure(relation regclass, attached integer) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
@@ -76,6 +89,10 @@ DECLARE
     || (SELECT policy_script FROM cenotaph.attached WHERE id = secure.attached)
     || '; ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;', relation);
 BEGIN
+  IF was.relispartition THEN
+    script := script || format('CREATE OR REPLACE TRIGGER aaa_cen_loaded BEFORE INSERT ON %1$s
+      EXECUTE FUNCTION cenotaph_private.note_loaded(); ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER aaa_cen_loaded;', relation);
+  END IF;
   -- Whoever was exempt from the table's own policies stays exempt from them.
   IF NOT was.relrowsecurity AND 'cenotaph_anyone' <> ALL (policies) THEN
     script := script || format('DROP POLICY IF EXISTS cenotaph_owner ON %1$s;
@@ -103,9 +120,10 @@ CREATE OR REPLACE FUNCTION cenotaph_private.take_in(relation regclass, attached 
 LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE format('INSERT INTO cenotaph.taken_in (attached, relation, loaded) SELECT $1, $2, $3 FROM ONLY %s LIMIT 1', relation)
-    USING attached, relation, EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
+    USING attached, relation, relation IN (SELECT part FROM cenotaph.loaded) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
       AND NOT EXISTS (SELECT FROM cenotaph.judged j WHERE j.relation = take_in.relation)
       AND NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_fence');
+  DELETE FROM cenotaph.loaded WHERE part = relation OR NOT EXISTS (SELECT FROM pg_class WHERE oid = part);
   -- A write to a parent is judged by the parent's policy, and lands in a partition.
   PERFORM cenotaph_private.take_in(inhrelid, attached) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
   WHERE inhparent = relation AND relkind <> 'f';
@@ -145,7 +163,8 @@ BEGIN
   END LOOP;
   FOR item IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger
       WHERE tgfoid IN ('cenotaph_private.note_stated'::regproc, 'cenotaph_private.begin_write'::regproc,
-        'cenotaph_private.end_write'::regproc, to_regproc('cenotaph_private.spare_kept')) AND tgparentid = 0 LOOP
+        'cenotaph_private.end_write'::regproc, to_regproc('cenotaph_private.spare_kept'),
+        to_regproc('cenotaph_private.note_loaded')) AND tgparentid = 0 LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', item.tgname, item.relation);
   END LOOP;
   FOR item IN SELECT oid::regclass AS index FROM pg_class

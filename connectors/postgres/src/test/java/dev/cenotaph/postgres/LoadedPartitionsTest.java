@@ -79,6 +79,18 @@ class LoadedPartitionsTest extends AttachedBank {
     assertThat(sweepOldAnn()).isZero();
   }
 
+  @Test
+  void oneThatWasLoadedWhileDetachedDoesNot() throws Exception {
+    reopenAnnWithAKeptCheck();
+    server.sql("CREATE TABLE late PARTITION OF checks DEFAULT");
+
+    server.sql("ALTER TABLE checks DETACH PARTITION late");
+    server.sql("INSERT INTO late VALUES (2, 'ann', '2000-01-01')");
+    server.sql("ALTER TABLE checks ATTACH PARTITION late DEFAULT");
+
+    assertThatIOException().isThrownBy(this::sweepOldAnn).withMessageContaining("rows_are_new");
+  }
+
   private void reopenAnnWithAKeptCheck() throws Exception {
     add(
         """
