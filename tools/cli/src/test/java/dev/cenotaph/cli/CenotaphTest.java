@@ -96,6 +96,11 @@ class CenotaphTest {
   }
 
   @Test
+  void aLimitThatNamesNoStoreGivesNoToken() throws Exception {
+    run("token", "create", "limited", "--role", "writer", "--stores", ",").expect(2);
+  }
+
+  @Test
   void aTokenFromAFileWithWindowsLineEndsWorks() throws Exception {
     String token = Layout.readClusterFile(dir).tokens().operator() + "\r";
 

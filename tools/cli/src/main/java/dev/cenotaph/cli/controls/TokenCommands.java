@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -52,14 +52,16 @@ public final class TokenCommands {
         split = ",",
         paramLabel = "STORE",
         description = "Limit a writer to these.")
-    List<String> stores = new ArrayList<>();
+    @Nullable List<String> stores;
 
     @Override
     protected void run() throws IOException {
       checkArgument(
           role.matches("operator|auditor|writer"), "--role is operator, auditor or writer");
+      checkArgument(stores == null || !stores.isEmpty(), "--stores names no store");
+      List<String> limit = stores == null ? List.of() : stores;
       JsonNode token =
-          httpApi().post("/v1/tokens", Map.of("name", name, "role", role, "stores", stores));
+          httpApi().post("/v1/tokens", Map.of("name", name, "role", role, "stores", limit));
       print(token, token.path("token").asText());
     }
   }
