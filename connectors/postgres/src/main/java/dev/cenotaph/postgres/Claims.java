@@ -14,8 +14,9 @@ import java.util.function.UnaryOperator;
  * claim, or none.
  */
 final class Claims {
-  /** Asked once for each statement. See judge.sql. */
-  static final String UNSEEN = "(SELECT cenotaph_private.unseen())";
+  /** Asked once for each statement. See judge.sql. It is null for a role that is shown no fence. */
+  static final String UNSEEN =
+      "(SELECT cenotaph_private.unseen(\" f\".position) FROM cenotaph_private.fence \" f\" WHERE \" f\".position = 0)";
 
   private final AtomicInteger aliases;
   private final UnaryOperator<String> counts;

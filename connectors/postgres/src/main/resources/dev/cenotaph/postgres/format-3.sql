@@ -144,3 +144,9 @@ ALTER TABLE cenotaph.hint ENABLE ROW LEVEL SECURITY;
 ALTER TABLE cenotaph.former ENABLE ROW LEVEL SECURITY;
 ALTER TABLE cenotaph.retaken ENABLE ROW LEVEL SECURITY;
 ALTER TABLE cenotaph_link.login ENABLE ROW LEVEL SECURITY;
+ALTER TABLE cenotaph.erasure ENABLE ROW LEVEL SECURITY;
+ALTER TABLE cenotaph.refusal ENABLE ROW LEVEL SECURITY;
+ALTER TABLE cenotaph.undated_link ENABLE ROW LEVEL SECURITY;
+-- Policies read the fences as the caller, and judge each row by a function if they see none. See Claims.java.
+CREATE POLICY cenotaph_unlisted ON cenotaph_private.fence AS RESTRICTIVE TO pg_read_all_data USING (false);
+ALTER VIEW cenotaph.fence SET (security_invoker);

@@ -46,9 +46,9 @@ BEGIN
 END $$;
 
 -- Asked once for each statement: the subjects whose fences its snapshot cannot see. Null sends
--- every row the slow way.
+-- every row the slow way. The argument is a row of the padding, so a policy that sees no fence gets null.
 -- Setting the search path would slow every statement, so it names the schema of all that it uses.
-CREATE OR REPLACE FUNCTION cenotaph_private.unseen() RETURNS jsonb STABLE LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION cenotaph_private.unseen(padding bigint) RETURNS jsonb STABLE LANGUAGE plpgsql
 SECURITY DEFINER AS $$
 BEGIN
   IF cenotaph.leased() AND cenotaph.sees_all() THEN
@@ -57,10 +57,14 @@ BEGIN
   RETURN cenotaph_private.fenced_since_snapshot();
 END $$;
 
+-- For the policies of format 2, which a restored table brings back.
+CREATE OR REPLACE FUNCTION cenotaph_private.unseen() RETURNS jsonb STABLE RETURN NULL::jsonb;
+
 CREATE OR REPLACE FUNCTION cenotaph_private.fenced_since_snapshot() RETURNS jsonb STABLE
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF cenotaph.leased() THEN
+  -- A member of this role can call unseen() by name.
+  IF cenotaph.leased() AND NOT pg_has_role(session_user, 'pg_read_all_data', 'MEMBER') THEN
     RETURN cenotaph_private.newest('fenced after', to_jsonb((SELECT max(position) FROM cenotaph.fence)));
   END IF;
   RETURN NULL;

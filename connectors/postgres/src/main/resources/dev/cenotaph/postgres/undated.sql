@@ -4,7 +4,7 @@
 -- partial, until the team says which they are. The same goes for joined rows under a key that has
 -- passed from an erased subject to another.
 
-CREATE OR REPLACE VIEW cenotaph.undated AS
+CREATE OR REPLACE VIEW cenotaph.undated WITH (security_invoker) AS
 SELECT a.relation, u.subject, u.generation, u.attached,
   array_remove(array_agg(DISTINCT predecessor), 'invalid:') AS predecessors, bool_or(hidden) AS hidden
 FROM cenotaph.undated_link u JOIN cenotaph.attached a ON a.id = u.attached
@@ -21,7 +21,7 @@ STABLE LANGUAGE sql AS $$
   FROM (SELECT CASE WHEN id ~ '^-?[0-9]+([.][0-9]+)?$' THEN id::numeric END OFFSET 0) n (number)
 $$;
 
-CREATE OR REPLACE VIEW cenotaph_private.reopened AS
+CREATE OR REPLACE VIEW cenotaph_private.reopened WITH (security_invoker) AS
 SELECT w.* FROM cenotaph_private.fence f, cenotaph_private.as_target(f.subject COLLATE "default", f.generation) w
 WHERE f.generation > 1 AND NOT erased;
 

@@ -17,6 +17,38 @@ class AroundTheFenceTest extends AttachedBank {
       "{\"name\": \"public.bills\", \"subject\": \"customer\", \"anonymize\": [\"mail\"]}";
 
   @Test
+  void aRoleThatMayReadAllDataCannotListErasedIds() throws Exception {
+    add(
+        "CREATE TABLE loans (lender text, borrower text); INSERT INTO loans VALUES ('zed', NULL), ('bo', NULL)",
+        """
+        {"name": "public.loans", "subject": ["lender", "borrower"], "keep": {"for": "1 year", "why": "law"}}""");
+    erase("zed");
+    fence("zed", 3);
+    fence("ann", 2);
+    server.sql("CREATE ROLE surveyor IN ROLE pg_read_all_data; GRANT surveyor TO app");
+    try {
+      for (String relation :
+          server.sql(
+              "SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'v') AND relnamespace::regnamespace::text ~ '^(cenotaph|public)'")) {
+        assertThat(sql(app, "SELECT t::text FROM " + relation + " t"))
+            .as(relation)
+            .noneMatch(row -> row.matches("(?s).*\\b(ann|zed)\\b.*"));
+      }
+      sql(app, "INSERT INTO notes VALUES ('zed', 'new', 3)");
+      assertThat(sql(app, "SELECT customer FROM notes")).containsExactly("bo", "zed");
+      assertThat(sql(app, "SELECT lender FROM loans")).containsExactly("bo");
+      assertFails("CE001", app, "INSERT INTO notes VALUES ('ann')");
+
+      sql(app, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      fence("bo", 2);
+      assertThat(sql(app, "SELECT concat(cenotaph_private.unseen(0))")).containsExactly("");
+      assertThat(sql(app, "SELECT customer FROM notes")).containsExactly("zed");
+    } finally {
+      server.sql("DROP ROLE surveyor");
+    }
+  }
+
+  @Test
   void aRoleThatMayReadAllDataReadsNoErasedRow() throws Exception {
     add(
         "CREATE TABLE letters (name text); INSERT INTO letters VALUES ('name of ann'), ('name of bo')",

@@ -79,17 +79,4 @@ class OpenKeyBugsTest extends AttachedBank {
     expectedToFail("known-16", () -> assertThat(events).containsExactly("bo UNVERIFIED 1 1"));
     assertThat(events).singleElement().asString().startsWith("(unknown)");
   }
-
-  @Test
-  void aRoleThatMayReadAllDataCannotListErasedIds() throws Exception {
-    erase("ann");
-    server.sql("CREATE ROLE surveyor IN ROLE pg_read_all_data; GRANT surveyor TO app");
-    try {
-      List<String> listed = sql(app, "SELECT subject FROM cenotaph.fence");
-
-      expectedToFail("conn-11", () -> assertThat(listed).doesNotContain("ann"));
-    } finally {
-      server.sql("DROP ROLE surveyor");
-    }
-  }
 }
