@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * An app often deletes an account and then asks for its erasure. The subject has not given up the
- * keys that went with it, so the erasure records them though they lead to no row. An account is a
- * row of a table whose only link is a unique subject column.
+ * What becomes of a subject's former keys when the app deletes their account, or gives it another
+ * id. An account is a row of a table whose only link is a unique subject column.
+ *
+ * <p>An app often deletes an account and then asks for its erasure. The subject has not given up
+ * the keys that went with it, so the erasure records them though they lead to no row.
  */
 final class DeletedAccounts {
   private static final String IS_UNIQUE =
@@ -19,9 +21,26 @@ final class DeletedAccounts {
 
   private DeletedAccounts() {}
 
-  /** That the entry {@code f} of {@code cenotaph.former} is such a key of an erased subject. */
+  /**
+   * That the entry {@code f} of {@code cenotaph.former} is a key of an erased subject's deleted
+   * account.
+   */
   static String had(Link.Via link) {
     return link.listed() ? link.target().object("deleted") + "(f.subject, f.generation)" : "false";
+  }
+
+  /** A statement for a joined table's trigger, after an update. */
+  static String afterUpdate(PersonalTable table, String old, String now) {
+    if (table.links.size() != 1 || !(table.links.get(0) instanceof Link.Direct link)) {
+      return "";
+    }
+    return "IF TG_OP = 'UPDATE' AND %1$s <> %3$s THEN PERFORM %5$s(%1$s, %2$s, %3$s, %4$s); END IF;\n"
+        .formatted(
+            link.subject(old),
+            new Claims().generation(link, old),
+            link.subject(now),
+            new Claims().generation(link, now),
+            table.object("changed_id"));
   }
 
   static String functions(Sql sql, Schema schema) throws SQLException {
@@ -36,11 +55,30 @@ final class DeletedAccounts {
     return Quote.join(
         schema.tables.stream().filter(table -> !schema.linksTo(table).isEmpty()).toList(),
         "",
-        table -> function(table, accounts));
+        table -> deleted(table, accounts) + changedId(table, accounts));
+  }
+
+  /** A subject who still has an account has only handed a row on. */
+  private static String changedId(PersonalTable table, List<Link.Direct> accounts) {
+    return TableFunctions.function(
+        table.object("changed_id") + "(text, bigint, text, bigint) RETURNS void",
+        "SET jit = off",
+        """
+        BEGIN
+          IF %b AND NOT %s THEN
+            WITH was AS (DELETE FROM cenotaph.former
+              WHERE subject || ' ' || kind BETWEEN $1 || ' ' AND $1 || '!' AND subject = $1 AND generation = $2 RETURNING *)
+            INSERT INTO cenotaph.former AS f SELECT hash, $3, $4, kind, key, position, left_by, checked, check_at, n FROM was
+            ON CONFLICT (hash, subject, generation) DO UPDATE SET n = greatest(f.n, excluded.n);
+          END IF;
+        END"""
+            .formatted(
+                !Collections.disjoint(table.links, accounts),
+                Quote.any(accounts, DeletedAccounts::hasRow)));
   }
 
   /** The subject has no account, and no row through which the target's rows could be theirs. */
-  private static String function(PersonalTable target, List<Link.Direct> accounts) {
+  private static String deleted(PersonalTable target, List<Link.Direct> accounts) {
     List<Link.Direct> emptied = new ArrayList<>(roots(target).toList());
     if (Collections.disjoint(emptied, accounts)) {
       emptied.addAll(accounts);

@@ -108,7 +108,8 @@ final class KeyHolders {
                     OLD,
                     forEachLink(link -> forget(link, OLD, call("is_held", link))),
                     forEachLink(link -> forget(link, NEW, claims.joinsLiveRow(link, "k")))
-                        + forEachLink(this::noteRetaken),
+                        + forEachLink(this::noteRetaken)
+                        + DeletedAccounts.afterUpdate(table, OLD, NEW),
                     forEachLink(this::refuseIfInUse),
                     forEachLink(this::leave)));
   }

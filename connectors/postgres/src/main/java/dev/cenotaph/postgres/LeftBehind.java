@@ -29,6 +29,11 @@ final class LeftBehind {
   private static final String LOST_PARTS =
       "FROM cenotaph.judged j WHERE NOT leaving AND j.relation NOT IN (SELECT relation FROM cenotaph.member JOIN pg_class c ON c.oid = relation)";
 
+  private static final String TAKE_ARRIVED =
+      """
+      WITH taken AS (DELETE FROM cenotaph.arrived RETURNING relation)
+      SELECT id, relation::text FROM taken JOIN cenotaph.member USING (relation)""";
+
   /** Joined tables that would outlast a crash, each with a part of its target that would not. */
   private static final String UNLOGGED_TARGETS =
       """
@@ -84,6 +89,7 @@ final class LeftBehind {
    */
   static void followLostParts(Sql sql) throws SQLException {
     searchUnderLostParts(sql);
+    searchNewParts(sql);
     sql.run(
         "INSERT INTO cenotaph.judged SELECT 0, id FROM (SELECT target.id "
             + UNLOGGED_TARGETS
@@ -99,14 +105,35 @@ final class LeftBehind {
     Schema schema = Schema.read(sql);
     LeftBehind check = new LeftBehind(sql, Attachment.FORMAT);
     for (Link.Via link : schema.viaLinks()) {
-      PersonalTable table = link.table();
-      if (link.listed()
-          && lost.contains(Integer.toString(link.target().id))
-          && !schema.enforced(link)
-          && !sql.holds("SELECT ? IN (TABLE cenotaph.accepted)", table.name)
-          && check.hasOwnerless(table, table.rule, table.links, link.present("t"))) {
-        sql.run("INSERT INTO cenotaph.left_behind VALUES (?) ON CONFLICT DO NOTHING", table.id);
+      if (lost.contains(Integer.toString(link.target().id))) {
+        check.search(schema, link, link.table().name);
       }
+    }
+  }
+
+  /** A sweep records no key that its subject had left, if the rows under it are away. */
+  private static void searchNewParts(Sql sql) throws SQLException {
+    if (!sql.holds("SELECT EXISTS (TABLE cenotaph.arrived)") || !Faults.ofTheFence(sql).isEmpty()) {
+      return;
+    }
+    Schema schema = Schema.read(sql);
+    LeftBehind check = new LeftBehind(sql, Attachment.FORMAT);
+    for (var part : sql.list(TAKE_ARRIVED, row -> Map.entry(row.getInt(1), row.getString(2)))) {
+      for (Link.Via link : schema.viaLinks()) {
+        if (check.anyErased && link.table().id == part.getKey()) {
+          check.search(schema, link, "ONLY " + part.getValue());
+        }
+      }
+    }
+  }
+
+  private void search(Schema schema, Link.Via link, String part) throws SQLException {
+    PersonalTable table = link.table();
+    if (link.listed()
+        && !schema.enforced(link)
+        && !sql.holds("SELECT ? IN (TABLE cenotaph.accepted)", table.name)
+        && hasOwnerless(table, part, table.rule, table.links, link.present("t"))) {
+      sql.run("INSERT INTO cenotaph.left_behind VALUES (?) ON CONFLICT DO NOTHING", table.id);
     }
   }
 
@@ -238,11 +265,17 @@ final class LeftBehind {
   /** Whether one of these rows {@code t} has no owner by any of the links. */
   boolean hasOwnerless(PersonalTable table, @Nullable Rule was, List<Link> links, String rows)
       throws SQLException {
+    return hasOwnerless(table, table.name, was, links, rows);
+  }
+
+  private boolean hasOwnerless(
+      PersonalTable table, String part, @Nullable Rule was, List<Link> links, String rows)
+      throws SQLException {
     boolean anonymized = was != null && was.listed().anonymize() != null;
     return sql.holdsPlain(
         "SELECT EXISTS (SELECT FROM %s t WHERE %s AND %s AND %s)"
             .formatted(
-                table.name,
+                part,
                 rows,
                 Quote.all(links, this::leadsNowhere),
                 anonymized && table.anonymizes()

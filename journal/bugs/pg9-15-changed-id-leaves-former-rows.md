@@ -1,0 +1,33 @@
+# After a change of subject id, rows under former keys outlasted the erasure (narrowed)
+
+## Found by
+
+An independent tester of the PostgreSQL connector.
+
+## How it showed
+
+A customer moved house, and the app then changed her id. Her export lacked the old address, and the app read it after her complete erasure.
+
+## Cause
+
+`cenotaph.former` kept the old id.
+
+## Fix
+
+When an update changes the id of an account, which is a row with a unique subject column, the former keys go to the new id (`DeletedAccounts.afterUpdate`). They stay if the old id has another account, since that subject has only handed a row on.
+
+## Test
+
+`StrandedKeysTest.itFollowsHerAccountToANewId`, which failed before, and `butNotARowThatSheHandsToSomeoneElse`.
+
+## Cost
+
+Such an update looks up the old id in each table of accounts.
+
+## What failed
+
+Following every change of a subject column was rejected on paper. A guest's cart that passes to Bob would have given him all her former rows.
+
+## Still open
+
+The keys stay with the old id if no index makes the column unique, and `itFollowsAnIdThatNoIndexMakesUnique` is expected to fail. By reading, they also stay if nothing joins the last account to change, or the update moves it to another partition.
