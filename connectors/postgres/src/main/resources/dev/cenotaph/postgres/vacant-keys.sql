@@ -8,20 +8,48 @@ BEGIN
       WHERE writer = (pg_current_xact_id()::text::bigint & 2147483647)::integer AND hash = cenotaph.listing(name));
 END $$;
 
--- Whether another open transaction has announced any of the names, and not the exception.
-CREATE OR REPLACE FUNCTION cenotaph_private.others_announce(names text[], exception text) RETURNS boolean
+-- The other open transactions that have announced any of the names, and not the exception. It may be asked about some only.
+CREATE OR REPLACE FUNCTION cenotaph_private.announcers(names text[], exception text, among text[]) RETURNS text[]
 LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN EXISTS (
-    SELECT FROM (
-      SELECT array_agg(objid::integer) FILTER (WHERE classid = 'cenotaph.heartbeat'::regclass),
+  RETURN ARRAY(
+    SELECT id FROM (
+      SELECT virtualtransaction, array_agg(objid::integer) FILTER (WHERE classid = 'cenotaph.heartbeat'::regclass),
         min(objid::integer) FILTER (WHERE classid = 'cenotaph.listed'::regclass)
       FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 2 AND pid IS DISTINCT FROM pg_backend_pid()
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-      GROUP BY virtualtransaction) writer (locks, lists)
+        AND (among IS NULL OR virtualtransaction = ANY (among))
+      GROUP BY virtualtransaction) writer (id, locks, lists)
     WHERE (SELECT bool_and(name <> exception) FROM unnest(names || exception) name
       WHERE CASE WHEN cenotaph.announcement(name) = ANY (locks) THEN true
         WHEN lists IS NOT NULL THEN cenotaph_private.has_listed(lists, ARRAY[cenotaph.listing(name)]) END));
+EXCEPTION WHEN serialization_failure THEN
+  -- One that lists has committed while an old snapshot was probing it.
+  RETURN cenotaph_private.announcers(names, exception, among);
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.patience() RETURNS interval RETURN interval '500 ms';
+
+-- Whether there is any such transaction. One may be just about to announce the exception, so this gives each a
+-- moment, once.
+CREATE OR REPLACE FUNCTION cenotaph_private.others_announce(names text[], exception text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  others text[] := cenotaph_private.announcers(names, exception, NULL);
+  awaited text[] := nullif(current_setting('cenotaph.awaited', true), '');
+  deadline timestamptz := clock_timestamp() + cenotaph_private.patience();
+BEGIN
+  WHILE others <> '{}' LOOP
+    IF others && awaited THEN
+      RETURN true;
+    ELSIF clock_timestamp() > deadline THEN
+      PERFORM set_config('cenotaph.awaited', (awaited || others)::text, true);
+      RETURN true;
+    END IF;
+    PERFORM pg_sleep(0.002);
+    others := cenotaph_private.announcers(names, exception, others);
+  END LOOP;
+  RETURN false;
 END $$;
 
 -- For the judge of a row whose key shows no other. It voids the key's former holders, of which this is the last,

@@ -2,10 +2,14 @@ package dev.cenotaph.postgres;
 
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +66,37 @@ class VacantKeysTest extends AttachedBank {
     sql(app, "BEGIN ISOLATION LEVEL " + level + ";" + WRITE + "COMMIT");
 
     assertNobodys();
+  }
+
+  @Test
+  void andWhenSeveralComeAtOnce() throws Exception {
+    sql(app, "INSERT INTO people SELECT 'pat', n FROM generate_series(0, 19) n;" + PAT_LEAVES);
+    int writers = 6;
+    CyclicBarrier together = new CyclicBarrier(writers);
+    List<FutureTask<?>> tasks = new ArrayList<>();
+    for (int i = 0; i < writers; i++) {
+      Connection writer = connect("app");
+      FutureTask<?> task =
+          new FutureTask<>(
+              () -> {
+                for (int key = 0; key < 20; key++) {
+                  together.await(1, MINUTES);
+                  sql(writer, "INSERT INTO cards VALUES ('%d')".formatted(key));
+                }
+                return true;
+              });
+      tasks.add(task);
+    }
+    // However slow the machine is, no writer gives up on another.
+    server.sql(
+        "CREATE OR REPLACE FUNCTION cenotaph_private.patience() RETURNS interval RETURN interval '1 minute'");
+    tasks.forEach(task -> new Thread(task).start());
+    for (FutureTask<?> task : tasks) {
+      task.get();
+    }
+
+    erase("pat");
+    assertThat(server.sql("TABLE cards")).hasSize(20 * writers);
   }
 
   @Test
