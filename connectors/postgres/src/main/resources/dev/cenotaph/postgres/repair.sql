@@ -218,3 +218,16 @@ BEGIN
   UPDATE cenotaph_private.fence SET position = through
   WHERE position = (SELECT max(position) FROM cenotaph.fence) AND position < through;
 END $$;
+
+-- New partitions that the agent has yet to search for rows with no owner. See LeftBehind.java.
+CREATE TABLE IF NOT EXISTS cenotaph.arrived (relation regclass NOT NULL);
+ALTER TABLE cenotaph.arrived REPLICA IDENTITY FULL;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.note_arrival() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO cenotaph.arrived SELECT inhrelid::regclass FROM pg_inherits WHERE inhrelid = NEW.relation
+  EXCEPT SELECT relation FROM cenotaph.judged WHERE relation = NEW.relation;
+  RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER arrival AFTER INSERT ON cenotaph.taken_in FOR EACH ROW EXECUTE FUNCTION cenotaph_private.note_arrival();
+ALTER TABLE cenotaph.taken_in ENABLE ALWAYS TRIGGER arrival;
