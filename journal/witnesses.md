@@ -45,8 +45,9 @@ Two choices favour staying available. A hold takes effect while most store nodes
 the greater harm, though it is then [not confirmed](bugs/known-14-hold-with-few-witnesses.md). And a state in which no store node has
 ever started waits only 500 ms, or a new cluster could erase nobody until its agents ran.
 
-The member that finds a forgotten mark commits the finding, so every member refuses until `recover`. Only the nodes that hold
-such a mark stop serving. If all did, one store's token could stop every store's writes with a made-up mark.
+The member that finds a forgotten mark commits the finding, so every member refuses until `recover`. At first only the nodes that held
+such a mark stopped serving, since one store's token could make one up. Marks are now sealed, and
+[every node stops](bugs/core9-4-known-rollback-passes-barriers.md).
 
 ## Checks
 

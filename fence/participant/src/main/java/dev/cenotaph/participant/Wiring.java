@@ -95,7 +95,7 @@ final class Wiring {
       mirror = null;
     }
     witness = new Witness(loop, identity, env, bootId, node::condition);
-    divergence = new DivergenceWatch(loop, link, calls, fences, barrier.quorum(), witness);
+    divergence = new DivergenceWatch(loop, link, calls, fences, barrier, witness);
     SweepCounts counts =
         new SweepCounts(storage.verifier(), new Worker(env.loops().apply("count"), loop));
     Admission admission =

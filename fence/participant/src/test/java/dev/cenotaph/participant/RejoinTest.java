@@ -25,6 +25,19 @@ class RejoinTest extends Scenario {
   }
 
   @Test
+  void outlastsAnAuthorityThatForgotItsStart() {
+    authority.forgotStart = true;
+    authority.fence("gone");
+    pass(2000);
+    assertThat(node.condition()).isNotEqualTo(Condition.SUPERSEDED);
+
+    authority.recover();
+    pass(2000);
+    assertThat(authority.confirmed).isEqualTo(Positions.of(1));
+    assertThat(write(new Row("live", 1)).admitted).hasSize(1);
+  }
+
+  @Test
   void withdrawsAgainAConfirmationWhoseLapseTheAuthorityForgot() {
     long erasure = authority.fence("gone");
     pass(1000);

@@ -68,6 +68,10 @@ final class ScriptedAuthority implements AuthorityLink {
   long reported;
   int leaseClaims;
   boolean retired;
+
+  /** Whether it is on disks from before the node's start. */
+  boolean forgotStart;
+
   private long era;
   private long recoveredAt;
   private ObjIntConsumer<BarrierReply> listener;
@@ -87,6 +91,7 @@ final class ScriptedAuthority implements AuthorityLink {
   /** Keeps the fences and the running incarnation, and forgets every confirmation. */
   void recover() {
     era++;
+    forgotStart = false;
     recoveredAt = log.position();
     confirmed = Positions.NONE;
     doubted = Positions.range(1, recoveredAt);
@@ -161,6 +166,9 @@ final class ScriptedAuthority implements AuthorityLink {
   public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
     if (standing(receipt.getFrom()) == Standing.RECOVERED) {
       return completedFuture(ReceiptReply.newBuilder().setStanding(Standing.RECOVERED).build());
+    }
+    if (forgotStart) {
+      return completedFuture(ReceiptReply.newBuilder().setStanding(Standing.SUPERSEDED).build());
     }
     confirmed = confirmed.plus(Positions.from(receipt.getVerified()));
     doubted = doubted.minus(confirmed);

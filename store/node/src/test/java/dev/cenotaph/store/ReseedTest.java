@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +94,26 @@ class ReseedTest {
       assertThat(absent.store().ack(List.of(job.offset())).get()).isEmpty();
     }
     assertThat(absent.count("ann")).isEqualTo(written - taken.size());
+  }
+
+  @Test
+  void aCopyTakesNoBackupUntilItHasItsPrimarysFences() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, EAGER_TRIMMING);
+    TestNode empty = shard.followers().get(0);
+    empty.loseDisk();
+    shard.erased.add("gone");
+    writeUntilTrimmed();
+    var opened = new AtomicInteger();
+    empty.onOpen = opened::incrementAndGet;
+
+    empty.record.withheldFences = 1;
+    shard.start(empty);
+    Thread.sleep(4000);
+    assertThat(opened).hasValue(1);
+
+    empty.record.withheldFences = 0;
+    shard.handTo(empty);
+    assertThat(empty.keysOf("ann")).isEqualTo(keys(0, written));
   }
 
   @Test

@@ -36,6 +36,7 @@ final class ScriptedFencing implements Fencing, Gate {
   /** What the authority keeps of one node. */
   static final class NodeRecord {
     volatile boolean reachable = true;
+    volatile long withheldFences;
 
     /** Runs as a read passes the gate. */
     volatile Runnable onBarrier = () -> {};
@@ -188,7 +189,7 @@ final class ScriptedFencing implements Fencing, Gate {
 
           @Override
           public long position() {
-            return erased.size();
+            return erased.size() - record.withheldFences;
           }
 
           @Override

@@ -1,7 +1,10 @@
 package dev.cenotaph.system;
 
+import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,39 @@ class OldAuthorityDisksTest extends RecoveryFixture {
     assertErased("ann");
     cluster.put(LEDGER, "bo", 1, "more").expect(200);
     assertThat(cluster.node(LEDGER).pid()).hasValue(pid);
+  }
+
+  @Test
+  void aReplicaOnAnEmptyDiskServesNobodyUntilTheRecovery() throws IOException {
+    rollBackTheDisksAfter(
+        () -> {
+          cluster.awaitComplete(cluster.erase("ann"));
+          hold("cy");
+        });
+    soon().until(() -> !events("authority_rolled_back").isEmpty());
+    cluster.wipe(COPY);
+    for (String other : List.of("log", "spool")) {
+      MoreFiles.deleteRecursively(
+          cluster.node(COPY).folder().data().resolveSibling(other),
+          RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    cluster.node(COPY).start();
+    soon()
+        .until(
+            () -> status(COPY).contains("diverged") || cluster.rows(COPY, "ann").status() == 200);
+
+    cluster.rows(COPY, "ann").expect(503);
+    assertThat(
+            cluster
+                .send(AUTHORITY.get(0), cluster.tokens.writer(), "GET", "/v1/subjects/ann", "")
+                .expect(503)
+                .body())
+        .contains("cenotaph recover");
+
+    bringToGates();
+    run(0, "recover", "authority-0");
+    assertErased("ann");
+    cluster.awaitCount(COPY, "bo", 1);
   }
 
   @Test

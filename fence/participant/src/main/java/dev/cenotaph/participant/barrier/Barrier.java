@@ -82,6 +82,9 @@ public final class Barrier {
   /** The first round since the authority was last recovered. Earlier answers are ignored. */
   private long eraRound;
 
+  /** The last round in which a member said that the authority is on old disks. */
+  private long rolledBackIn;
+
   public Barrier(
       Loop loop,
       AuthorityLink link,
@@ -137,7 +140,12 @@ public final class Barrier {
     return since == NOT_WAITING ? Duration.ZERO : Duration.ofNanos(loop.nanos() - since);
   }
 
-  public Quorum quorum() {
+  /** Whether the authority has said that it is on old disks, and has passed no round since. */
+  boolean rolledBack() {
+    return rolledBackIn > passed;
+  }
+
+  Quorum quorum() {
     return quorum;
   }
 
@@ -246,6 +254,10 @@ public final class Barrier {
     switch (reply.getStanding()) {
       case CURRENT -> receiveCurrent(number, reply);
       case RECOVERED -> listener.recovered();
+      case ROLLED_BACK -> {
+        rolledBackIn = Math.max(rolledBackIn, reply.getRound());
+        listener.advanced();
+      }
       case SUPERSEDED, UNREGISTERED -> listener.turnedAway(reply.getStanding());
       default -> {}
     }

@@ -9,7 +9,7 @@ import java.time.Duration;
 
 /**
  * Notices when the authority has forgotten or changed a fence that this node holds, or anything
- * else that its {@link Witness} saw. Gate loop only.
+ * else that its {@link Witness} or another node's saw. Gate loop only.
  *
  * <p>A node may briefly be ahead of most members, so barrier replies only raise a suspicion. The
  * verdict comes from a leader-confirmed read begun afterwards.
@@ -21,6 +21,7 @@ public final class DivergenceWatch {
   private final AuthorityLink link;
   private final AuthorityCalls calls;
   private final FenceLog fences;
+  private final Barrier barrier;
   private final Quorum quorum;
   private final Witness witness;
   private long calmAt;
@@ -32,19 +33,20 @@ public final class DivergenceWatch {
       AuthorityLink link,
       AuthorityCalls calls,
       FenceLog fences,
-      Quorum quorum,
+      Barrier barrier,
       Witness witness) {
     this.witness = witness;
     this.loop = loop;
     this.link = link;
     this.calls = calls;
     this.fences = fences;
-    this.quorum = quorum;
+    this.barrier = barrier;
+    quorum = barrier.quorum();
     calmAt = loop.nanos();
   }
 
   public boolean diverged() {
-    return diverged || witness.forgotten();
+    return diverged || witness.forgotten() || barrier.rolledBack();
   }
 
   public void tick() {

@@ -188,9 +188,10 @@ public final class Receipts {
     calls.call(
         member -> link.confirm(member, receipt.toBuilder().setFrom(from).build()),
         reply -> {
-          if (reply.getStanding() == Standing.RECOVERED) {
-            // The next barrier gets the same answer and makes the node rejoin, after which this can
-            // succeed.
+          if (reply.getStanding() == Standing.RECOVERED
+              || reply.getStanding() == Standing.SUPERSEDED) {
+            // An authority on old disks says SUPERSEDED of an incarnation that it has forgotten. So
+            // the barrier decides: it ends the node, or makes it rejoin, after which this succeeds.
             loop.schedule(WHILE_REJOINING, () -> send(receipt));
             return;
           }

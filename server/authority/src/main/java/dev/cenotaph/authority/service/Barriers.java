@@ -81,12 +81,20 @@ public final class Barriers {
         && leases.holdingBack()) {
       reported.run();
     }
-    if (before.standing(request.getFrom()) != Standing.CURRENT) {
+    if (standing(before, request) != Standing.CURRENT) {
       // No round passes on such an answer, so it grants no lease.
       return replica.read(view -> reply(view, request)).filter(Barriers::turnsAway);
     }
     leases.grant(request, replica);
     return replica.read(view -> reply(view, request));
+  }
+
+  /** A node with no mark, such as one on an empty disk, cannot tell that fences are missing. */
+  private static Standing standing(View view, BarrierRequest request) {
+    Standing own = view.standing(request.getFrom());
+    return own == Standing.CURRENT && view.controls().holds().rollback().isPresent()
+        ? Standing.ROLLED_BACK
+        : own;
   }
 
   private static boolean turnsAway(BarrierReply reply) {
@@ -144,7 +152,7 @@ public final class Barriers {
   }
 
   private BarrierReply reply(View view, BarrierRequest request) {
-    Standing standing = view.standing(request.getFrom());
+    Standing standing = standing(view, request);
     if (standing == Standing.UNREGISTERED) {
       // A retired store has no need to know who is erased.
       return BarrierReply.newBuilder().setRound(request.getRound()).setStanding(standing).build();
@@ -166,7 +174,7 @@ public final class Barriers {
     if (shard.getVersion() > request.getShardVersion()) {
       reply.setShard(shard);
     }
-    if (standing == Standing.CURRENT && view.bootId(copy) != 0) {
+    if (view.standing(request.getFrom()) == Standing.CURRENT && view.bootId(copy) != 0) {
       presence.asked(copy);
     }
     if (view.roster() > request.getRoster()) {
@@ -175,8 +183,10 @@ public final class Barriers {
     if (!request.getNonce().isEmpty()) {
       reply.setRelayKey(endorser.keyOf(request.getFrom().getNode()));
     }
-    for (Rider rider : request.getRidersList()) {
-      reply.addEndorsements(endorser.endorse(rider, view.head(), view.roster()));
+    if (view.controls().holds().rollback().isEmpty()) {
+      for (Rider rider : request.getRidersList()) {
+        reply.addEndorsements(endorser.endorse(rider, view.head(), view.roster()));
+      }
     }
     return reply
         .setRound(request.getRound())

@@ -124,7 +124,17 @@ final class Operations implements Authority {
   @Override
   public CompletableFuture<SubjectState> subject(String subject) {
     Ids.subject(subject);
-    return access.read(view -> view.subject(subject));
+    return access.read(
+        view -> {
+          view.controls()
+              .holds()
+              .rollback()
+              .ifPresent(
+                  why -> {
+                    throw new UnavailableException(why);
+                  });
+          return view.subject(subject);
+        });
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** The ways in which a call fails, as each protocol reports them. */
 enum Failure {
   INVALID(400, Status.Code.INVALID_ARGUMENT),
+  REVOKED(401, Status.Code.UNAUTHENTICATED),
   READ_ONLY(405, Status.Code.FAILED_PRECONDITION),
   TOO_LARGE(413, Status.Code.INVALID_ARGUMENT),
   WRONG_SHARD(421, Status.Code.FAILED_PRECONDITION),
@@ -128,6 +129,9 @@ enum Failure {
         case UNVERIFIED -> UNVERIFIED;
         case QUARANTINED -> QUARANTINED;
       };
+    }
+    if (cause instanceof Acker.RevokedException) {
+      return REVOKED;
     }
     if (cause instanceof OverloadedException) {
       return OVERLOADED;

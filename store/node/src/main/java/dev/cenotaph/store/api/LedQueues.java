@@ -35,7 +35,7 @@ final class LedQueues {
   }
 
   /** A job's id fits only the shard that gave it out. Completes with whether one of these did. */
-  CompletableFuture<Boolean> ack(long id) {
+  CompletableFuture<Boolean> ack(long id, Acker caller) {
     CompletableFuture<Boolean> known = CompletableFuture.completedFuture(false);
     for (Store copy : router.led()) {
       known =
@@ -43,7 +43,7 @@ final class LedQueues {
               already ->
                   already
                       ? CompletableFuture.completedFuture(true)
-                      : copy.ack(List.of(id)).thenApply(List::isEmpty));
+                      : caller.ack(copy, List.of(id)).thenApply(List::isEmpty));
     }
     return known;
   }

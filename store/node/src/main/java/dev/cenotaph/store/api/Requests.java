@@ -119,10 +119,10 @@ record Requests(Router router, MeterRegistry meters) {
     return new BoundedReads.Take(from, rows(max, 1), visibility, wait);
   }
 
-  CompletableFuture<List<Long>> ack(@Nullable Long shard, List<Long> jobIds) {
+  CompletableFuture<List<Long>> ack(@Nullable Long shard, List<Long> jobIds, Acker caller) {
     checkArgument(jobIds.size() <= MAX_ACKS, "One call may finish at most %s jobs", MAX_ACKS);
     jobIds.forEach(Requests::jobId);
-    return queue(shard).ack(jobIds);
+    return caller.ack(queue(shard), jobIds);
   }
 
   static long jobId(long id) {

@@ -179,12 +179,15 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   @Override
   public void ack(AckRequest request, StreamObserver<AckReply> client) {
     Callers.require(Role.WRITER);
+    var caller = new Acker(reads, CallCosts.claim(), Callers.standing());
     answer(
         client,
         start(
             () ->
                 requests.ack(
-                    shard(request.hasShard(), request.getShard()), request.getJobIdsList())),
+                    shard(request.hasShard(), request.getShard()),
+                    request.getJobIdsList(),
+                    caller)),
         unknown -> AckReply.newBuilder().addAllUnknownJobIds(unknown).build());
   }
 

@@ -49,6 +49,9 @@ final class StoreRoutes {
   void addTo(Routes routes) {
     routes.explain(GateClosedException.class, Failure::problem);
     routes.explain(MisdirectedException.class, Failure::problem);
+    routes.explain(
+        Acker.RevokedException.class,
+        revoked -> new Problem(401, String.valueOf(revoked.getMessage())));
     WriteRoutes writes = new WriteRoutes(requests);
     routes.put(ROW, writes::put, WRITER);
     routes.delete(ROW, writes::delete, WRITER);
@@ -149,11 +152,12 @@ final class StoreRoutes {
 
   private void ack(Context call) {
     long id = Requests.jobId(number("A job's id", call.pathParam("id")));
+    var caller = new Acker(reads, Exchange.of(call).memory(), Routes.standing(call));
     AsyncReply.answer(
         call,
         onLedShards(call)
-            ? led.ack(id).thenApply(StoreRoutes::requireLed)
-            : requests.ack(shard(call), List.of(id)).thenApply(List::isEmpty),
+            ? led.ack(id, caller).thenApply(StoreRoutes::requireLed)
+            : requests.ack(shard(call), List.of(id), caller).thenApply(List::isEmpty),
         known -> {
           if (!known) {
             throw new Problem(

@@ -31,6 +31,11 @@ final class CommitMarks {
     dueNanos = nowNanos;
   }
 
+  /** The latest epoch in which an earlier process knew of a commit. */
+  long epochAtStart() {
+    return atStart.getEpoch();
+  }
+
   /** Adds what earlier processes recorded. This one's own log speaks for the time since. */
   Stance.Builder addTo(Stance.Builder stance) {
     return stance.setLedEpoch(atStart.getEpoch()).setLedEnd(atStart.getOffset());

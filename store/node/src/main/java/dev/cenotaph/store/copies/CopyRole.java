@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One of a shard's several copies, as follower, candidate and primary by turns. It keeps the latest
  * epoch that it has heard of, and takes no part in earlier ones, which is all that a seal is. A
- * seal needs no disk, because a copy that starts learns the epoch from the authority. Control loop
+ * seal needs no disk, because a copy that starts learns the epoch from the authority. In case that
+ * is on old disks, the copy also counts the epochs in which it has logged anything. Control loop
  * only, except where it says otherwise.
  */
 final class CopyRole implements Election.Owner {
@@ -52,6 +53,9 @@ final class CopyRole implements Election.Owner {
   private final CommitMarks marks;
   private final @Nullable LogKeeper keeper;
 
+  /** The latest epoch that an earlier process of this copy entered. */
+  private final long enteredBefore;
+
   private volatile ShardState state;
   private volatile long epoch;
   private volatile @Nullable LeaderTerm term;
@@ -68,10 +72,11 @@ final class CopyRole implements Election.Owner {
     host = context.target().host();
     marks = context.marks();
     state = first;
-    epoch = first.getEpoch();
+    WriteLog log = context.log();
+    enteredBefore = Math.max(marks.epochAtStart(), log == null ? 0 : log.epochNumber());
+    epoch = Math.max(first.getEpoch(), enteredBefore);
     watch = new PrimaryWatch(loop::nanos);
     election = new Election(loop, peers, this);
-    WriteLog log = context.log();
     keeper = log == null ? null : new LogKeeper(log, context, this::epoch, this::resign);
     watch.awaitAnother(patienceAtStart());
     tickedAtNanos = loop.nanos();
@@ -165,7 +170,7 @@ final class CopyRole implements Election.Owner {
 
   @Override
   public void won(long claimed) {
-    if (keeper != null && !keeper.isDamaged() && !stopped) {
+    if (keeper != null && !keeper.isDamaged() && !stopped && claimed > enteredBefore) {
       term = new LeaderTerm(claimed, keeper, this, this::resign);
     }
   }

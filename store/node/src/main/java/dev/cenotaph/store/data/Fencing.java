@@ -9,6 +9,7 @@ import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.replication.LogRegistry;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,13 @@ public interface Fencing extends LogRegistry, AutoCloseable {
 
   /** See {@link Participant#heldTombstones}. */
   Optional<Tombstones> heldTombstones();
+
+  /** How many fences the node holds. Throws if the authority has disowned them or the node. */
+  default long heldPosition() throws IOException {
+    return heldTombstones()
+        .orElseThrow(() -> new IOException("The node is " + condition()))
+        .position();
+  }
 
   /** See {@link Participant#reportBackups}. */
   CompletableFuture<Void> reportBackups();

@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.DiskBudget;
@@ -17,6 +18,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,6 +26,8 @@ import java.util.function.Consumer;
 /** Carries a backup's files from one node to another, in pieces. */
 public final class FolderTransfer {
   private static final int PIECE_BYTES = 512 << 10;
+  private static final Duration FENCES_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration FENCES_POLL = Duration.ofMillis(10);
 
   private FolderTransfer() {}
 
@@ -55,18 +59,33 @@ public final class FolderTransfer {
    *
    * @param progress is run at each piece
    */
-  public static void fetch(Channel primary, Position from, DataFolder data, Runnable progress)
+  public static void fetch(
+      Channel primary, Position from, DataFolder data, Fencing own, Runnable progress)
       throws IOException {
     try {
       var receiver = new Receiver(data.prepare());
       for (var pieces = ReplicationGrpc.newBlockingStub(primary).seed(from); pieces.hasNext(); ) {
-        receiver.receive(pieces.next());
+        BackupPiece piece = pieces.next();
+        awaitFences(own, piece.getFencePosition());
+        receiver.receive(piece);
         progress.run();
       }
     } catch (IOException | StatusRuntimeException e) {
       // No sweep or purge would reach the rows of half a backup.
       data.tidy();
       throw e;
+    }
+  }
+
+  /** A node that lacks a subject's reopening would sweep the new rows by the old tombstone. */
+  private static void awaitFences(Fencing own, long position) throws IOException {
+    long deadline = System.nanoTime() + FENCES_PATIENCE.toNanos();
+    while (own.heldPosition() < position) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException(
+            "The authority has yet to give this node the fences that its primary holds");
+      }
+      Uninterruptibles.sleepUninterruptibly(FENCES_POLL);
     }
   }
 

@@ -164,7 +164,10 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     seeding = true;
     try {
       Position position = position(context.identity().shard(), from);
-      blocking(() -> FolderTransfer.fetch(channel, position, context.data(), listener::onProgress));
+      blocking(
+          () ->
+              FolderTransfer.fetch(
+                  channel, position, context.data(), store.fencing(), listener::onProgress));
       String damage =
           from.offset() == 0
               ? null

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /**
- * Logs finished jobs and dead letters. Neither adds a row, so they need no gate, and have a budget
- * of their own.
+ * Logs finished jobs and dead letters. Neither adds a row, so no fence judges them, and they have a
+ * budget of their own.
  */
 final class Acks {
   private static final int MAX_UNAPPLIED = 500_000;

@@ -90,7 +90,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
             context.identity(), recovered, new CopyLoops(control, feed, apply, env), this::apply);
     store = new StoreIncarnation(context, new CopyFiles(context, log));
     link = new GrpcCopyLink(context, network, log::disconnected);
-    reseed = new Reseed(context);
+    reseed = new Reseed(context, store.fencing());
     seedCheck = new SeedCheck(context, store, log);
     shard =
         new CheckedShard(

@@ -62,6 +62,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     out.start(
         () -> {
           try {
+            // A node that could not send the backup takes none.
+            primary.store().fencing().heldPosition();
             if (toCopy && !from.getThoughDamaged()) {
               primary.seedCheck().giveWayIfDamaged();
             }
@@ -127,10 +129,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     }
     try {
       var pace = new SeedPace(from, backup);
+      long fences = from.incarnation().fencing().heldPosition();
       FolderTransfer.send(
           backup.data(),
           piece -> {
-            out.send(piece);
+            out.send(piece.toBuilder().setFencePosition(fences).build());
             if (paced) {
               pace.sent(piece.getBytes().size());
             }

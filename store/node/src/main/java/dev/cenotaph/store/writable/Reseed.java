@@ -4,6 +4,7 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.v1.Position;
@@ -37,6 +38,7 @@ final class Reseed implements AutoCloseable {
   private record Fetch(String primary, ManagedChannel channel) {}
 
   private final CopyContext context;
+  private final Fencing fencing;
   private final ThreadLoop loop = new ThreadLoop("seed");
   private final AtomicBoolean busy = new AtomicBoolean();
 
@@ -49,8 +51,9 @@ final class Reseed implements AutoCloseable {
   private volatile boolean fetched;
   private volatile boolean closed;
 
-  Reseed(CopyContext context) {
+  Reseed(CopyContext context, Fencing fencing) {
     this.context = context;
+    this.fencing = fencing;
   }
 
   /** Any thread may call. */
@@ -94,7 +97,7 @@ final class Reseed implements AutoCloseable {
               .setShard(context.identity().shard())
               .setThoughDamaged(damaged.size() > 1)
               .build();
-      FolderTransfer.fetch(fetching.channel(), nothing, context.data(), () -> {});
+      FolderTransfer.fetch(fetching.channel(), nothing, context.data(), fencing, () -> {});
       fetched = true;
     } catch (IOException | StatusRuntimeException e) {
       LOG.warn("Cannot fetch a backup from {}: {}", primary, e.toString());

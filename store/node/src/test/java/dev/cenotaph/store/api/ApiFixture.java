@@ -41,6 +41,7 @@ final class ApiFixture implements NodeCopies, AutoCloseable {
   final ScriptedStore store;
 
   final HttpServer http;
+  final Node node;
 
   private final StoreSpec spec;
   private final Map<Integer, ScriptedStore> copies = new TreeMap<>();
@@ -60,7 +61,7 @@ final class ApiFixture implements NodeCopies, AutoCloseable {
     List<Grant> grants =
         Arrays.stream(Role.values()).map(role -> Grant.of("x", role, role.name())).toList();
     ClusterMap map = new ClusterMap("c", List.of(spec), List.of(self));
-    Node node = Node.of(new NodeConfig(1, "s-0", map, "127.0.0.1", "", grants, null, null));
+    node = Node.of(new NodeConfig(1, "s-0", map, "127.0.0.1", "", grants, null, null));
     for (int shard : spec.shardsOn(0)) {
       Path own = shard == 0 ? folder : Files.createDirectory(folder.resolve("shard-" + shard));
       RowEngine engine = Engines.of(spec.kind()).open(own);

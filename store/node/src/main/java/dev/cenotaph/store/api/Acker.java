@@ -1,0 +1,31 @@
+package dev.cenotaph.store.api;
+
+import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
+import dev.cenotaph.store.Store;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Finishes jobs for one call. It first passes the gate as a read does, because only that tells the
+ * node that the caller's token is revoked, or that the store must serve nobody.
+ */
+record Acker(BoundedReads reads, Claim claim, BooleanSupplier tokenStands) {
+  /** The caller's token was revoked by the time that its ack had passed the gate. */
+  static final class RevokedException extends RuntimeException {
+    RevokedException() {
+      super("The token was revoked");
+    }
+  }
+
+  /** As {@link Store#ack}. */
+  CompletableFuture<List<Long>> ack(Store queue, List<Long> jobIds) {
+    return reads
+        .atGate(claim, () -> queue.read((rows, filter) -> tokenStands.getAsBoolean()))
+        .thenCompose(
+            stands ->
+                stands
+                    ? queue.ack(jobIds)
+                    : CompletableFuture.failedFuture(new RevokedException()));
+  }
+}
