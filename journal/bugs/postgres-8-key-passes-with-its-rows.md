@@ -40,7 +40,7 @@ measured. The format is now 3.
 `JoinedRowsTest` let a newcomer join a row that was already erased, and expected the row to survive as the newcomer's. That is this bug, so its
 newcomer now joins before the erasure, and a second case expects `CE004`.
 
-## Still open
+## The missing event
 
-`CE004` is a refused write with no audit event. `OpenKeyBugsTest.aWriteThatTakesAnUnsweptKeyIsAudited` is expected to fail. No fix was tried: the write is not stale, so
-an event needs a new reason in the protocol.
+`CE004` at first had no audit event. It now has one with the reason `key_in_use`, which names the live subject whose write was refused.
+`AroundTheFenceTest.aWriteThatTakesAnUnsweptKeyIsAudited` was expected to fail until then. Each retry costs an event, and gets `CE003` if the agent cannot take it.

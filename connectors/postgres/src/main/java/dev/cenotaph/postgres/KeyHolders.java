@@ -132,7 +132,7 @@ final class KeyHolders {
           IF NOT cenotaph_private.dead(%3$s)
               AND NOT (TG_OP = 'UPDATE' AND %5$s AND cenotaph_private.replicating() AND cenotaph_private.dead(%6$s)) THEN
             %7$s
-            PERFORM cenotaph_private.key_in_use(TG_RELID, %4$s);
+            PERFORM cenotaph_private.key_in_use(TG_RELID, %3$s, %4$s);
           END IF;
         END IF"""
         .formatted(

@@ -361,7 +361,8 @@ final class WriteJudge {
             : """
             IF " observed" > 1 AND (%s) < " observed" AND EXISTS (SELECT FROM %s t WHERE %s AND %s = %s) THEN
                   %s
-                  PERFORM cenotaph_private.key_in_use(TG_RELID, %s);
+                  PERFORM cenotaph_private.key_in_use(TG_RELID,
+                    pg_catalog.jsonb_build_object('subject', %5$s, 'generation', " observed"), %s);
                 END IF;
             """
                 .formatted(

@@ -427,11 +427,16 @@ BEGIN
   RETURN excused OR cenotaph_private.admit_claim(claim);
 END $$;
 
--- For a write that would give an erased subject's rows to someone else. The write is not stale, so
--- it is not audited.
-CREATE OR REPLACE FUNCTION cenotaph_private.key_in_use(relation regclass, joined text) RETURNS void
-LANGUAGE plpgsql AS $$
+-- Refuses a live subject's write that would give it an erased subject's rows. A subscriber only
+-- puts such a write off, so it records nothing.
+CREATE OR REPLACE FUNCTION cenotaph_private.key_in_use(relation regclass, claim jsonb, joined text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  generation bigint := coalesce((claim -> 'generation')::bigint, 1);
 BEGIN
+  IF NOT cenotaph_private.replicating() THEN
+    PERFORM cenotaph_private.audit(coalesce(claim ->> 'subject', '(unknown)'), 'key_in_use', generation, generation);
+  END IF;
   RAISE 'cenotaph: this row of % has a key that still leads to an erased subject''s rows in %', relation, joined
     USING ERRCODE = 'CE004', HINT = 'Retrying is safe. The key is free once the erasure has swept them. '
       'If they are kept, and their foreign key has been dropped, attach again.';

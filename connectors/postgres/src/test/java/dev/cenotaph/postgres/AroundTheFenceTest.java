@@ -74,6 +74,18 @@ class AroundTheFenceTest extends AttachedBank {
   }
 
   @Test
+  void aWriteThatTakesAnUnsweptKeyIsAudited() throws Exception {
+    add(
+        "CREATE TABLE letters (name text); INSERT INTO letters VALUES ('name of ann')",
+        """
+        {"name": "public.letters", "via": {"table": "public.accounts", "on": {"name": "name"}}}""");
+    fence("ann", 2);
+    assertFails("CE004", app, "INSERT INTO accounts VALUES ('cy', 'name of ann')");
+
+    assertThat(refusals()).containsExactly("cy KEY_IN_USE 1 1");
+  }
+
+  @Test
   void aSuperusersFunctionIsAFaultHoweverItReachesATable() throws Exception {
     server.sql(
         """

@@ -54,7 +54,7 @@ class KeyReuseTest extends AttachedBank {
 
     sql(app, SIGN_UP);
     assertThat(server.sql(LETTERS)).isEmpty();
-    assertThat(refusals()).isEmpty();
+    assertThat(refusals()).hasSize(7).containsOnly("kim KEY_IN_USE 1 1", "lee KEY_IN_USE 1 1");
   }
 
   @Test

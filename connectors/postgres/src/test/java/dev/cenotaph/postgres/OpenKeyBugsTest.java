@@ -60,16 +60,6 @@ class OpenKeyBugsTest extends AttachedBank {
   }
 
   @Test
-  void aWriteThatTakesAnUnsweptKeyIsAudited() throws Exception {
-    fence("ann", 2);
-    assertFails("CE004", app, "INSERT INTO accounts VALUES ('cy', 'name of ann')");
-    List<String> events = refusals();
-
-    expectedToFail("postgres-8", () -> assertThat(events).hasSize(1));
-    assertThat(events).isEmpty();
-  }
-
-  @Test
   void theEventOfAWriteToAClosedDatabaseNamesItsSubject() throws Exception {
     sql(app, "INSERT INTO notes VALUES ('bo', 'new')");
     store.engine().revoke();
