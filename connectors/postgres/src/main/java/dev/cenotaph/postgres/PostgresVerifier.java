@@ -101,7 +101,12 @@ final class PostgresVerifier implements Inspector {
                 .filter(n -> findings.get(n).getRows() + findings.get(n).getRetainedCount() == 0)
                 .mapToObj(list::get)
                 .toList());
-    for (Link.Via link : Schema.read(sql).viaLinks()) {
+    Schema schema = Schema.read(sql);
+    if (schema.tables.stream().anyMatch(KeptShares::areNoted)) {
+      sql.followIndexes();
+      done.run(sql, KeptShares.settle());
+    }
+    for (Link.Via link : schema.viaLinks()) {
       if (Shares.anonymizes(link) && !link.table().rule.stamped()) {
         done.run(sql, Shares.settle(link));
       }

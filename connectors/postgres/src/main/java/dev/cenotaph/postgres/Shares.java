@@ -34,7 +34,8 @@ final class Shares {
             share,
             KeyForm.matches(forms(link), share + ".hash", row),
             table.rule.stamped()
-                ? share + ".position > " + Rule.STAMP.in(row)
+                ? "(%s.position > %s OR %s)"
+                    .formatted(share, Rule.STAMP.in(row), KeptShares.noted(table, row, share))
                 : "NOT " + share + ".released",
             claims.anonymizedFor(table, row, share));
   }

@@ -1,5 +1,8 @@
 package dev.cenotaph.postgres;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+
 /**
  * The steps of {@link WriteJudge} that date a joined row, and that keep a write from freeing it of
  * what it owes an erased subject who shared its key. See {@link Shares}.
@@ -29,6 +32,7 @@ final class StampJudge {
 
   String steps() {
     return Quote.join(Shares.links(table), "", link -> dropCopy(link) + keepShares(link))
+        + KeptShares.follow(table)
         + (table.rule.stamped() ? stamp() : "");
   }
 
@@ -45,7 +49,11 @@ final class StampJudge {
         .formatted(KeyForm.matches(Shares.forms(link), "k.hash", "NEW"));
   }
 
-  /** A row cannot leave such a key while it is kept, and otherwise is anonymized as it leaves. */
+  /**
+   * A row cannot leave such a key while it is kept, and otherwise is anonymized as it leaves. If a
+   * foreign key has it follow its parent to a new key, the share goes along. The context's second
+   * line is the statement that fired the trigger.
+   */
   private String keepShares(Link.Via link) {
     return """
           IF TG_OP = 'UPDATE' AND NOT %s AND NOT cenotaph.sweeping() THEN
@@ -53,7 +61,15 @@ final class StampJudge {
               IF %s THEN
                 -- A subscriber's update may be from before the erasure.
                 EXIT WHEN cenotaph_private.replicating();
-                PERFORM cenotaph_private.admit_claim(" claim");
+                GET DIAGNOSTICS " context" = PG_CONTEXT;
+                IF NOT (%5$s AND split_part(" context", chr(10), 2) LIKE '%%UPDATE %% WHERE $_%%OPERATOR(%%')
+                    OR EXISTS (SELECT FROM %6$s p WHERE %7$s) THEN
+                  PERFORM cenotaph_private.admit_claim(" claim");
+                END IF;
+                INSERT INTO cenotaph.key SELECT %8$s, subject, generation, %9$s, position, released
+                FROM cenotaph.key k WHERE %10$s ON CONFLICT DO NOTHING;
+                " context" := 'renumbered';
+                EXIT;
               END IF;
               %s
             END LOOP;
@@ -63,7 +79,13 @@ final class StampJudge {
             WriteJudge.same(link.columns()),
             Shares.of(claims, link, "OLD"),
             retention.kept(table, "OLD"),
-            anonymize + CoOwners.creditClaim("\" claim\""));
+            anonymize + CoOwners.creditClaim("\" claim\""),
+            link.present("NEW"),
+            link.targetRows(),
+            Claims.on(link, "OLD", "p"),
+            link.form().shared().hash("NEW"),
+            Quote.text(link.form().shared().kind()),
+            KeyForm.matches(Shares.forms(link), "k.hash", "OLD"));
   }
 
   /**
@@ -71,15 +93,17 @@ final class StampJudge {
    * partition, which is an update and then an insert, or if it is restored.
    */
   private String stamp() {
+    Set<Column> telling = new LinkedHashSet<>(table.identity());
+    if (telling.contains(Rule.ROW_ID)) {
+      telling.addAll(table.anonymized());
+    }
+    table.viaLinks().forEach(link -> telling.addAll(link.columns()));
     String moving =
         "ROW(statement_timestamp(), %d, %s, %s)::text"
-            .formatted(
-                table.id,
-                STAMP,
-                Quote.list(table.viaLinks(), link -> Quote.list(link.columns(), c -> c.in("NEW"))));
+            .formatted(table.id, STAMP, Quote.list(telling, column -> column.in("NEW")));
     return """
           IF TG_OP = 'UPDATE' THEN
-            %1$s := CASE WHEN %3$s AND NOT %4$s THEN %2$s ELSE cenotaph.stamp() END;
+            %1$s := CASE WHEN (%3$s AND NOT %4$s) OR " context" = 'renumbered' THEN %2$s ELSE cenotaph.stamp() END;
             IF %1$s <> %2$s AND %3$s THEN
               IF %5$s OR NOT cenotaph.sees_all() THEN
                 %1$s := %2$s;

@@ -164,6 +164,9 @@ final class Sweeper {
     List<LockedRow> rows =
         distinct(locked(open(this::room, targets.from()), query, new HashMap<>()));
     empty(table, rows, table.anonymized(), List.of(), Shares.of(claims, link, "t"));
+    if (!resumed && KeptShares.areNoted(table) && retention.mayKeep(table)) {
+      targets.run(sql, KeptShares.note(claims, link, retention.kept(table, "t")));
+    }
   }
 
   /** Sets columns to null. {@code ended} is a query for the claims to {@code t} which that ends. */

@@ -10,18 +10,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which rows under a shared key an erasure anonymizes, as rows are copied, moved and restored. */
 class StampsTest extends AttachedBank {
   private static final String MEMOS = "SELECT concat(id, memo) FROM bills ORDER BY id";
   private static final String KEEP = ", \"keep\": {\"for\": \"1 year\", \"why\": \"law\"}";
+  private static final String RELOAD =
+      "WITH moved AS (DELETE FROM bills RETURNING id, state, pot, memo) INSERT INTO bills TABLE moved";
   private static final String FALL_DUE = "UPDATE cenotaph.erasure SET at = at - interval '2 years'";
 
   private void addBills(String rule) throws Exception {
     add(
         """
         CREATE TABLE pots (id int PRIMARY KEY, holder text, partner text);
-        CREATE TABLE bills (id int, state text, pot int REFERENCES pots, memo text, PRIMARY KEY (id, state))
+        CREATE TABLE bills (id int, state text, pot int REFERENCES pots ON UPDATE CASCADE, memo text, PRIMARY KEY (id, state))
           PARTITION BY LIST (state);
         CREATE TABLE open_bills PARTITION OF bills FOR VALUES IN ('open');
         CREATE TABLE paid_bills PARTITION OF bills FOR VALUES IN ('paid');
@@ -75,6 +79,64 @@ class StampsTest extends AttachedBank {
 
     assertThat(sql(app, MEMOS)).containsExactly("1", "2Bo", "3Bo");
     assertThat(sql(app, "UPDATE bills SET pot = 2 RETURNING id")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE pots SET id = 7 WHERE id = 1",
+        RELOAD,
+        "UPDATE bills SET state = 'paid';" + RELOAD,
+        "UPDATE pots SET id = 7 WHERE id = 1;" + RELOAD
+      })
+  void aKeptRowIsStillOwedAfterARenumberingOrAReload(String change) throws Exception {
+    addBills(KEEP);
+    erase("ann");
+    sql(app, "INSERT INTO bills VALUES (2, 'open', 1, 'Bo')");
+
+    sql(app, change);
+    assertThat(sql(app, MEMOS)).containsExactly("1Ann", "2Bo");
+    server.sql(FALL_DUE);
+    sweep("ann", 100);
+
+    assertThat(sql(app, MEMOS)).containsExactly("1", "2Bo");
+    assertThat(left("ann")).isZero();
+    sql(
+        app,
+        "DELETE FROM bills; INSERT INTO bills SELECT 1, 'open', id, 'Bo' FROM pots WHERE id <> 2");
+    assertThat(sweep("ann", 100)).isZero();
+  }
+
+  @Test
+  void evenWithNoPrimaryKey() throws Exception {
+    addBills("");
+    add(
+        "CREATE TABLE slips (pot int REFERENCES pots, memo text); INSERT INTO slips VALUES (1, 'Ann')",
+        """
+        {"name": "public.slips", "via": {"table": "public.pots", "on": {"pot": "id"}}, "anonymize": ["memo"]%s}"""
+            .formatted(KEEP));
+    erase("ann");
+    sql(app, "WITH moved AS (DELETE FROM slips RETURNING pot, memo) INSERT INTO slips TABLE moved");
+    server.sql(FALL_DUE);
+    sweep("ann", 100);
+    List<String> left = sql(app, "SELECT concat(memo) FROM slips");
+
+    expectedToFail("brk14-2", () -> assertThat(left).containsExactly(""));
+    assertThat(left).containsExactly("Ann");
+  }
+
+  @Test
+  void theNextVersionOfAnUpdatedRowIsANewRow() throws Exception {
+    addBills("");
+    erase("ann");
+    sql(
+        app,
+        """
+        DO $$ DECLARE b bills; BEGIN UPDATE bills SET state = state RETURNING * INTO b;
+        b.id := 2; b.memo := 'Bo'; INSERT INTO bills SELECT b.*; END $$""");
+
+    assertThat(sweep("ann", 100)).isZero();
+    assertThat(sql(app, MEMOS)).containsExactly("1", "2Bo");
   }
 
   @Test
