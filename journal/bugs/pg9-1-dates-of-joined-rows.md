@@ -37,6 +37,7 @@ A row that met no trigger got the stamp of the first attach. A row with two join
 
 Each write of a stamped row makes one or two more calls, which was not measured. A co-owner gets `CE001` for moving a kept row to another key.
 A sweep's trigger cannot add a row for the co-owner under a shared key of an anonymized table. A dump of a stamped table names `cenotaph.stamp()`, so it loads only where that function is.
+A role that bypasses row-level security and clones an old row with its stamp is taken to be restoring it.
 
 ## What failed
 

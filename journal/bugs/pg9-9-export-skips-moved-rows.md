@@ -22,7 +22,7 @@ It reads all partitions of a table from one held copy, if the subject has at mos
 
 ## Cost
 
-The server counts and copies those rows for the first page. Such an export fails if its agent is replaced meanwhile.
+The server counts and copies those rows for the first page. Such an export fails if its agent is replaced meanwhile, and gives shared rows as they were when the copy was made.
 
 ## Still open
 
