@@ -28,3 +28,7 @@ One more scan of such a partition, if any row of its table has been anonymized. 
 ## What failed
 
 Nothing.
+
+## Still open
+
+With no event trigger, only the agent can drop the marks. `StampsTest.itShowsNothingMeanwhileWithNoEventTrigger` is expected to fail.

@@ -3,10 +3,12 @@ package dev.cenotaph.postgres;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.SavedProgress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -171,6 +173,22 @@ class StampsTest extends AttachedBank {
 
     assertThat(sweep("ann", 100)).isOne();
     assertThat(sql(app, MEMOS)).containsExactly("1");
+  }
+
+  @Test
+  void itShowsNothingMeanwhileWithNoEventTrigger() throws Exception {
+    addBills("");
+    erase("ann");
+    store.engine().refuseUnconcealed();
+    unwatched(
+        """
+        DROP TABLE open_bills; CREATE TABLE open_bills (LIKE bills INCLUDING ALL);
+        INSERT INTO open_bills VALUES (1, 'open', 1, 'Ann', 0);
+        ALTER TABLE bills ATTACH PARTITION open_bills FOR VALUES IN ('open')""");
+    List<String> seen = new ArrayList<>();
+    var unused = catchThrowable(() -> seen.addAll(sql(app, MEMOS)));
+
+    expectedToFail("pg9-10", () -> assertThat(seen).doesNotContain("1Ann"));
   }
 
   private void addPages(String ruleOfMembers) throws Exception {
