@@ -14,7 +14,7 @@ A customer moved house, and the app then changed her id. Her export lacked the o
 
 ## Fix
 
-When an update changes the id of an account, which is a row with a unique subject column, the former keys go to the new id (`DeletedAccounts.afterUpdate`). They stay if the old id has another account, since that subject has only handed a row on.
+When an update changes the id of an account, which is a row with a unique subject column, the former keys that came through its table go to the new id (`DeletedAccounts.afterUpdate`). They stay if the old id has another account or a row that others join, since that subject may only have handed a row on ([brk14-4](brk14-4-handed-row-gives-away-keys.md)).
 
 ## Test
 
@@ -22,7 +22,7 @@ When an update changes the id of an account, which is a row with a unique subjec
 
 ## Cost
 
-Such an update looks up the old id in each table of accounts.
+Such an update looks up the old id in each of those tables.
 
 ## What failed
 

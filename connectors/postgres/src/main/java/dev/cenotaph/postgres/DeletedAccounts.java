@@ -55,11 +55,28 @@ final class DeletedAccounts {
     return Quote.join(
         schema.tables.stream().filter(table -> !schema.linksTo(table).isEmpty()).toList(),
         "",
-        table -> deleted(table, accounts) + changedId(table, accounts));
+        table -> deleted(table, accounts) + changedId(schema, table, accounts));
   }
 
-  /** A subject who still has an account has only handed a row on. */
-  private static String changedId(PersonalTable table, List<Link.Direct> accounts) {
+  /**
+   * Moves the keys that came through this table. A subject who still has an account, or a row that
+   * others join, has only handed a row on.
+   */
+  private static String changedId(Schema schema, PersonalTable table, List<Link.Direct> accounts) {
+    List<Link.Direct> remaining =
+        Stream.concat(
+                accounts.stream(),
+                schema.viaLinks().stream()
+                    .filter(Link::listed)
+                    .flatMap(link -> roots(link.target())))
+            .distinct()
+            .toList();
+    List<String> kinds =
+        schema.viaLinks().stream()
+            .filter(link -> roots(link.target()).allMatch(table.links::contains))
+            .flatMap(link -> link.forms().stream())
+            .map(form -> form.kind())
+            .toList();
     return TableFunctions.function(
         table.object("changed_id") + "(text, bigint, text, bigint) RETURNS void",
         "SET jit = off",
@@ -67,14 +84,17 @@ final class DeletedAccounts {
         BEGIN
           IF %b AND NOT %s THEN
             WITH was AS (DELETE FROM cenotaph.former
-              WHERE subject || ' ' || kind BETWEEN $1 || ' ' AND $1 || '!' AND subject = $1 AND generation = $2 RETURNING *)
+              WHERE subject || ' ' || kind BETWEEN $1 || ' ' AND $1 || '!' AND subject = $1 AND generation = $2 AND %s RETURNING *)
             INSERT INTO cenotaph.former AS f SELECT hash, $3, $4, kind, key, position, left_by, checked, check_at, n FROM was
             ON CONFLICT (hash, subject, generation) DO UPDATE SET n = greatest(f.n, excluded.n);
           END IF;
+        EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+          RETURN;
         END"""
             .formatted(
                 !Collections.disjoint(table.links, accounts),
-                Quote.any(accounts, DeletedAccounts::hasRow)));
+                Quote.any(remaining, DeletedAccounts::hasRow),
+                Quote.any(kinds, kind -> "kind = " + Quote.text(kind))));
   }
 
   /** The subject has no account, and no row through which the target's rows could be theirs. */

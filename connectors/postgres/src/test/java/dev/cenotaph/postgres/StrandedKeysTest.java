@@ -62,6 +62,29 @@ class StrandedKeysTest extends AttachedBank {
     assertThat(server.sql(MAILS)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE people DROP CONSTRAINT people_pkey",
+        "DELETE FROM people WHERE id = 'cy'"
+      })
+  void evenIfThatRowIsHerOnlyUniqueOne(String change) throws Exception {
+    add(change, "");
+
+    butNotARowThatSheHandsToSomeoneElse();
+  }
+
+  @Test
+  void norDoTheFormerKeysOfThatRowWhileSheHasOthers() throws Exception {
+    add("ALTER TABLE people DROP CONSTRAINT people_pkey", "");
+    sql(app, "INSERT INTO lockers VALUES ('cy', 1); INSERT INTO openings VALUES (1)");
+    sql(app, "UPDATE lockers SET code = 2; UPDATE lockers SET who = 'di'");
+
+    erase("di");
+
+    assertThat(sql(app, "SELECT code FROM openings")).containsExactly("1");
+  }
+
   @Test
   void itFollowsAnIdThatNoIndexMakesUnique() throws Exception {
     add("ALTER TABLE people DROP CONSTRAINT people_pkey", "");
