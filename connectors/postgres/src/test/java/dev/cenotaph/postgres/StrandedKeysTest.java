@@ -86,6 +86,14 @@ class StrandedKeysTest extends AttachedBank {
   }
 
   @Test
+  void aRowChangesHandsWhileAnotherTableIsRenamed() throws Exception {
+    sql(app, "INSERT INTO lockers VALUES ('cy', 1)");
+    server.sql("ALTER TABLE people RENAME TO persons");
+
+    assertThat(sql(app, "UPDATE lockers SET who = 'di' RETURNING who")).containsExactly("di");
+  }
+
+  @Test
   void itFollowsAnIdThatNoIndexMakesUnique() throws Exception {
     add("ALTER TABLE people DROP CONSTRAINT people_pkey", "");
     sql(app, "UPDATE people SET id = 'cyan' WHERE id = 'cy'");
