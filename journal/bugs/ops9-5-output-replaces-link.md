@@ -22,7 +22,7 @@ A link's target is what gets replaced. A pipe or device is written to.
 
 ## Cost
 
-A link that leads nowhere is an error. As on the standard output, only the exit code tells the reader of a pipe that the document is whole.
+As on the standard output, only the exit code tells the reader of a pipe that the document is whole.
 
 ## What failed
 

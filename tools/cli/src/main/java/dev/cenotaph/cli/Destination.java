@@ -37,9 +37,18 @@ public final class Destination {
       // A pipe or a device.
       copy(source, output);
     } else {
-      replace(Files.isSymbolicLink(output) ? output.toRealPath() : output.toAbsolutePath(), source);
+      replace(behindLinks(output.toAbsolutePath()), source);
     }
     return Optional.of(output);
+  }
+
+  private static Path behindLinks(Path file) throws IOException {
+    if (!Files.isSymbolicLink(file)) {
+      return file;
+    }
+    return Files.notExists(file)
+        ? behindLinks(file.resolveSibling(Files.readSymbolicLink(file)))
+        : file.toRealPath();
   }
 
   private static void replace(Path file, Source source) throws IOException {

@@ -24,6 +24,13 @@ class DestinationTest {
   }
 
   @Test
+  void aLinksTargetIsCreated() throws IOException {
+    writeTo(Files.createSymbolicLink(dir.resolve("link"), Path.of("new")));
+
+    assertThat(dir.resolve("new")).hasContent("x");
+  }
+
+  @Test
   void aNamedPipeStaysAndItsReaderGetsTheDocument() throws Exception {
     Path pipe = dir.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();

@@ -1,73 +1,49 @@
 package dev.cenotaph.engines.search;
 
-import com.google.common.collect.ImmutableSortedSet;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.util.Base64;
-import java.util.Collections;
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import dev.cenotaph.engines.StoredRow;
 import java.util.List;
 
 /**
- * How far a search has got. It names rows by their offsets, which every copy shares, because any
- * write can change their ranks. Gaps stand for the offsets, so that a thousand fit in a URL.
- *
- * @param newest of the first page's ranking. A newer row may replace one that has been passed.
- * @param passed the matches of earlier pages
+ * The rows that a search has given. A write can change any row's rank, and its own row's offset, so
+ * each is known by a hash of its subject and key, short enough for a thousand to fit in a URL.
  */
-record SearchCursor(long newest, ImmutableSortedSet<Long> passed) {
-  private static final SearchCursor START =
-      new SearchCursor(Long.MAX_VALUE, ImmutableSortedSet.of());
+record SearchCursor(ImmutableSet<String> given) {
+  private static final int HASH_CHARS = 7;
 
   static SearchCursor parse(String text) {
-    if (text.isEmpty()) {
-      return START;
-    }
-    try {
-      var in = CodedInputStream.newInstance(Base64.getUrlDecoder().decode(text));
-      long newest = in.readUInt64();
-      var passed = ImmutableSortedSet.<Long>naturalOrder();
-      long offset = 0;
-      for (int left = in.readUInt32(); left > 0; left--) {
-        offset += in.readUInt64();
-        passed.add(offset);
-      }
-      if (!in.isAtEnd()) {
-        throw new IOException("It goes on after its last offset");
-      }
-      return new SearchCursor(newest, passed.build());
-    } catch (IOException | IllegalArgumentException e) {
-      throw new IllegalArgumentException("The cursor is not one that a search gave", e);
-    }
+    String hashes = text.substring(text.indexOf('.') + 1);
+    var cursor =
+        new SearchCursor(
+            ImmutableSet.copyOf(Splitter.fixedLength(HASH_CHARS).omitEmptyStrings().split(hashes)));
+    checkArgument(
+        text.isEmpty() || (hashes.length() % HASH_CHARS == 0 && cursor.text().equals(text)),
+        "The cursor is not one that a search gave");
+    return cursor;
   }
 
   boolean awaits(Documents.Source row) {
-    return row.offset() <= newest && !passed.contains(row.offset());
+    return given.isEmpty() || !given.contains(hash(row.subject(), row.key()));
   }
 
-  /** Once the first {@code count} of a ranking have been passed as well. */
-  SearchCursor after(List<Documents.Source> ranking, int count) {
-    List<Long> offsets = ranking.stream().map(Documents.Source::offset).toList();
-    return new SearchCursor(
-        passed.isEmpty() ? Collections.max(offsets) : newest,
-        ImmutableSortedSet.<Long>naturalOrder()
-            .addAll(passed)
-            .addAll(offsets.subList(0, count))
-            .build());
+  SearchCursor after(List<StoredRow> page) {
+    var all = ImmutableSet.<String>builder().addAll(given);
+    page.forEach(row -> all.add(hash(row.subject(), row.key())));
+    return new SearchCursor(all.build());
   }
 
-  String text() throws IOException {
-    var bytes = new ByteArrayOutputStream();
-    var out = CodedOutputStream.newInstance(bytes);
-    out.writeUInt64NoTag(newest);
-    out.writeUInt32NoTag(passed.size());
-    long previous = 0;
-    for (long offset : passed) {
-      out.writeUInt64NoTag(offset - previous);
-      previous = offset;
-    }
-    out.flush();
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.toByteArray());
+  String text() {
+    return given.size() + "." + String.join("", given);
+  }
+
+  private static String hash(String subject, String key) {
+    byte[] hash = Hashing.sha256().hashString(subject + Documents.SEPARATOR + key, UTF_8).asBytes();
+    return BaseEncoding.base64Url().encode(hash).substring(0, HASH_CHARS);
   }
 }

@@ -118,7 +118,7 @@ public final class SearchEngine implements TextSearch {
   @Override
   public Page search(String query, String cursor, int limit, ReadFilter filter) throws IOException {
     SearchCursor from = SearchCursor.parse(cursor);
-    int wanted = limit - from.passed().size();
+    int wanted = limit - from.given().size();
     checkArgument(wanted > 0, "Send a cursor with the limit of the search that gave it");
     List<Documents.Source> hits =
         index.search(
@@ -133,7 +133,7 @@ public final class SearchEngine implements TextSearch {
           .filter(row -> row.offset() == hit.offset())
           .ifPresent(page::add);
     }
-    return new Page(page.rows(), rank < hits.size() ? from.after(hits, rank).text() : "");
+    return new Page(page.rows(), rank < hits.size() ? from.after(page.rows()).text() : "");
   }
 
   @Override

@@ -192,6 +192,20 @@ class SearchEngineTest extends RowEngineContract {
   }
 
   @Test
+  void aMatchThatIsRewrittenBeforeItsPageIsStillGiven() throws IOException {
+    try (SearchEngine engine = new SearchEngine(root)) {
+      putLargeContracts(engine, 6);
+      Page first = engine.search("contract", "", 10, SHOW_ALL);
+      assertThat(first.rows()).extracting(StoredRow::key).doesNotContain("k6");
+      engine.apply(List.of(put(7, "ann", 1, "k6", "a new contract")));
+
+      assertThat(engine.search("contract", first.next(), 10, SHOW_ALL).rows())
+          .extracting(StoredRow::key)
+          .containsExactly("k6");
+    }
+  }
+
+  @Test
   void aSearchRefusesACursorThatIsCutShortOrMadeUp() throws IOException {
     try (SearchEngine engine = new SearchEngine(root)) {
       putLargeContracts(engine, 6);

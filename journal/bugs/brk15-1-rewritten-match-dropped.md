@@ -1,0 +1,30 @@
+# brk15-1: a paged search dropped a match that was saved again
+
+## Found by
+
+An independent tester who tried to break the fixes of the core and the tools.
+
+## How it showed
+
+A search gave 11 of 12 matches. The twelfth had been written again, with the same text, before its page came.
+
+## Cause
+
+The second fix of clients-9 knew rows by their offsets. It could not tell whether a newer row replaced one that had been given, so it left all of them out.
+
+## Fix
+
+The cursor holds 42 bits of a hash of each given row's subject and key.
+
+## Test
+
+`SearchEngineTest.aMatchThatIsRewrittenBeforeItsPageIsStillGiven`, which failed before.
+
+## Cost
+
+Seven characters for each row given, so up to 7,000. With a long query outside ASCII, that can pass the limit of an HTTP request's head, which is an error.
+Two of 1,000 matches share a hash in about one such search in nine million, by calculation, and the one on the later page is then left out.
+
+## What failed
+
+The earlier fix wrote this loss into the manual as a limit. Longer hashes would not fit in a URL, and a list kept on the node would not outlive a takeover.
