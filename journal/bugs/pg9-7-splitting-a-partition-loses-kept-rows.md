@@ -20,7 +20,7 @@ A role that row-level security binds cannot drop or truncate a table, partition 
 
 ## Test
 
-`KeptRowGuardTest`. Its `itOutlastsADropWithNoEventTrigger` is marked as expected to fail.
+`KeptRowGuardTest`. Its `itOutlastsADropWithNoEventTrigger` and `itOutlastsADropOfItsSchema` are marked as expected to fail.
 
 ## Cost
 

@@ -76,4 +76,14 @@ class KeptRowGuardTest extends AttachedBank {
 
     expectedToFail("pg9-7", () -> assertThat(stored).contains("1"));
   }
+
+  @Test
+  void itOutlastsADropOfItsSchema() throws Exception {
+    server.sql("CREATE SCHEMA archive AUTHORIZATION app; ALTER TABLE early SET SCHEMA archive");
+    assertThat(server.sql("SELECT id FROM checks")).contains("1");
+    var unused = catchThrowable(() -> sql(app, "DROP SCHEMA archive CASCADE"));
+    List<String> stored = server.sql("SELECT id FROM checks");
+
+    expectedToFail("pg9-7", () -> assertThat(stored).contains("1"));
+  }
 }
