@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Participant.Status;
 import dev.cenotaph.participant.barrier.Barrier;
@@ -14,6 +15,7 @@ import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.participant.saga.Reminders;
 import dev.cenotaph.participant.saga.Saga;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -40,7 +42,7 @@ import org.slf4j.LoggerFactory;
 final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private static final Logger LOG = LoggerFactory.getLogger(LifeCycle.class);
   private static final Duration TICK = Duration.ofMillis(50);
-  private static final Duration WHILE_UNREGISTERED = Duration.ofSeconds(1);
+  private static final Duration WHILE_KEPT_OUT = Duration.ofSeconds(1);
 
   /**
    * Sent when rejoining. It matches no incarnation, so the request can never replace another
@@ -160,6 +162,10 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
           switch (reply.getStanding()) {
             case CURRENT -> {
               authorityTime.complete(reply.getNowMs());
+              if (onlyItsDataShowsOldDisks(request, reply)) {
+                askAgainAs(Standing.ROLLED_BACK, request);
+                return;
+              }
               Positions own =
                   reply.getForeignProgress()
                       ? Positions.NONE
@@ -172,12 +178,26 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
                     () ->
                         incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build()));
             case MISCONFIGURED -> misconfigured(reply);
-            default -> {
-              standing = Standing.UNREGISTERED;
-              parts.loop.schedule(WHILE_UNREGISTERED, () -> incarnate(request));
-            }
+            default -> askAgainAs(Standing.UNREGISTERED, request);
           }
         });
+  }
+
+  private void askAgainAs(Standing meanwhile, StartRequest request) {
+    standing = meanwhile;
+    parts.loop.schedule(WHILE_KEPT_OUT, () -> incarnate(request));
+  }
+
+  /**
+   * Whether the data has seen fences that both the authority and this node's fence log have lost.
+   * One may be a reopening, whose rows a sweep would take. After any recovery, such data may just
+   * be from a history that was given up, and must be swept.
+   */
+  private boolean onlyItsDataShowsOldDisks(StartRequest request, StartReply reply) {
+    return identity.store().kind() != StoreKind.EXTERNAL
+        && reply.getEra() == 0
+        && reply.getForeignProgress()
+        && !PositionSeal.fits(Positions.from(request.getProgress()), parts.fences, 0);
   }
 
   private void misconfigured(StartReply reply) {
@@ -364,6 +384,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
       return switch (standing) {
         case SUPERSEDED -> Condition.SUPERSEDED;
         case RECOVERED -> Condition.STARTING;
+        case ROLLED_BACK -> Condition.DIVERGED;
         case MISCONFIGURED -> Condition.MISCONFIGURED;
         default -> Condition.UNREGISTERED;
       };

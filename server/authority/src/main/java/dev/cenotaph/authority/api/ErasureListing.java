@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.api;
 
+import static dev.cenotaph.authority.service.UnavailableException.unlessRolledBack;
+
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.ErasureView.State;
@@ -226,6 +228,6 @@ final class ErasureListing {
   }
 
   private <T> T read(Function<View, T> reader) {
-    return Calls.await(controls.read(reader));
+    return Calls.await(controls.read(view -> reader.apply(unlessRolledBack(view))));
   }
 }

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.cenotaph.authority.service.UnavailableException.unlessRolledBack;
 
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
@@ -124,17 +125,7 @@ final class Operations implements Authority {
   @Override
   public CompletableFuture<SubjectState> subject(String subject) {
     Ids.subject(subject);
-    return access.read(
-        view -> {
-          view.controls()
-              .holds()
-              .rollback()
-              .ifPresent(
-                  why -> {
-                    throw new UnavailableException(why);
-                  });
-          return view.subject(subject);
-        });
+    return access.read(view -> unlessRolledBack(view).subject(subject));
   }
 
   @Override
@@ -151,7 +142,7 @@ final class Operations implements Authority {
 
   @Override
   public CompletableFuture<Optional<Erasure>> erasure(long id) {
-    return access.read(view -> view.erasure(id));
+    return access.read(view -> unlessRolledBack(view).erasure(id));
   }
 
   @Override

@@ -245,6 +245,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
   }
 
   @Nullable String notServing() {
+    if (store.fencing().condition() == Condition.DIVERGED) {
+      // It comes first, because no repair of the store helps until the authority is recovered.
+      return store.notServing();
+    }
     if (whyOut() != null) {
       return whyOut();
     }
