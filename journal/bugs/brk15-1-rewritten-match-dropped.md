@@ -22,7 +22,7 @@ The cursor holds 42 bits of a hash of each given row's subject and key.
 
 ## Cost
 
-Seven characters for each row given, so up to 7,000. With a long query outside ASCII, that can pass the limit of an HTTP request's head, which is an error.
+Seven characters for each row given, so up to 7,000. That caused [brk16-2](brk16-2-cursor-outgrows-the-url.md).
 Two of 1,000 matches share a hash in about one such search in nine million, by calculation, and the one on the later page is then left out.
 
 ## What failed

@@ -2,7 +2,8 @@ package dev.cenotaph.postgres;
 
 /**
  * Notes each kept row that is owed to an erased subject under its primary key, since a copy by the
- * app's own columns loses the stamp. The notes go once nothing of the subject is left.
+ * app's own columns loses the stamp. A note goes when its row is anonymized, or nothing of the
+ * subject is left.
  */
 final class KeptShares {
   private KeptShares() {}
@@ -47,6 +48,12 @@ final class KeptShares {
           END IF;
         """
             .formatted(WriteJudge.same(table.identity()), hash(table, "OLD"), hash(table, "NEW"));
+  }
+
+  /** A statement for the rows at some places in one of the table's partitions. */
+  static String settle(PersonalTable table, String partition) {
+    return "DELETE FROM cenotaph.key WHERE kind = 'owed' AND hash = ANY (ARRAY(SELECT %s FROM ONLY %s t WHERE %s))"
+        .formatted(hash(table, "t"), partition, LockedRow.AT_PLACES);
   }
 
   /** A statement for the subjects {@code w} of whom nothing is left. */

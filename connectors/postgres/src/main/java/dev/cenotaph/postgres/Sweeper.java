@@ -184,6 +184,9 @@ final class Sweeper {
       List<LockedRow> rows = part.getValue();
       Object places =
           table.anonymizes() ? noteAnonymized(table, name, rows, ended) : LockedRow.places(rows);
+      if (KeptShares.areNoted(table)) {
+        sql.run(KeptShares.settle(table, name), places);
+      }
       if (!changes.isEmpty()) {
         String update =
             "UPDATE ONLY %s t SET %s WHERE %s RETURNING %s"

@@ -110,6 +110,39 @@ class StampsTest extends AttachedBank {
   }
 
   @Test
+  void aNewRowMayTakeAnAnonymizedOnesKeyWhileAnotherIsKept() throws Exception {
+    addBills("");
+    add(
+        """
+        CREATE TABLE slips (id int PRIMARY KEY, pot int REFERENCES pots, memo text, at timestamptz DEFAULT now());
+        INSERT INTO slips VALUES (1, 1, 'Ann'), (2, 1, 'Ann')""",
+        """
+        {"name": "public.slips", "via": {"table": "public.pots", "on": {"pot": "id"}}, "anonymize": ["memo"],
+         "keep": {"for": "1 year", "from": "at", "why": "law"}}""");
+    erase("ann");
+    server.sql(
+        "ALTER TABLE slips ALTER at TYPE timestamptz USING at - (2 - id) * interval '2 years'");
+    assertThat(sweep("ann", 100)).isOne();
+
+    sql(app, "DELETE FROM slips WHERE id = 1; INSERT INTO slips VALUES (1, 1, 'Bo', '2001-01-01')");
+    sweep("ann", 100);
+
+    assertThat(sql(app, "SELECT concat(memo) FROM slips ORDER BY id")).containsExactly("Bo", "Ann");
+  }
+
+  @Test
+  void orAKeptOnesKey() throws Exception {
+    addBills(KEEP);
+    erase("ann");
+    sql(app, "DELETE FROM bills; INSERT INTO bills VALUES (1, 'open', 1, 'Bo')");
+    server.sql(FALL_DUE);
+    sweep("ann", 100);
+    List<String> left = sql(app, MEMOS);
+
+    expectedToFail("brk16-1", () -> assertThat(left).containsExactly("1Bo"));
+  }
+
+  @Test
   void evenWithNoPrimaryKey() throws Exception {
     addBills("");
     add(

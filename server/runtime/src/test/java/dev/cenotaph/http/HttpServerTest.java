@@ -316,6 +316,12 @@ class HttpServerTest {
   }
 
   @Test
+  void aUrlHasRoomForASearchsLongestQueryAndCursor() throws IOException {
+    String query = "?q=" + "%E5%A5%91".repeat(256) + "&cursor=" + "x".repeat(7_000);
+    assertThat(exchange("GET /me" + query + " HTTP/1.1", "op")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void headIsJudgedAsGetIs() throws IOException {
     assertThat(exchange("HEAD /me HTTP/1.1", "none")).startsWith("HTTP/1.1 401");
     assertThat(exchange("HEAD /later HTTP/1.1", "op")).startsWith("HTTP/1.1 409");
