@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -36,21 +37,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The bank, attached and leased, with the customers ann and bo. The test plays the agent. */
 @SuppressWarnings("NullAway.Init") // Set before each test.
-abstract class AttachedBank {
+public abstract class AttachedBank {
   @RegisterExtension static final SharedServer SHARED = new SharedServer();
 
   private final Closer closer = Closer.create();
   private final List<RefusalBatch> shipped = new CopyOnWriteArrayList<>();
   private long position;
-  volatile boolean shipping = true;
-  @TempDir Path folder;
-  TestServer server;
-  PostgresConfig config;
-  volatile PostgresStore store;
-  Connection app;
+  protected volatile boolean shipping = true;
+  @TempDir protected Path folder;
+  protected TestServer server;
+  protected PostgresConfig config;
+  protected volatile PostgresStore store;
+  protected Connection app;
 
   @BeforeEach
-  final void attach() throws Exception {
+  protected final void attach() throws Exception {
     server = SHARED.server();
     config = Bank.create(server);
     server.sql(Bank.customer("ann", 60) + ";" + Bank.customer("bo", 3));
@@ -63,17 +64,17 @@ abstract class AttachedBank {
   }
 
   @AfterEach
-  final void disconnect() throws IOException {
+  protected final void disconnect() throws IOException {
     closer.close();
   }
 
-  final void open() throws IOException {
+  protected final void open() throws IOException {
     claim();
     store.engine().grant(() -> Duration.ofMinutes(1));
   }
 
   /** Opens the store, and grants no lease. */
-  final void claim() throws IOException {
+  protected final void claim() throws IOException {
     PostgresStore opened =
         closer.register(PostgresStore.open(config, "test", new FolderDisk(folder)));
     opened.engine().shutOutEarlierWriters();
@@ -81,7 +82,7 @@ abstract class AttachedBank {
     store.engine().installed();
   }
 
-  final Connection connect(String role) throws SQLException {
+  protected final Connection connect(String role) throws SQLException {
     Connection connection = server.connect(role);
     closer.register(
         () -> {
@@ -94,21 +95,21 @@ abstract class AttachedBank {
     return connection;
   }
 
-  final void fence(String subject, long generation) throws IOException {
+  protected final void fence(String subject, long generation) throws IOException {
     Fence fence = Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
     store.engine().install(List.of(fence), LogHead.newBuilder().setPosition(++position).build());
   }
 
-  final long sweep(String subject, int limit) throws IOException {
+  protected final long sweep(String subject, int limit) throws IOException {
     return store.engine().sweep(List.of(new Target(subject, Long.MAX_VALUE)), limit)[0];
   }
 
-  final long count(String subject) throws IOException {
+  protected final long count(String subject) throws IOException {
     return store.verifier().count(List.of(new Target(subject, Long.MAX_VALUE)))[0];
   }
 
   /** Creates more tables, which the app may use, and attaches them by these entries of a file. */
-  final void add(String schema, String entries) throws Exception {
+  protected final void add(String schema, String entries) throws Exception {
     server.sql(schema + "; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
     PostgresConfig more = listing(entries);
     new Attachment(more).attach();
@@ -117,7 +118,7 @@ abstract class AttachedBank {
   }
 
   /** The present file, with these entries added or in place of those with the same names. */
-  final PostgresConfig listing(String entries) {
+  protected final PostgresConfig listing(String entries) {
     Map<String, PostgresConfig.Listed> tables = new LinkedHashMap<>();
     config.tables().forEach(table -> tables.put(table.name(), table));
     for (var table :
@@ -128,33 +129,34 @@ abstract class AttachedBank {
         config.url(), List.copyOf(tables.values()), config.impersonal(), null, true);
   }
 
-  static Target all(String subject) {
+  protected static Target all(String subject) {
     return new Target(subject, Long.MAX_VALUE);
   }
 
   /** Fences, sweeps and verifies, and returns how many rows that changed. */
-  final long erase(String subject) throws IOException {
+  protected final long erase(String subject) throws IOException {
     fence(subject, 2);
     long changed = sweep(subject, 10_000);
     assertThat(left(subject)).as("rows of %s left", subject).isZero();
     return changed;
   }
 
-  final Finding inspect(String subject) throws IOException {
+  protected final Finding inspect(String subject) throws IOException {
     return store.verifier().inspect(List.of(all(subject))).get(0);
   }
 
-  final long left(String subject) throws IOException {
+  protected final long left(String subject) throws IOException {
     return inspect(subject).getRows();
   }
 
   /** Each table as its name and the counts that are not zero. */
-  final List<String> preview(String subject) throws IOException {
+  protected final List<String> preview(String subject) throws IOException {
     return store.verifier().preview(subject).getTablesList().stream()
         .map(
             table ->
-                "%s deleted %d anonymized %d kept %d shared %d blocking %d"
-                    .formatted(
+                String.format(
+                        Locale.ROOT,
+                        "%s deleted %d anonymized %d kept %d shared %d blocking %d",
                         table.getTable(),
                         table.getDeleted(),
                         table.getAnonymized(),
@@ -166,7 +168,7 @@ abstract class AttachedBank {
   }
 
   /** The rows of a subject that one pass of the patrol reports. */
-  final List<RowScan.Row> patrol(String subject) throws IOException {
+  protected final List<RowScan.Row> patrol(String subject) throws IOException {
     List<RowScan.Row> rows = new ArrayList<>();
     String cursor = "";
     do {
@@ -178,7 +180,7 @@ abstract class AttachedBank {
   }
 
   /** Starts statements, and returns once they wait for a lock. */
-  final Future<?> waiting(Connection connection, String statements) {
+  protected final Future<?> waiting(Connection connection, String statements) {
     FutureTask<?> task = new FutureTask<>(() -> TestServer.sql(connection, statements));
     new Thread(task).start();
     await()
@@ -188,7 +190,7 @@ abstract class AttachedBank {
   }
 
   /** Inserts rows behind the fence's back. */
-  final void plant(String table, String values) throws SQLException {
+  protected final void plant(String table, String values) throws SQLException {
     unwatched(
         """
         ALTER TABLE %1$s DISABLE TRIGGER zzz_cenotaph; SET session_replication_role = replica;
@@ -197,7 +199,7 @@ abstract class AttachedBank {
   }
 
   /** Runs statements as on a server that has no event trigger. */
-  final void unwatched(String statements) throws SQLException {
+  protected final void unwatched(String statements) throws SQLException {
     server.sql("SET cenotaph.changing = on; " + statements);
   }
 
@@ -212,7 +214,7 @@ abstract class AttachedBank {
   }
 
   /** Takes what waits in the database, and returns all that has been taken. */
-  final synchronized List<RefusalBatch> ship() throws IOException {
+  protected final synchronized List<RefusalBatch> ship() throws IOException {
     for (RefusalBatch batch : store.refusals()) {
       shipped.add(batch);
       store.forget(batch);
@@ -221,21 +223,22 @@ abstract class AttachedBank {
   }
 
   /** The recorded refusals, each as "subject REASON expected observed". */
-  final List<String> refusals() throws IOException {
+  protected final List<String> refusals() throws IOException {
     return ship().stream()
         .flatMap(batch -> batch.getRefusalsList().stream())
         .map(
             event ->
-                "%s %s %d %d"
-                    .formatted(
-                        event.getSubject(),
-                        event.getReason(),
-                        event.getExpectedGeneration(),
-                        event.getObservedGeneration()))
+                String.format(
+                    Locale.ROOT,
+                    "%s %s %d %d",
+                    event.getSubject(),
+                    event.getReason(),
+                    event.getExpectedGeneration(),
+                    event.getObservedGeneration()))
         .toList();
   }
 
-  static void assertFails(String state, Connection connection, String statement) {
+  protected static void assertFails(String state, Connection connection, String statement) {
     assertThatThrownBy(() -> TestServer.sql(connection, statement), statement)
         .isInstanceOfSatisfying(
             SQLException.class,

@@ -38,7 +38,7 @@ public final class Bank {
     return """
         INSERT INTO accounts VALUES ('%1$s', 'name of %1$s');
         INSERT INTO notes VALUES ('%1$s', 'note on %1$s');
-        INSERT INTO payments SELECT '%1$s', n, 'memo' FROM generate_series(1, %2$d) n"""
+        INSERT INTO payments SELECT '%1$s', n, 'memo' FROM generate_series(1, %2$s) n"""
         .formatted(id, payments);
   }
 

@@ -28,8 +28,7 @@ import java.util.zip.GZIPInputStream;
 public final class TestServer implements AutoCloseable {
   static final String ABSENT = "PostgreSQL is not installed (apt-get install postgresql)";
 
-  private static final Path VERSIONS =
-      Path.of(System.getProperty("postgres.versions", "/usr/lib/postgresql"));
+  private static final Path VERSIONS = Path.of("/usr/lib/postgresql");
   private static final boolean ROOT = System.getProperty("user.name").equals("root");
 
   private final Path programs;
@@ -68,7 +67,7 @@ public final class TestServer implements AutoCloseable {
         "--wal-segsize=1");
     server.configure(
         "listen_addresses = '127.0.0.1'\nunix_socket_directories = ''\nshared_buffers = 32MB\n"
-            + "min_wal_size = 4MB\nmax_prepared_transactions = 2\nport = "
+            + "fsync = off\nmin_wal_size = 4MB\nmax_prepared_transactions = 2\nport = "
             + server.port);
     server.configure(String.join("\n", settings));
     // As on a stock server, the fence's own link needs its password.
@@ -87,7 +86,12 @@ public final class TestServer implements AutoCloseable {
     return server;
   }
 
+  /** Debian's newest server, unless {@code -Dpostgres.bin} names another's folder of programs. */
   static Optional<Path> programs() throws IOException {
+    String chosen = System.getProperty("postgres.bin");
+    if (chosen != null) {
+      return Optional.of(Path.of(chosen));
+    }
     if (!Files.isDirectory(VERSIONS)) {
       return Optional.empty();
     }
@@ -165,16 +169,16 @@ public final class TestServer implements AutoCloseable {
     restoreIntoDatabase();
   }
 
-  void dumpTable(String name) throws IOException {
+  public void dumpTable(String name) throws IOException {
     run("pg_dump", "-Fc", "-t", name, "-f", "dump", "bank");
   }
 
-  void restoreIntoDatabase() throws IOException {
+  public void restoreIntoDatabase() throws IOException {
     run("pg_restore", "--single-transaction", "-d", "bank", "dump");
   }
 
   /** Replaces the database with a plain dump that is a gzipped resource. */
-  void load(String resource) throws IOException {
+  public void load(String resource) throws IOException {
     newDatabase();
     try (var dump =
         new GZIPInputStream(Resources.getResource(TestServer.class, resource).openStream())) {
@@ -189,12 +193,12 @@ public final class TestServer implements AutoCloseable {
   }
 
   /** Replaces one table, which loses its policies and triggers. */
-  void restoreTable(String name) throws IOException {
+  public void restoreTable(String name) throws IOException {
     run("pg_restore", "--single-transaction", "--clean", "-t", name, "-d", "bank", "dump");
   }
 
   /** Loads the rows and sequences of some schemas into tables that are already there. */
-  void restoreDataOf(String... schemas) throws IOException {
+  public void restoreDataOf(String... schemas) throws IOException {
     List<String> arguments = new ArrayList<>(List.of("-1", "--data-only", "-d", "bank", "dump"));
     Stream.of(schemas).forEach(schema -> arguments.add("--schema=" + schema));
     run("pg_restore", arguments.toArray(String[]::new));
