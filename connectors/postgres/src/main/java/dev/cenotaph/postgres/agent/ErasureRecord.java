@@ -1,0 +1,273 @@
+package dev.cenotaph.postgres.agent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.RecordFile;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.sweep.Targets;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a sweep learns that a second sweep after a restore could not, kept on the agent's own disk:
+ * when each subject was erased, and the hashes of its join keys that no foreign key guards. The
+ * backup may be older than the rows that had those keys. The hashes' secret is not here. An agent
+ * that stands by keeps one too.
+ *
+ * <p>The first record is the file's id. Each of the others is a JSON array of rows of {@code
+ * cenotaph.key} or {@code cenotaph.erasure}.
+ */
+final class ErasureRecord implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ErasureRecord.class);
+  private static final String FILE = "postgres-erasures";
+  private static final String FORMAT = "postgres erasures";
+  private static final int ROWS_PER_RECORD = 10_000;
+
+  private static final String NOTE_ERASURES =
+      """
+      INSERT INTO cenotaph.erasure SELECT f.subject, generation - generation % 2, f.position, erased_at, last_table_id
+      FROM w, cenotaph.fence f, cenotaph.state WHERE f.subject = w.subject AND generation > 1 ON CONFLICT DO NOTHING""";
+
+  private static final String ROWS =
+      """
+      SELECT to_jsonb(e) - 'n' FROM cenotaph.erasure e WHERE %1$s
+      UNION ALL SELECT to_jsonb(k) - 'n' FROM cenotaph.key k WHERE %1$s AND kind LIKE 'key %%' AND kind = ANY (?)""";
+
+  private static final String NEWEST =
+      "SELECT greatest(0, (SELECT max(n) FROM cenotaph.key WHERE kind LIKE 'key %'), (SELECT max(n) FROM cenotaph.erasure))";
+
+  private static final String COPIED = "SELECT max(copied) FROM cenotaph.recalled WHERE file = ?";
+
+  /**
+   * Agents give rows back side by side, so those have no order, and a count shows that more have
+   * come.
+   */
+  private static final String NEWLY_GIVEN =
+      "SELECT sum(CASE WHEN file = ? THEN -others_gave ELSE gave END)::bigint FROM cenotaph.recalled";
+
+  private static final String NOTE_COPIED =
+      """
+      INSERT INTO cenotaph.recalled AS r VALUES (?, ?, ?, 0, ?) ON CONFLICT (file) DO UPDATE
+      SET through = excluded.through, copied = excluded.copied, others_gave = r.others_gave + excluded.others_gave""";
+
+  private static final String FROM_A_SEQUENCE =
+      """
+      SELECT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = ?::bigint AND attname = ANY (?::text[])
+        AND (attidentity <> '' OR EXISTS (
+          SELECT FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+          JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
+          WHERE adrelid = a.attrelid AND adnum = a.attnum)))""";
+
+  /** A key comes back with no position, so it takes no row from whoever had it in the backup. */
+  private static final String RECALL =
+      """
+      WITH given AS (SELECT ?::jsonb AS rows),
+      keys AS (INSERT INTO cenotaph.key SELECT hash, subject, generation, kind, 0, false, 0
+        FROM given, jsonb_populate_recordset(NULL::cenotaph.key, rows) WHERE hash IS NOT NULL
+        ON CONFLICT DO NOTHING RETURNING 1),
+      erasures AS (INSERT INTO cenotaph.erasure AS e SELECT subject, generation, position, at, last_table_id, 0
+        FROM given, jsonb_populate_recordset(NULL::cenotaph.erasure, rows) WHERE at IS NOT NULL
+        ON CONFLICT (subject, generation) DO UPDATE SET at = excluded.at, n = 0 WHERE excluded.at < e.at RETURNING 1)
+      INSERT INTO cenotaph.recalled AS r VALUES (?, ?, 0, (SELECT count(*) FROM keys) + (SELECT count(*) FROM erasures))
+      ON CONFLICT (file) DO UPDATE SET through = excluded.through, gave = r.gave + excluded.gave""";
+
+  private final Disk disk;
+  private @Nullable RecordFile file;
+  private String id = "";
+  private boolean closed;
+
+  /**
+   * The newest number, plus the rows given back, when a standby last found nothing that needs a
+   * file.
+   */
+  private long passedOver = -1;
+
+  ErasureRecord(Disk disk) throws IOException {
+    this.disk = disk;
+    if (disk.exists(FILE)) {
+      Io.checked(() -> open(new RecordFile(disk.open(FILE), FORMAT, 1)));
+    }
+  }
+
+  private void open(RecordFile opened) {
+    file = opened;
+    RecordFile.Entry first = opened.next(opened.start(), opened.end());
+    id = first == null || first.damaged() ? UUID.randomUUID().toString() : text(first);
+  }
+
+  /** Gives a database what it lacks. That is safe at any time, so a standby does it too. */
+  synchronized void recall(Sql sql) throws SQLException, IOException {
+    RecordFile from = file;
+    if (from == null) {
+      return;
+    }
+    long had = sql.number("SELECT max(through) FROM cenotaph.recalled WHERE file = ?", id);
+    try {
+      RecordFile.Entry entry =
+          from.next(had < from.start() || had > from.end() ? from.start() : had, from.end());
+      for (; entry != null; entry = from.next(entry.end(), from.end())) {
+        if (entry.damaged()) {
+          LOG.error("{} in {} is damaged, so some erased join keys may be forgotten", FILE, disk);
+        }
+        boolean rows = !entry.damaged() && text(entry).startsWith("[");
+        sql.run(RECALL, rows ? text(entry) : "[]", id, entry.end());
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** For an agent that stands by, in a transaction. Either side gets what it lacks. */
+  synchronized void follow(Sql sql) throws SQLException, IOException {
+    recall(sql);
+    long newest = sql.number(NEWEST);
+    long given = sql.number(NEWLY_GIVEN, id);
+    if (file == null
+        ? newest + given != passedOver
+        : given > 0 || newest > sql.number(COPIED, id)) {
+      add(sql, Schema.read(sql));
+      passedOver = newest + given;
+    }
+  }
+
+  /**
+   * Copies what the database has learned. A sweep calls it inside the transaction that has recorded
+   * its keys. Those take turns on one connection, so no lower number commits after a higher one is
+   * seen.
+   */
+  synchronized void add(Sql sql, Schema schema) throws SQLException, IOException {
+    String[] kinds = worthRecalling(sql, schema).stream().map(KeyForm::kind).toArray(String[]::new);
+    if (closed) {
+      throw new IOException("The store is closed");
+    }
+    long newest = sql.number(NEWEST);
+    long given = sql.number(NEWLY_GIVEN, id);
+    try {
+      RecordFile to = file;
+      if (to != null) {
+        long copied = sql.number(COPIED, id);
+        if (newest <= copied && given == 0) {
+          return;
+        }
+        append(
+            sql,
+            to,
+            "(n > %d AND n <= %d OR n = 0 AND %b)".formatted(copied, newest, given > 0),
+            kinds);
+      } else if (kinds.length > 0 || keepsRows(schema)) {
+        begin(sql, kinds);
+      } else {
+        return;
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    sql.run(NOTE_COPIED, id, Objects.requireNonNull(file).end(), newest, given);
+  }
+
+  /**
+   * A restore rewinds sequences. A joined row that takes its key from one is written before its
+   * owner's row, so it would be refused if that key came back.
+   */
+  private static List<KeyForm> worthRecalling(Sql sql, Schema schema) throws SQLException {
+    List<KeyForm> forms = new ArrayList<>();
+    Set<String> counted = new HashSet<>();
+    for (Link.Via link : schema.viaLinks()) {
+      if (!schema.enforced(link)) {
+        forms.add(link.form());
+        Object columns = link.columns().stream().map(Column::name).toArray(String[]::new);
+        if (sql.holds(FROM_A_SEQUENCE, link.table().oid, columns)) {
+          counted.add(link.form().kind());
+        }
+      }
+    }
+    forms.removeIf(form -> counted.contains(form.kind()));
+    return forms;
+  }
+
+  /** Notes when the targets were erased, unless that is known. */
+  static void noteErasures(Sql sql, Schema schema, Targets targets) throws SQLException {
+    if (keepsRows(schema)) {
+      targets.run(sql, NOTE_ERASURES);
+    }
+  }
+
+  private static boolean keepsRows(Schema schema) {
+    return schema.tables.stream().anyMatch(table -> table.keep() != null);
+  }
+
+  /** The first file has all that the database knows. */
+  private void begin(Sql sql, Object kinds) throws SQLException {
+    try (RecordFile draft = new RecordFile(disk.draft(FILE + ".new"), FORMAT, 1)) {
+      draft.appendDurably(UUID.randomUUID().toString().getBytes(UTF_8));
+      append(sql, draft, "true", kinds);
+    }
+    disk.rename(FILE + ".new", FILE);
+    open(new RecordFile(disk.open(FILE), FORMAT, 1));
+  }
+
+  private static void append(Sql sql, RecordFile to, String condition, Object kinds)
+      throws SQLException {
+    long end = to.end();
+    Batch batch = new Batch(to);
+    try {
+      sql.stream(ROWS.formatted(condition), row -> batch.add(row.getString(1)), kinds);
+      batch.flush();
+    } catch (UncheckedIOException e) {
+      to.cutTo(end);
+      throw e;
+    }
+  }
+
+  private static String text(RecordFile.Entry entry) {
+    return new String(entry.bytes(), UTF_8);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private static final class Batch {
+    private final RecordFile file;
+    private final List<String> rows = new ArrayList<>();
+
+    Batch(RecordFile file) {
+      this.file = file;
+    }
+
+    boolean add(String row) {
+      rows.add(row);
+      if (rows.size() == ROWS_PER_RECORD) {
+        flush();
+      }
+      return true;
+    }
+
+    void flush() {
+      if (!rows.isEmpty()) {
+        file.appendDurably(("[" + String.join(",", rows) + "]").getBytes(UTF_8));
+        rows.clear();
+      }
+    }
+  }
+}

@@ -1,0 +1,330 @@
+package dev.cenotaph.postgres.agent;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Inspector;
+import dev.cenotaph.participant.MirroredEngine;
+import dev.cenotaph.participant.RemoteEngine;
+import dev.cenotaph.participant.RetainingEngine;
+import dev.cenotaph.participant.SavedProgress;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.attach.Doctor;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.StoredIds;
+import dev.cenotaph.postgres.sweep.Sweeper;
+import dev.cenotaph.postgres.sweep.Sweeps;
+import dev.cenotaph.postgres.sweep.Targets;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MirrorPage;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** Sweeps and progress on one connection, and fences and the lease on another. */
+final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
+  /**
+   * A fence's position is its place in the log, unless a recovery has reordered the log. Rows and
+   * keys are dated by these positions, so the fences that are here keep theirs and the others
+   * follow them. The log has them all, so both end at the same position once it is installed.
+   */
+  private static final String ADD_FENCES =
+      """
+      MERGE INTO cenotaph_private.fence f USING (
+        SELECT subject, max(generation) AS generation, max(position) AS position FROM (
+          SELECT subject COLLATE "C", generation,
+            greatest(after + n, held + row_number() OVER (ORDER BY n)) AS position
+          FROM (VALUES (?::bigint, ?::bigint)) log (after, held),
+            unnest(?::text[], ?::bigint[]) WITH ORDINALITY given (subject, generation, n)
+          WHERE after >= held OR generation > coalesce(
+            (SELECT had.generation FROM cenotaph.fence had WHERE had.subject = given.subject COLLATE "C"), 1)) lacking
+        GROUP BY 1) added ON f.subject = added.subject
+      WHEN NOT MATCHED THEN INSERT VALUES (added.subject, added.generation, added.position)
+      WHEN MATCHED AND f.position < added.position THEN UPDATE
+      SET generation = greatest(f.generation, added.generation), position = added.position,
+        erased_at = CASE WHEN added.generation > f.generation + f.erased::integer THEN now()
+          ELSE f.erased_at END""";
+
+  /** Until the fences here are exactly the log's first ones, the hash is that of no log. */
+  private static final String SET_HEAD =
+      "UPDATE cenotaph.state SET position = ?, hash = CASE WHEN ? THEN ? ELSE hash END";
+
+  /** Progress from before the latest repair says nothing of the rows that the repair took in. */
+  private static final String SAVE_PROGRESS =
+      """
+      progress = ?, cleared = CASE WHEN repaired_at_ms > ? THEN '{}'
+        ELSE int8multirange(int8range(0, least(position, ?), '(]')) END""";
+
+  /** One look-up for each subject: a hash index cannot serve "= ANY" without a bitmap scan. */
+  private static final String POSITIONS =
+      """
+      SELECT w.n, coalesce((SELECT position FROM cenotaph.fence f WHERE f.subject = w.subject), 0) FROM w""";
+
+  private static final String REMINDERS = "cenotaph.reminder";
+
+  private static final String REMIND =
+      """
+      INSERT INTO cenotaph.reminder SELECT * FROM unnest(?::bigint[], ?::bigint[])
+      ON CONFLICT (position) DO UPDATE SET due_ms = excluded.due_ms RETURNING 1""";
+
+  private static final String DROP_REMINDERS =
+      """
+      DELETE FROM cenotaph.reminder USING unnest(?::bigint[], ?::bigint[]) given (first, last)
+      WHERE position BETWEEN first AND last RETURNING 1""";
+
+  private static final String DUE =
+      "SELECT position FROM cenotaph.reminder WHERE due_ms <= ? ORDER BY due_ms LIMIT ?";
+
+  private static final Duration MOST_CONCEALING = Duration.ofSeconds(10);
+
+  /**
+   * No lease is granted during that wait, so it takes only part of a running one, and 3 s at most.
+   */
+  private static final String PATIENCE_MS =
+      """
+      SELECT CASE WHEN cenotaph.leased() THEN least(3000,
+        (pg_sequence_last_value('cenotaph.lease') - cenotaph.epoch() - cenotaph.now_ms()) * 3 / 5) ELSE ? END""";
+
+  private final Database database;
+  private final Database.Link link;
+  private final Database.Link fences;
+  private final Sweeps sweeps;
+  private final AtomicLong published = new AtomicLong();
+  private final Drain drain;
+  private final CatchUp catchUp = new CatchUp(published::get);
+  private final Unsharing unsharing;
+  private long concealedAt;
+  private volatile Positions progress = Positions.NONE;
+
+  PostgresEngine(Database database, ErasureRecord record, Inspector inspector) throws IOException {
+    this.database = database;
+    link = database.patientLink("sweeper");
+    fences = database.yieldingLink("fences");
+    sweeps = new Sweeps(link, record, Sweeper.Reach.ALL);
+    drain = new Drain(link, published::get, () -> outdateSnapshots(link));
+    unsharing =
+        new Unsharing(
+            link,
+            new Drain(link, published::get, () -> outdateSnapshots(link)),
+            new Sweeps(link, record, Sweeper.Reach.SHARED),
+            inspector,
+            () -> Positions.range(1, published.get()).minus(progress));
+  }
+
+  Unsharing unsharing() {
+    return unsharing;
+  }
+
+  Sweeps sweeps() {
+    return sweeps;
+  }
+
+  @Override
+  public void shutOutEarlierWriters() throws IOException {
+    database.claim();
+    try {
+      database.control().transaction(Doctor::tryLink);
+    } catch (IOException e) {
+      throw new IOException("The database " + Doctor.linkProblem(e), e);
+    }
+    progress =
+        Database.decode(
+            link.transaction(
+                sql -> sql.one("SELECT progress FROM cenotaph.state", row -> row.getBytes(1))));
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    Map<Target, Long> positions = new HashMap<>();
+    link.transaction(
+        sql ->
+            Targets.of(targets)
+                .query(
+                    sql,
+                    POSITIONS,
+                    row -> positions.merge(targets.get(row.getInt(1)), row.getLong(2), Math::max)));
+    drain.await(positions);
+    catchUp.await(link, positions);
+    return sweeps.sweep(targets, limit);
+  }
+
+  @Override
+  public void remind(Map<Long, Long> dueAtMsByPosition) throws IOException {
+    Object positions = dueAtMsByPosition.keySet().toArray(Long[]::new);
+    Object times = dueAtMsByPosition.values().toArray(Long[]::new);
+    link.holding(REMINDERS, sql -> sql.texts(REMIND, positions, times));
+  }
+
+  @Override
+  public void dropReminders(Positions positions) throws IOException {
+    List<Long> firsts = new ArrayList<>();
+    List<Long> lasts = new ArrayList<>();
+    positions.forEachRange(
+        (first, last) -> {
+          firsts.add(first);
+          lasts.add(last);
+        });
+    link.holding(
+        REMINDERS,
+        sql -> {
+          sql.followIndexes();
+          return sql.texts(DROP_REMINDERS, firsts.toArray(Long[]::new), lasts.toArray(Long[]::new));
+        });
+  }
+
+  @Override
+  public Positions due(long throughMs, int limit) throws IOException {
+    List<Long> due =
+        link.holding(REMINDERS, sql -> sql.list(DUE, row -> row.getLong(1), throughMs, limit));
+    return Positions.of(due.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  @Override
+  public void commit(Positions saved) throws IOException {
+    long repairedAtMs = SavedProgress.repairedAtMs(saved);
+    link.save(SAVE_PROGRESS, Database.encode(saved), repairedAtMs, saved.watermark());
+    if (repairedAtMs != SavedProgress.repairedAtMs(progress)) {
+      unsharing.startOver();
+    }
+    progress = saved;
+  }
+
+  @Override
+  public Positions progress() {
+    return progress;
+  }
+
+  @Override
+  public LogHead installed() throws IOException {
+    // A restored database names a transaction of another server.
+    fences.save("installed_by = pg_current_xact_id()");
+    LogHead head =
+        fences.transaction(
+            sql ->
+                sql.one(
+                    "SELECT position, hash FROM cenotaph.state",
+                    row ->
+                        LogHead.newBuilder()
+                            .setPosition(row.getLong(1))
+                            .setHash(ByteString.copyFrom(row.getBytes(2)))
+                            .build()));
+    publish(head);
+    refuseUnconcealed();
+    return head;
+  }
+
+  @Override
+  public MirrorPage listInstalled(String cursor) throws IOException {
+    List<MirrorPage.Entry> entries =
+        fences.transaction(
+            sql ->
+                sql.list(
+                    "SELECT subject, generation, position FROM cenotaph.fence"
+                        + " WHERE position > ? ORDER BY position LIMIT 4096",
+                    row ->
+                        MirrorPage.Entry.newBuilder()
+                            .setSubject(Ids.escape(row.getString(1)))
+                            .setGeneration(row.getLong(2))
+                            .setPosition(row.getLong(3))
+                            .build(),
+                    cursor.isEmpty() ? 0 : Long.parseLong(cursor)));
+    String next =
+        entries.isEmpty() ? "" : Long.toString(entries.get(entries.size() - 1).getPosition());
+    return MirrorPage.newBuilder().addAllEntries(entries).setNext(next).build();
+  }
+
+  @Override
+  public void install(List<Fence> added, LogHead through) throws IOException {
+    fences.save(
+        sql -> add(sql, added, through),
+        "installed_by = pg_current_xact_id(), " + Unsharing.SPARE_READS);
+    publish(through);
+  }
+
+  private static boolean add(Sql sql, List<Fence> added, LogHead through) throws SQLException {
+    long end = through.getPosition();
+    long after = end - added.size();
+    long held = sql.number("SELECT position FROM cenotaph.state");
+    Object subjects =
+        StoredIds.of(sql).stored(added.stream().map(Fence::getSubject).toArray(String[]::new));
+    Object generations = added.stream().mapToLong(Fence::getGeneration).toArray();
+    if (added.stream().anyMatch(fence -> fence.getGeneration() > 2)) {
+      sql.run(Unsharing.UNLESS_REPLACING_UNCLEARED, subjects);
+    }
+    if (sql.holds("SELECT max(position) > ? FROM cenotaph.fence", held)) {
+      sql.run("SELECT cenotaph_private.refill(?, ?, ?)", after, subjects, generations);
+    } else {
+      sql.run(ADD_FENCES, after, held, subjects, generations);
+    }
+    if (after < held) {
+      end =
+          Math.max(end, sql.number("SELECT greatest(?, max(position)) FROM cenotaph.fence", held));
+    }
+    sql.run(SET_HEAD, end, end == through.getPosition(), through.getHash().toByteArray());
+    if (added.stream().anyMatch(fence -> !Generations.isTombstone(fence.getGeneration()))) {
+      sql.run("SELECT cenotaph_private.find_undated()");
+    }
+    return true;
+  }
+
+  /** From here on, a snapshot that lacks these fences knows that it does. */
+  private void publish(LogHead head) throws IOException {
+    fences.transaction(sql -> sql.texts("SELECT cenotaph.publish()"));
+    published.accumulateAndGet(head.getPosition(), Math::max);
+  }
+
+  /** From here on, every older snapshot is treated as one that lacks a fence. */
+  private static void outdateSnapshots(Database.Link link) throws IOException {
+    link.save("installed_by = pg_current_xact_id()");
+    link.transaction(sql -> sql.texts("SELECT cenotaph.publish()"));
+  }
+
+  @Override
+  public void grant(Supplier<Duration> left) throws IOException {
+    fences.transaction(
+        sql -> {
+          // Every fence is in, so every undated row has been found.
+          long now =
+              sql.number(
+                  "WITH done AS (DELETE FROM cenotaph.dating) SELECT cenotaph.epoch() + cenotaph.now_ms()");
+          return sql.number("SELECT setval('cenotaph.lease', ?)", now + left.get().toMillis());
+        });
+  }
+
+  @Override
+  public void conceal() {
+    catchUp.follow(fences);
+    conceal(sql -> Duration.ofMillis(sql.number(PATIENCE_MS, MOST_CONCEALING.toMillis())));
+  }
+
+  void conceal(Duration patience) throws IOException {
+    conceal(sql -> patience);
+    refuseUnconcealed();
+  }
+
+  /** Only a new fence has an acknowledgement to hold back. */
+  private void conceal(Sql.Work<Duration> patience) {
+    long position = published.get();
+    unsharing.catchUp(
+        fences, concealedAt, position > concealedAt ? patience : sql -> Duration.ZERO);
+    concealedAt = position;
+  }
+
+  @Override
+  public void refuseUnconcealed() throws IOException {
+    unsharing.refuseTheRest(fences, published.get());
+  }
+
+  @Override
+  public void revoke() throws IOException {
+    fences.evenIfRewound(sql -> sql.number("SELECT setval('cenotaph.lease', cenotaph.epoch())"));
+  }
+}

@@ -1,0 +1,176 @@
+package dev.cenotaph.postgres.agent;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.cenotaph.postgres.attach.Doctor;
+import dev.cenotaph.postgres.catalog.CatalogCache;
+import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.Subscriptions;
+import dev.cenotaph.postgres.catalog.UndatedRows;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.sweep.Unnameable;
+import dev.cenotaph.protocol.v1.CoveredTable;
+import dev.cenotaph.protocol.v1.StoreFault;
+import dev.cenotaph.protocol.v1.Survey;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the node which tables are covered, and what is wrong once it has mended what it can. */
+final class Surveyor {
+  private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
+
+  private static final String IMPERSONAL =
+      """
+      SELECT c.oid::regclass::text COLLATE "C" FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind IN ('r', 'p', 'f', 'm') AND NOT relispartition
+        AND ((nspname, relname) IN (TABLE cenotaph.impersonal) OR (nspname, '*') IN (TABLE cenotaph.impersonal))
+        AND c.oid NOT IN (SELECT relation FROM cenotaph.member) ORDER BY 1""";
+
+  /** Has every erasure verified again. */
+  static final String NOTE_REPAIR =
+      "UPDATE cenotaph.state SET repaired_at_ms = greatest(repaired_at_ms + 1, cenotaph.now_ms()),"
+          + " cleared = '{}' WHERE position > 0";
+
+  private static final String NOTE_TAKEN_IN =
+      """
+      WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING 1),
+      noted AS (INSERT INTO cenotaph.dating (attached, link, part) TABLE cenotaph_private.arrived)
+      """
+          + NOTE_REPAIR
+          + " AND EXISTS (TABLE taken) RETURNING 1";
+
+  /**
+   * What ended writers have left. See cenotaph.listed in judge.sql. It takes a range, since a plan
+   * that was made for an empty table would compare each row with all of a list.
+   */
+  private static final String DROP_LISTED =
+      """
+      DELETE FROM cenotaph.listed WHERE ctid <= (SELECT max(ctid) FROM (SELECT ctid FROM cenotaph.listed LIMIT 500000) l)""";
+
+  private final RateLimiter tidying = RateLimiter.create(1);
+  private final Database.Link link;
+  private final Doctor doctor;
+  private final Unnameable unnameable;
+  private final KnownRules rules;
+  private final FormerKeys formerKeys = new FormerKeys();
+  private final CatalogCache<List<String>> mended = new CatalogCache<>();
+  private final CatalogCache<List<String>> repaired = new CatalogCache<>();
+  private final CatalogCache<Survey> catalog = new CatalogCache<>();
+
+  Surveyor(Database.Link link, Doctor doctor, Unnameable unnameable, KnownRules rules) {
+    this.rules = rules;
+    this.link = link;
+    this.doctor = doctor;
+    this.unnameable = unnameable;
+  }
+
+  Survey survey() throws IOException {
+    try {
+      link.transaction(formerKeys::tidy);
+      dropListed();
+    } catch (IOException e) {
+      LOG.debug("Cannot yet tidy the records of keys: {}", e.getMessage());
+    }
+    Optional<Survey> unchanged = link.transaction(this::ifUnchanged);
+    if (unchanged.isPresent()) {
+      return unchanged.get();
+    }
+    follow(mended, "SELECT cenotaph_private.mend()");
+    for (String table : follow(repaired, "SELECT cenotaph_private.repair_all()::text")) {
+      LOG.warn("The fence of {} was broken, and has been repaired", table);
+    }
+    link.transaction(
+        sql -> {
+          sql.script(Database.INSISTS);
+          if (!sql.texts(NOTE_TAKEN_IN).isEmpty()) {
+            sql.run("SELECT cenotaph_private.find_undated()");
+          }
+          return true;
+        });
+    return link.transaction(sql -> complete(sql, catalog.get(sql, this::tablesAndFaults)));
+  }
+
+  private void dropListed() throws IOException {
+    if (tidying.tryAcquire()) {
+      link.transaction(
+          sql -> {
+            sql.run(DROP_LISTED);
+            return true;
+          });
+    }
+  }
+
+  /** A survey precedes each batch of a sweep, so the usual one reads the catalogue only once. */
+  private Optional<Survey> ifUnchanged(Sql sql) throws SQLException, IOException {
+    String version = CatalogCache.version(sql);
+    Optional<Survey> known = catalog.at(version);
+    boolean followed = mended.at(version).isPresent() && repaired.at(version).isPresent();
+    return known.isPresent() && followed && !sql.holds("SELECT EXISTS (TABLE cenotaph.taken_in)")
+        ? Optional.of(complete(sql, known.get()))
+        : Optional.empty();
+  }
+
+  /** Runs a query if the catalogue has changed. What it cannot yet do shows as a fault. */
+  private List<String> follow(CatalogCache<List<String>> done, String query) {
+    try {
+      return link.transaction(
+          sql -> {
+            sql.script(Database.INSISTS);
+            return done.get(sql, same -> sql.texts(query));
+          });
+    } catch (IOException e) {
+      LOG.warn("Cannot yet follow a change to the tables: {}", e.getMessage());
+      return List.of();
+    }
+  }
+
+  private Survey complete(Sql sql, Survey fromCatalog) throws SQLException, IOException {
+    Survey.Builder survey = fromCatalog.toBuilder().addAllFaults(rules.faults(sql));
+    for (var table : unnameable.tables().entrySet()) {
+      survey.addFaults(
+          Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table.getKey(), table.getValue(), false));
+    }
+    for (var table : UndatedRows.tables(sql).entrySet()) {
+      survey.addFaults(
+          Faults.of(StoreFault.Kind.UNDATED_ROWS, table.getKey(), table.getValue(), false));
+    }
+    survey.setStalledBy(sql.number(CatchUp.STALLED_BY));
+    // This comes last, so that a survey which misses a mended fault sees its repair.
+    return sql.one(
+        "SELECT cenotaph.now_ms(), repaired_at_ms FROM cenotaph.state",
+        row -> survey.setNowMs(row.getLong(1)).setRepairedAtMs(row.getLong(2)).build());
+  }
+
+  private Survey tablesAndFaults(Sql sql) throws SQLException {
+    LeftBehind.followLostParts(sql);
+    sql.run(ClearedRows.NOTE_KEYS);
+    sql.run(EnumLabels.NOTE);
+    Subscriptions.follow(sql);
+    Survey.Builder survey = Survey.newBuilder();
+    Schema.entries(sql).stream()
+        .map(entry -> covered(entry.rule().listed()))
+        .sorted(Comparator.comparing(CoveredTable::getTable))
+        .forEach(survey::addTables);
+    for (String table : sql.texts(IMPERSONAL)) {
+      survey.addTablesBuilder().setTable(table).setRule(CoveredTable.Rule.IMPERSONAL);
+    }
+    return survey.addAllFaults(doctor.storeFaults(sql)).build();
+  }
+
+  private static CoveredTable covered(PostgresConfig.Listed table) {
+    CoveredTable.Rule erased =
+        table.anonymize() == null ? CoveredTable.Rule.DELETE : CoveredTable.Rule.ANONYMIZE;
+    return CoveredTable.newBuilder()
+        .setTable(table.name())
+        .setRule(table.keep() == null ? erased : CoveredTable.Rule.KEEP)
+        .setDirect(!table.subject().isEmpty())
+        .addAllVia(table.via().stream().map(PostgresConfig.Via::table).distinct().toList())
+        .build();
+  }
+}

@@ -1,0 +1,167 @@
+package dev.cenotaph.postgres.agent;
+
+import dev.cenotaph.agent.SharedStore;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Custody;
+import dev.cenotaph.participant.Engine;
+import dev.cenotaph.participant.Inspector;
+import dev.cenotaph.participant.RemoteEngine;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.protocol.v1.Finding;
+import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.SubjectPreview;
+import dev.cenotaph.protocol.v1.Survey;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A database that has lost its whole fence, as after a restore from before it was attached or
+ * upgraded. Nothing need close it to apps, so this reports a fault that withdraws its
+ * confirmations, and does no more.
+ */
+final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
+  private static final String PROBLEM =
+      "is no longer attached by this release, so apps may read and write erased rows; attach again";
+
+  private final Sql connection;
+  private final String address;
+
+  private UnattachedStore(Sql connection, String address) {
+    this.connection = connection;
+    this.address = address;
+  }
+
+  /** It is empty if the database is attached in the present format. */
+  static Optional<SharedStore> open(PostgresConfig config) throws IOException {
+    Sql connection = Sql.connect(config, "control", Database.CONTROL_PATIENCE_S);
+    boolean attached = true;
+    try {
+      attached = connection.stepwise(Attachment::isUpToDate);
+    } finally {
+      if (attached) {
+        connection.close();
+      }
+    }
+    return attached
+        ? Optional.empty()
+        : Optional.of(new UnattachedStore(connection, PostgresStore.address(config)));
+  }
+
+  private static IOException unattached() {
+    return new IOException("The database " + PROBLEM);
+  }
+
+  @Override
+  public void check() throws IOException {
+    if (connection.stepwise(Attachment::isUpToDate)) {
+      throw new IOException("The database has been attached again");
+    }
+  }
+
+  @Override
+  public Survey survey() throws IOException {
+    check();
+    return Survey.newBuilder().addFaults(Faults.ofTheDatabase(PROBLEM, true)).build();
+  }
+
+  @Override
+  public Engine engine() {
+    return this;
+  }
+
+  @Override
+  public Verifier verifier() {
+    return this;
+  }
+
+  @Override
+  public @Nullable Custody custody() {
+    return null;
+  }
+
+  @Override
+  public Positions progress() {
+    return Positions.NONE;
+  }
+
+  @Override
+  public void commit(Positions progress) {
+    // Nothing can be verified, and there is nowhere to save it.
+  }
+
+  @Override
+  public void shutOutEarlierWriters() {
+    // An agent can change nothing without the schema.
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    throw unattached();
+  }
+
+  @Override
+  public long[] count(List<Target> targets) throws IOException {
+    throw unattached();
+  }
+
+  @Override
+  public List<Finding> inspect(List<Target> targets) throws IOException {
+    throw unattached();
+  }
+
+  @Override
+  public SubjectPreview preview(String subject) throws IOException {
+    throw unattached();
+  }
+
+  @Override
+  public RowPage list(String subject, String cursor, int limit) throws IOException {
+    throw unattached();
+  }
+
+  @Override
+  public Optional<Row> get(String subject, String key) throws IOException {
+    throw unattached();
+  }
+
+  @Override
+  public List<RefusalBatch> refusals() {
+    return List.of();
+  }
+
+  @Override
+  public void forget(RefusalBatch shipped) {
+    // It gives none.
+  }
+
+  @Override
+  public void beat() {
+    // There is no heartbeat without the schema.
+  }
+
+  /** It stands still, so that an agent which stands by takes over and reports the fault. */
+  @Override
+  public String lastBeat() throws IOException {
+    check();
+    return "";
+  }
+
+  @Override
+  public String address() {
+    return address;
+  }
+
+  @Override
+  public void close() throws IOException {
+    connection.close();
+  }
+}

@@ -1,0 +1,94 @@
+package dev.cenotaph.postgres.catalog;
+
+import static java.util.Comparator.comparing;
+
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.protocol.v1.StoreFault.Kind;
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads from the catalogue whatever makes a count of zero prove nothing. */
+public final class Faults {
+  private static final String FENCE = ClearedRows.withNulledColumns(Sql.resource("catalog/faults.sql"));
+  private static final String LEAKS = Sql.resource("catalog/leaks.sql");
+
+  /** The condition that the fence is broken in a way that can bring rows back. */
+  public static final String MAY_HOLD_ERASED_ROWS =
+      "EXISTS (SELECT FROM (\n" + FENCE + ") fault (name, problem, may_hold) WHERE may_hold)";
+
+  /** One change to a parent can break thousands of partitions, and each fault is an alert. */
+  public static final int MOST = 50;
+
+  private static final Comparator<StoreFault> GRAVEST_FIRST =
+      comparing((StoreFault fault) -> !fault.getMayHoldErasedRows())
+          .thenComparing(StoreFault::getName)
+          .thenComparing(StoreFault::getDetail);
+
+  private Faults() {}
+
+  /** One for each name, and at most {@link #MOST}. Mending those shows the rest. */
+  public static List<StoreFault> all(Sql sql) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>(ofTheFence(sql));
+    faults.addAll(
+        sql.list(
+            LEAKS,
+            row ->
+                of(
+                    row.getBoolean(4) ? Kind.COPY : Kind.BROKEN_FENCE,
+                    row.getString(1),
+                    row.getString(2),
+                    row.getBoolean(3))));
+    faults.addAll(LeftBehind.faults(sql));
+    faults.addAll(LooseRows.faults(sql));
+    faults.addAll(ClearedRows.faults(sql));
+    faults.addAll(EnumLabels.faults(sql));
+    faults.addAll(Subscriptions.faults(sql));
+    faults.addAll(FirstCopies.faults(sql));
+    for (Unclassified table : Unclassified.tables(sql)) {
+      Kind kind = table.offshoot() ? Kind.COPY : Kind.UNCLASSIFIED_TABLE;
+      faults.add(of(kind, table.name(), table.problem(), false));
+    }
+    faults.sort(GRAVEST_FIRST);
+    Map<String, StoreFault> distinct = new LinkedHashMap<>();
+    faults.forEach(fault -> distinct.putIfAbsent(fault.getName(), fault));
+    return distinct.values().stream().limit(MOST).toList();
+  }
+
+  public static List<StoreFault> ofTheFence(Sql sql) throws SQLException {
+    List<StoreFault> faults =
+        new ArrayList<>(
+            sql.list(
+                FENCE,
+                row ->
+                    of(Kind.BROKEN_FENCE, row.getString(1), row.getString(2), row.getBoolean(3))));
+    List<Schema.Entry> entries = Schema.entries(sql);
+    var columns = Schema.columns(sql, entries.stream().mapToLong(Schema.Entry::oid).toArray());
+    for (Schema.Entry entry : entries) {
+      for (Column column : columns.getOrDefault(entry.oid(), Map.of()).values()) {
+        if (entry.rule().retyped(column)) {
+          String problem = "is fenced by the column %s, which has changed its type; attach again";
+          faults.add(of(Kind.BROKEN_FENCE, entry.name(), problem.formatted(column.sql()), true));
+        }
+      }
+    }
+    return faults;
+  }
+
+  public static StoreFault ofTheDatabase(String problem, boolean mayHoldErasedRows) {
+    return of(Kind.BROKEN_FENCE, "The database", problem, mayHoldErasedRows);
+  }
+
+  public static StoreFault of(Kind kind, String name, String problem, boolean mayHoldErasedRows) {
+    return StoreFault.newBuilder()
+        .setKind(kind)
+        .setName(name)
+        .setDetail(name + " " + problem)
+        .setMayHoldErasedRows(mayHoldErasedRows)
+        .build();
+  }
+}

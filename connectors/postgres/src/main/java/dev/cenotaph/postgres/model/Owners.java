@@ -1,0 +1,104 @@
+package dev.cenotaph.postgres.model;
+
+import java.util.List;
+
+/**
+ * The SQL that says whose a given row is. Policies, triggers, sweeps and checks all use it. Only
+ * {@link #lookUp} and {@link #backFill} read another table.
+ */
+public final class Owners {
+  /** The stamp of a row whose key has yet to lead anywhere. It cannot be committed. */
+  public static final String PENDING = "'{?}'::text[]";
+
+  public static final String NOBODY = "'{}'::text[]";
+
+  private Owners() {}
+
+  /** The subjects that one link names, as an array that is never null. */
+  public static String of(Link link, String row) {
+    String stamp = "coalesce(%s, %s)".formatted(link.stamp().in(row), NOBODY);
+    return link instanceof Link.Subject subject
+        ? "CASE WHEN %s IS NULL THEN %s ELSE ARRAY[%s] END"
+            .formatted(subject.column().in(row), stamp, named(subject, row))
+        : stamp;
+  }
+
+  /** The row's owners by all its links. One may be there twice. */
+  public static String of(PersonalTable table, String row) {
+    return of(table.owningLinks(), row);
+  }
+
+  public static String of(List<? extends Link> links, String row) {
+    return links.isEmpty() ? NOBODY : "(" + Quote.join(links, " || ", link -> of(link, row)) + ")";
+  }
+
+  /** The owner in a subject link's own columns, or null. */
+  public static String named(Link.Subject link, String row) {
+    return "(%s::text || ':' || %s)".formatted(link.generation().in(row), link.subject(row));
+  }
+
+  /** That any of the row's owners has been erased, by the fences in the query's own snapshot. */
+  public static String anyDead(PersonalTable table, String row) {
+    return "cenotaph_private.erased(%s) <> %s".formatted(of(table, row), NOBODY);
+  }
+
+  /**
+   * The owners that the row's key leads to now, or null if it leads to no row. A parent is locked,
+   * so that it cannot change owners before this transaction ends. A parent that has been anonymized
+   * gives the owner {@code 0:}, who is never live.
+   */
+  public static String lookUp(Link.Join link, String row) {
+    return lookUp(link, row, link.target().object("rows"), " FOR KEY SHARE", "'{0:}'");
+  }
+
+  /** The same with no lock, from the table itself, where an anonymized parent is nobody's. */
+  public static String peek(Link.Join link, String row) {
+    return lookUp(link, row, link.target().name, "", NOBODY);
+  }
+
+  /** The stamp for a row that has none yet, or null if the row is an orphan. */
+  public static String backFill(Link.Join link, String row) {
+    return "CASE WHEN %s THEN coalesce(cenotaph_private.tidy(%s), %s) ELSE %s END"
+        .formatted(
+            link.present(row),
+            lookUp(link, row, link.target().name, " FOR KEY SHARE", NOBODY),
+            link.via().strangers() ? NOBODY : "NULL",
+            NOBODY);
+  }
+
+  private static String lookUp(
+      Link.Join link, String row, String rows, String lock, String ifAnonymized) {
+    String owners = of(link.target(), "\" p\"");
+    return Template.of(
+            link instanceof Link.Referrer
+                ? """
+                  (SELECT array_remove(array_agg(DISTINCT " o"), NULL) FROM ${rows} " p" \
+                  LEFT JOIN unnest(${owners}) " o" ON true WHERE ${finds})"""
+                : link.target().anonymizes()
+                    ? """
+                      (SELECT CASE WHEN " p".cenotaph_anonymized AND ${owners} = '{}' THEN ${anonymized} \
+                      ELSE ${owners} END FROM ${rows} " p" WHERE ${finds}${lock})"""
+                    : "(SELECT ${owners} FROM ${rows} \" p\" WHERE ${finds}${lock})")
+        .with("owners", owners)
+        .with("rows", rows)
+        .with("finds", link.finds(row, "\" p\""))
+        .with("lock", lock)
+        .with("anonymized", ifAnonymized)
+        .sql();
+  }
+
+  /** That the row's stamp has this owner, in a form that the stamp's index serves. */
+  public static String stamped(Link link, String row, String owner) {
+    return "%s %s ARRAY[%s]".formatted(link.stamp().in(row), link.many() ? "@>" : "=", owner);
+  }
+
+  /**
+   * That the row's parent has other live owners than its stamp has, as after a move while its
+   * partition was away. A key that can be reused proves nothing.
+   */
+  public static String disagrees(Link.Parent link, String row) {
+    return link.reuse() != Reuse.NEVER || !link.owns()
+        ? "false"
+        : "cenotaph_private.disagree(%s, %s)".formatted(of(link, row), peek(link, row));
+  }
+}

@@ -1,0 +1,29 @@
+package dev.cenotaph.postgres.sweep;
+
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.catalog.Table;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A row that a sweep has locked, so that it keeps its place and nothing new can refer to it. */
+record LockedRow(Table table, String place, Target owner) {
+  /** Takes the places of some rows of one table. */
+  static final String AT_PLACES = "t.ctid = ANY (?::text[]::tid[])";
+
+  static Map<Table, List<LockedRow>> byTable(Collection<LockedRow> rows) {
+    return rows.stream()
+        .collect(Collectors.groupingBy(LockedRow::table, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  static Object places(List<LockedRow> rows) {
+    return rows.stream().map(LockedRow::place).toArray(String[]::new);
+  }
+
+  /** Tells it from the rows of every table. */
+  String id() {
+    return table.oid() + place;
+  }
+}
