@@ -10,11 +10,15 @@ import com.google.common.io.Closer;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.agent.PostgresStore;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -43,16 +47,22 @@ public abstract class AttachedBank {
   private final Closer closer = Closer.create();
   private final List<RefusalBatch> shipped = new CopyOnWriteArrayList<>();
   private long position;
-  protected volatile boolean shipping = true;
+  public volatile boolean shipping = true;
   @TempDir protected Path folder;
-  protected TestServer server;
-  protected PostgresConfig config;
-  protected volatile PostgresStore store;
-  protected Connection app;
+  public TestServer server;
+  public PostgresConfig config;
+  public volatile PostgresStore store;
+  public Connection app;
 
   @BeforeEach
-  protected final void attach() throws Exception {
-    server = SHARED.server();
+  public final void attach() throws Exception {
+    start(SHARED.server(), folder);
+  }
+
+  /** Attaches a new bank on this server. A test may start a second one by hand. */
+  public final void start(TestServer on, Path agentsFolder) throws Exception {
+    server = on;
+    folder = agentsFolder;
     config = Bank.create(server);
     server.sql(Bank.customer("ann", 60) + ";" + Bank.customer("bo", 3));
     new Attachment(config).attach();
@@ -64,17 +74,17 @@ public abstract class AttachedBank {
   }
 
   @AfterEach
-  protected final void disconnect() throws IOException {
+  public final void disconnect() throws IOException {
     closer.close();
   }
 
-  protected final void open() throws IOException {
+  public final void open() throws IOException {
     claim();
     store.engine().grant(() -> Duration.ofMinutes(1));
   }
 
   /** Opens the store, and grants no lease. */
-  protected final void claim() throws IOException {
+  public final void claim() throws IOException {
     PostgresStore opened =
         closer.register(PostgresStore.open(config, "test", new FolderDisk(folder)));
     opened.engine().shutOutEarlierWriters();
@@ -82,7 +92,7 @@ public abstract class AttachedBank {
     store.engine().installed();
   }
 
-  protected final Connection connect(String role) throws SQLException {
+  public final Connection connect(String role) throws SQLException {
     Connection connection = server.connect(role);
     closer.register(
         () -> {
@@ -95,21 +105,21 @@ public abstract class AttachedBank {
     return connection;
   }
 
-  protected final void fence(String subject, long generation) throws IOException {
+  public final void fence(String subject, long generation) throws IOException {
     Fence fence = Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
     store.engine().install(List.of(fence), LogHead.newBuilder().setPosition(++position).build());
   }
 
-  protected final long sweep(String subject, int limit) throws IOException {
+  public final long sweep(String subject, int limit) throws IOException {
     return store.engine().sweep(List.of(new Target(subject, Long.MAX_VALUE)), limit)[0];
   }
 
-  protected final long count(String subject) throws IOException {
+  public final long count(String subject) throws IOException {
     return store.verifier().count(List.of(new Target(subject, Long.MAX_VALUE)))[0];
   }
 
   /** Creates more tables, which the app may use, and attaches them by these entries of a file. */
-  protected final void add(String schema, String entries) throws Exception {
+  public final void add(String schema, String entries) throws Exception {
     server.sql(schema + "; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
     PostgresConfig more = listing(entries);
     new Attachment(more).attach();
@@ -118,7 +128,7 @@ public abstract class AttachedBank {
   }
 
   /** The present file, with these entries added or in place of those with the same names. */
-  protected final PostgresConfig listing(String entries) {
+  public final PostgresConfig listing(String entries) {
     Map<String, PostgresConfig.Listed> tables = new LinkedHashMap<>();
     config.tables().forEach(table -> tables.put(table.name(), table));
     for (var table :
@@ -129,28 +139,28 @@ public abstract class AttachedBank {
         config.url(), List.copyOf(tables.values()), config.impersonal(), null, true);
   }
 
-  protected static Target all(String subject) {
+  public static Target all(String subject) {
     return new Target(subject, Long.MAX_VALUE);
   }
 
   /** Fences, sweeps and verifies, and returns how many rows that changed. */
-  protected final long erase(String subject) throws IOException {
+  public final long erase(String subject) throws IOException {
     fence(subject, 2);
     long changed = sweep(subject, 10_000);
     assertThat(left(subject)).as("rows of %s left", subject).isZero();
     return changed;
   }
 
-  protected final Finding inspect(String subject) throws IOException {
+  public final Finding inspect(String subject) throws IOException {
     return store.verifier().inspect(List.of(all(subject))).get(0);
   }
 
-  protected final long left(String subject) throws IOException {
+  public final long left(String subject) throws IOException {
     return inspect(subject).getRows();
   }
 
   /** Each table as its name and the counts that are not zero. */
-  protected final List<String> preview(String subject) throws IOException {
+  public final List<String> preview(String subject) throws IOException {
     return store.verifier().preview(subject).getTablesList().stream()
         .map(
             table ->
@@ -168,7 +178,7 @@ public abstract class AttachedBank {
   }
 
   /** The rows of a subject that one pass of the patrol reports. */
-  protected final List<RowScan.Row> patrol(String subject) throws IOException {
+  public final List<RowScan.Row> patrol(String subject) throws IOException {
     List<RowScan.Row> rows = new ArrayList<>();
     String cursor = "";
     do {
@@ -180,7 +190,7 @@ public abstract class AttachedBank {
   }
 
   /** Starts statements, and returns once they wait for a lock. */
-  protected final Future<?> waiting(Connection connection, String statements) {
+  public final Future<?> waiting(Connection connection, String statements) {
     FutureTask<?> task = new FutureTask<>(() -> TestServer.sql(connection, statements));
     new Thread(task).start();
     await()
@@ -189,17 +199,30 @@ public abstract class AttachedBank {
     return task;
   }
 
-  /** Inserts rows behind the fence's back. */
-  protected final void plant(String table, String values) throws SQLException {
-    unwatched(
-        """
-        ALTER TABLE %1$s DISABLE TRIGGER zzz_cenotaph; SET session_replication_role = replica;
-        INSERT INTO %1$s VALUES %2$s; ALTER TABLE %1$s ENABLE ALWAYS TRIGGER zzz_cenotaph"""
-            .formatted(table, values));
+  /** Inserts rows behind the fence's back. They must have their generations and stamps. */
+  public final void plant(String table, String values) throws SQLException {
+    behindTheFence("INSERT INTO " + table + " VALUES " + values);
+  }
+
+  /** Runs statements that no trigger sees. */
+  public final void behindTheFence(String statements) throws SQLException {
+    server.sql("BEGIN; SELECT cenotaph_private.hush(); " + statements + "; COMMIT");
+  }
+
+  /** The text of each fault, after the agent's repairs. */
+  public final List<String> faultDetails() throws IOException {
+    return store.verifier().survey().getFaultsList().stream().map(StoreFault::getDetail).toList();
+  }
+
+  /** Each row of a subject's export, as JSON. */
+  public final List<String> export(String subject) throws IOException {
+    return store.list(subject, "", 1000).getRowsList().stream()
+        .map(row -> row.getValue().toStringUtf8())
+        .toList();
   }
 
   /** Runs statements as on a server that has no event trigger. */
-  protected final void unwatched(String statements) throws SQLException {
+  public final void unwatched(String statements) throws SQLException {
     server.sql("SET cenotaph.changing = on; " + statements);
   }
 
@@ -214,7 +237,7 @@ public abstract class AttachedBank {
   }
 
   /** Takes what waits in the database, and returns all that has been taken. */
-  protected final synchronized List<RefusalBatch> ship() throws IOException {
+  public final synchronized List<RefusalBatch> ship() throws IOException {
     for (RefusalBatch batch : store.refusals()) {
       shipped.add(batch);
       store.forget(batch);
@@ -223,7 +246,7 @@ public abstract class AttachedBank {
   }
 
   /** The recorded refusals, each as "subject REASON expected observed". */
-  protected final List<String> refusals() throws IOException {
+  public final List<String> refusals() throws IOException {
     return ship().stream()
         .flatMap(batch -> batch.getRefusalsList().stream())
         .map(
@@ -238,7 +261,7 @@ public abstract class AttachedBank {
         .toList();
   }
 
-  protected static void assertFails(String state, Connection connection, String statement) {
+  public static void assertFails(String state, Connection connection, String statement) {
     assertThatThrownBy(() -> TestServer.sql(connection, statement), statement)
         .isInstanceOfSatisfying(
             SQLException.class,

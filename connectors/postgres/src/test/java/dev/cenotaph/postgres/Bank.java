@@ -1,12 +1,13 @@
 package dev.cenotaph.postgres;
 
+import dev.cenotaph.postgres.model.PostgresConfig;
 import java.util.List;
 
 /** A team's own schema, with a foreign key, partitions, and a table that has no primary key. */
 public final class Bank {
   private static final String SCHEMA =
       """
-      CREATE TABLE accounts (customer text PRIMARY KEY, name text);
+      CREATE TABLE accounts (customer text PRIMARY KEY, name text UNIQUE);
       CREATE TABLE payments (customer text REFERENCES accounts, id bigint, memo text,
         PRIMARY KEY (customer, id)) PARTITION BY RANGE (id);
       CREATE TABLE payments_old PARTITION OF payments FOR VALUES FROM (MINVALUE) TO (50);

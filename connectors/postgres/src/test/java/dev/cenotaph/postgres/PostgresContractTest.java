@@ -5,6 +5,9 @@ import dev.cenotaph.participant.contract.CustodyContract;
 import dev.cenotaph.participant.contract.CustodyFixture;
 import dev.cenotaph.participant.contract.ExternalFixture;
 import dev.cenotaph.participant.contract.Residue;
+import dev.cenotaph.postgres.agent.PostgresStore;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -44,8 +47,7 @@ class PostgresContractTest extends CustodyContract {
           PreparedStatement insert =
               connection.prepareStatement("INSERT INTO t VALUES (?, ?, ?)")) {
         connection.setAutoCommit(false);
-        TestServer.sql(connection, "SET LOCAL cenotaph.changing = on");
-        TestServer.sql(connection, "ALTER TABLE t DISABLE TRIGGER zzz_cenotaph");
+        TestServer.sql(connection, "SELECT cenotaph_private.hush()");
         for (Row row : rows) {
           insert.setString(1, row.subject());
           insert.setString(2, row.key());
@@ -54,7 +56,7 @@ class PostgresContractTest extends CustodyContract {
         }
         insert.executeBatch();
         // The planner's samples are one more place where a row's bytes can stay.
-        TestServer.sql(connection, "ALTER TABLE t ENABLE ALWAYS TRIGGER zzz_cenotaph; ANALYZE t");
+        TestServer.sql(connection, "ANALYZE t");
         connection.commit();
       }
     }

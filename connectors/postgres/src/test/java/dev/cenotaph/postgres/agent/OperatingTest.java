@@ -1,0 +1,103 @@
+package dev.cenotaph.postgres.agent;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.BackupCatalog;
+import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Running with no superuser, and handing over between agents. */
+class OperatingTest extends AttachedBank {
+
+  @Test
+  void aFewGrantsDoInPlaceOfASuperuser() throws Exception {
+    new Attachment(config).detach();
+    server.sql(
+        """
+        CREATE ROLE owner; GRANT CREATE ON SCHEMA public TO owner;
+        ALTER TABLE notes ADD UNIQUE (body);
+        CREATE TABLE lines (note text); INSERT INTO lines VALUES ('note on ann'); GRANT ALL ON lines TO app""");
+    for (String table : server.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'")) {
+      server.sql("ALTER TABLE " + table + " OWNER TO owner");
+    }
+    server.sql(
+        """
+        CREATE EXTENSION dblink;
+        CREATE ROLE cenotaph LOGIN BYPASSRLS CREATEROLE PASSWORD 'secret' IN ROLE owner;
+        GRANT CREATE ON DATABASE bank TO cenotaph;
+        GRANT SET ON PARAMETER session_replication_role TO cenotaph""");
+    config =
+        new PostgresConfig(
+            server.url("cenotaph") + "&password=secret", config.tables(), List.of(), null, false);
+    config =
+        listing(
+            """
+            {"name": "public.lines", "via": {"table": "public.notes", "on": {"note": "body"}}}""");
+    new Attachment(config).attach();
+    new Attachment(config).attach();
+    open();
+
+    server.sql(
+        """
+        SET ROLE owner; CREATE TABLE payments_next PARTITION OF payments DEFAULT;
+        GRANT ALL ON payments_next TO app; CREATE POLICY none ON accounts USING (false)""");
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    assertThat(sql(app, "TABLE accounts")).isEmpty();
+    assertThat(erase("ann")).isEqualTo(63);
+    assertFails("CE005", app, "INSERT INTO lines VALUES ('note on ann')");
+    assertFails("CE001", app, "INSERT INTO payments_next VALUES ('ann', 2000000000)");
+
+    server.sql("SELECT cenotaph.watch_ddl(); ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
+    assertThat(sql(app, "TABLE notes")).isEmpty();
+    new Attachment(config).attach();
+    new Attachment(config).detach();
+    assertThat(server.sql("SELECT nspname FROM pg_namespace WHERE nspname ~ 'cenotaph'")).isEmpty();
+  }
+
+  @Test
+  void aSecondAgentTakesOverFromAPausedOneAndTheLeaseGoesOn() throws Exception {
+    PostgresStore first = store;
+    try (PostgresStore second =
+        PostgresStore.open(config, "test", new FolderDisk(folder.resolve("second")))) {
+      String before = second.lastBeat();
+      first.beat();
+      assertThat(second.lastBeat()).isNotEqualTo(before);
+      Connection paused = connect("postgres");
+      sql(
+          paused,
+          "BEGIN; SELECT cenotaph.still_owned(0); UPDATE cenotaph.state SET serial = serial");
+
+      second.engine().shutOutEarlierWriters();
+
+      assertThatIOException().isThrownBy(first::beat);
+      assertThatIOException().isThrownBy(() -> first.engine().revoke());
+      assertThatIOException().isThrownBy(() -> first.engine().commit(Positions.of(1)));
+      assertThatIOException().isThrownBy(first::check);
+      assertThat(sql(app, "TABLE accounts")).hasSize(2);
+      assertThat(second.lineage()).isEqualTo(first.lineage());
+    }
+  }
+
+  @Test
+  void aBackupIsMarkedOnceRecordedAndItsDeletionIsReported() throws Exception {
+    BackupCatalog backups = store.custody().backups();
+    server.sql("SELECT cenotaph.note_backup('monday', '7 days')");
+
+    backups.recorded(backups.backups());
+    assertThat(server.sql("SELECT recorded FROM cenotaph.backup")).containsExactly("t");
+
+    server.sql(
+        "DELETE FROM cenotaph.backup; SELECT cenotaph.note_backup_deleted('lost in a restore')");
+    assertThat(backups.deleted())
+        .extracting(BackupCatalog.Deletion::id)
+        .containsOnly("monday", "lost in a restore");
+  }
+}

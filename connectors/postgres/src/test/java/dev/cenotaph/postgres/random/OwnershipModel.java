@@ -1,0 +1,367 @@
+package dev.cenotaph.postgres.random;
+
+import static com.google.common.collect.Sets.difference;
+import static com.google.common.collect.Sets.union;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import dev.cenotaph.postgres.random.Shape.ForeignKey;
+import dev.cenotaph.postgres.random.Shape.Kind;
+import dev.cenotaph.postgres.random.Shape.Link;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the manual says that a write does to owners, on rows in memory. A transaction is tried on a
+ * copy, which notes why it must be refused and goes on. PostgreSQL's own constraints are left to
+ * PostgreSQL.
+ */
+final class OwnershipModel {
+  static final String ERASED = "CE001";
+  static final String KEY_IN_USE = "CE004";
+  static final String NO_OWNER = "CE005";
+  static final String OWNER_CHANGED = "CE006";
+
+  final RandomSchema schema;
+  final List<Row> rows = new ArrayList<>();
+  final Map<Integer, Long> generations = new HashMap<>();
+
+  /** The transaction must fail with one of these. */
+  final Set<String> objections = new HashSet<>();
+
+  /** It may fail with one of these, since the manual allows either outcome. */
+  final Set<String> doubts = new HashSet<>();
+
+  /** Its result depends on the order in which PostgreSQL runs cascades, so it is not tried. */
+  boolean unpredictable;
+
+  private final boolean carriesEveryone;
+  private final List<Row> awaitingReferrers = new ArrayList<>();
+  private final Set<Row> leftByAReferrer = new HashSet<>();
+
+  /** The schema's first rows, as attaching must stamp them. */
+  OwnershipModel(RandomSchema schema) {
+    this(schema, false);
+    for (Row first : schema.firstRows) {
+      Row row = first.copy();
+      row.table.links.forEach(link -> row.stamp(link, leadsTo(row, link)));
+      row.mentioned = named(row.values.get("friend"));
+      rows.add(row);
+    }
+  }
+
+  private OwnershipModel(RandomSchema schema, boolean carriesEveryone) {
+    this.schema = schema;
+    this.carriesEveryone = carriesEveryone;
+  }
+
+  /** A copy, for a transaction that carries either every live subject's generation or nobody's. */
+  OwnershipModel begin(boolean carrying) {
+    OwnershipModel copy = new OwnershipModel(schema, carrying);
+    rows.forEach(row -> copy.rows.add(row.copy()));
+    copy.generations.putAll(generations);
+    return copy;
+  }
+
+  void commit() {
+    for (Row row : awaitingReferrers) {
+      for (Link link : row.table.links) {
+        if (link.kind() == Kind.REFERRER && !link.strangers() && row.owners(link).isEmpty()) {
+          (joined(row, link).isEmpty() ? objections : doubts).add(NO_OWNER);
+        }
+      }
+    }
+  }
+
+  long generation(int subject) {
+    return generations.getOrDefault(subject, 1L);
+  }
+
+  boolean isLive(int subject) {
+    return generation(subject) % 2 == 1;
+  }
+
+  boolean isLive(Owner owner) {
+    return generation(owner.subject()) == owner.generation();
+  }
+
+  Set<Owner> live(Set<Owner> owners) {
+    return owners.stream().filter(this::isLive).collect(toSet());
+  }
+
+  Set<Owner> dead(Set<Owner> owners) {
+    return Set.copyOf(difference(owners, live(owners)));
+  }
+
+  boolean visible(Row row) {
+    return !allDead(row.owners());
+  }
+
+  boolean allDead(Set<Owner> owners) {
+    return !owners.isEmpty() && live(owners).isEmpty();
+  }
+
+  List<Row> rows(Predicate<Row> which) {
+    return rows.stream().filter(which).toList();
+  }
+
+  Row row(int id) {
+    return rows(row -> row.id() == id).get(0);
+  }
+
+  void insert(Row row) {
+    for (Link link : row.table.links) {
+      if (link.kind() != Kind.REFERRER) {
+        row.stamp(link, admit(row, link));
+      }
+    }
+    mention(row);
+    rows.add(row);
+    awaitingReferrers.add(row);
+    claimWhatItPointsAt(row);
+  }
+
+  void update(int id, String column, @Nullable Integer value) {
+    Row row = row(id);
+    Row before = row.copy();
+    row.values.put(column, value);
+    for (Link link : row.table.links) {
+      if (link.kind() != Kind.REFERRER && !Objects.equals(row.key(link), before.key(link))) {
+        relink(row, link);
+      } else if (link.kind() != Kind.REFERRER && link.kind() != Kind.PARENT) {
+        requireGenerations(live(row.owners(link)));
+      }
+    }
+    if (row.anonymized) {
+      boolean refilled = row.table.cleared().stream().anyMatch(c -> row.values.get(c) != null);
+      objectIf(refilled || (before.owners().isEmpty() && !row.owners().isEmpty()), ERASED);
+    }
+    if (column.equals("friend")) {
+      mention(row);
+    }
+    followChange(before, row);
+  }
+
+  void delete(int id) {
+    delete(row(id));
+  }
+
+  private void delete(Row row) {
+    if (!rows.remove(row)) {
+      return;
+    }
+    for (ForeignKey key : schema.foreignKeys) {
+      for (Row child : rows(each -> each.refersTo(key, row))) {
+        if (key.onDelete().equals("CASCADE")) {
+          delete(child);
+        } else if (key.onDelete().equals("SET NULL")) {
+          // The key's action is not the app's own statement, so the stamp stays.
+          child.values.put(key.column(), null);
+          if (!dead(child.owners()).isEmpty()) {
+            doubts.add(ERASED);
+          }
+        }
+      }
+    }
+    leaveWhatItPointedAt(row);
+  }
+
+  /** Gives a subject a new id, in every stamp and in every column that names them. */
+  void rename(int subject, int newId) {
+    Owner from = new Owner(subject, generation(subject));
+    Owner to = admit(newId);
+    for (Row row : rows) {
+      for (Link link : row.table.links) {
+        if (row.owners(link).contains(from)) {
+          row.stamp(link, union(difference(row.owners(link), Set.of(from)), Set.of(to)));
+          if (link.kind() == Kind.SUBJECT && row.key(link) != null) {
+            row.values.put(link.column(), newId);
+          }
+        }
+      }
+      if (from.equals(row.mentioned) && visible(row)) {
+        row.values.put("friend", newId);
+        row.mentioned = to;
+      }
+    }
+  }
+
+  private void relink(Row row, Link link) {
+    Set<Owner> old = row.owners(link);
+    boolean owesAnErasure = !dead(old).isEmpty();
+    if (row.justCleared || owesAnErasure) {
+      doubts.add(ERASED);
+    }
+    if (row.key(link) == null) {
+      unpredictable |= row.justCleared;
+      requireGenerations(link.kind() == Kind.SUBJECT && !row.table.moves ? old : Set.of());
+      if (!carriesEveryone && live(old).stream().anyMatch(owner -> owner.generation() > 1)) {
+        doubts.add(ERASED);
+      }
+      if (row.table.moves && !owesAnErasure) {
+        row.stamp(link, Set.of());
+      }
+    } else if (link.toParent() && !joined(row, link).isEmpty() && leadsTo(row, link).equals(old)) {
+      if (link.kind() != Kind.PARENT && !carriesEveryone) {
+        doubts.add(ERASED);
+      }
+      unpredictable |= old.isEmpty() && joined(row, link).get(0).anonymized;
+    } else {
+      Set<Owner> next = admit(row, link);
+      if (!old.isEmpty() && (!next.equals(old) || next.isEmpty())) {
+        objectIf(owesAnErasure, ERASED);
+        objectIf(!row.table.moves, OWNER_CHANGED);
+      }
+      row.stamp(link, next);
+    }
+  }
+
+  /** The owners that a newly written key gives. */
+  private Set<Owner> admit(Row row, Link link) {
+    Integer key = row.key(link);
+    if (key == null) {
+      return Set.of();
+    } else if (link.kind() == Kind.SUBJECT) {
+      return Set.of(admit(key));
+    }
+    List<Row> parents = joined(row, link);
+    Set<Owner> owners = leadsTo(row, link);
+    objectIf(parents.isEmpty(), NO_OWNER);
+    objectIf(allDead(owners), ERASED);
+    objectIf(owners.isEmpty() && parents.stream().anyMatch(parent -> parent.anonymized), ERASED);
+    objectIf(link.kind() == Kind.CARRIED && !owners.isEmpty() && !carriesEveryone, ERASED);
+    requireGenerations(link.kind() == Kind.TRUSTED ? live(owners) : Set.of());
+    return live(owners);
+  }
+
+  private Owner admit(int subject) {
+    Owner owner = new Owner(subject, generation(subject));
+    objectIf(!isLive(subject), ERASED);
+    requireGenerations(Set.of(owner));
+    return owner;
+  }
+
+  private void requireGenerations(Set<Owner> owners) {
+    objectIf(
+        !carriesEveryone && live(owners).stream().anyMatch(owner -> owner.generation() > 1),
+        ERASED);
+  }
+
+  private void mention(Row row) {
+    row.mentioned = named(row.values.get("friend"));
+    objectIf(row.mentioned != null && !isLive(row.mentioned.subject()), ERASED);
+  }
+
+  private void followChange(Row before, Row row) {
+    boolean ownersChanged = !before.owners().equals(row.owners());
+    if (ownersChanged) {
+      handOn(before, row);
+    }
+    for (Shape table : schema.tables) {
+      for (Link link : table.links) {
+        String pointer = link.other();
+        if (link.kind() == Kind.REFERRER
+            && link.target() == row.table
+            && (ownersChanged
+                || !Objects.equals(before.values.get(pointer), row.values.get(pointer)))) {
+          rows(each -> each.table == table && each.joins(link, row))
+              .forEach(each -> claim(each, link, row));
+          rows(each -> each.table == table && each.joins(link, before) && !each.joins(link, row))
+              .forEach(each -> leave(each, link));
+        }
+      }
+    }
+  }
+
+  /** A child that was written for the parent's owners gains and loses whom the parent does. */
+  private void handOn(Row before, Row parent) {
+    Set<Owner> old = before.owners();
+    Set<Owner> gained = Set.copyOf(difference(parent.owners(), old));
+    Set<Owner> lost = Set.copyOf(difference(old, parent.owners()));
+    for (Row child : List.copyOf(rows)) {
+      for (Link link : child.table.links) {
+        Set<Owner> stamp = child.owners(link);
+        if (link.toParent()
+            && child.joins(link, parent)
+            && (stamp.equals(old) || !Collections.disjoint(stamp, old))) {
+          unpredictable |= !gained.isEmpty() && !visible(child);
+          restamp(child, link, difference(union(stamp, gained), lost));
+        }
+      }
+    }
+  }
+
+  private void restamp(Row row, Link link, Set<Owner> owners) {
+    Row before = row.copy();
+    row.stamp(link, owners);
+    followChange(before, row);
+  }
+
+  private void claimWhatItPointsAt(Row referrer) {
+    for (Row row : List.copyOf(rows)) {
+      row.table.links.stream()
+          .filter(link -> link.kind() == Kind.REFERRER && row.joins(link, referrer))
+          .forEach(link -> claim(row, link, referrer));
+    }
+  }
+
+  private void leaveWhatItPointedAt(Row referrer) {
+    for (Row row : List.copyOf(rows)) {
+      row.table.links.stream()
+          .filter(link -> link.kind() == Kind.REFERRER && row.joins(link, referrer))
+          .forEach(link -> leave(row, link));
+    }
+  }
+
+  private void claim(Row row, Link link, Row referrer) {
+    if (allDead(row.owners(link))) {
+      (live(referrer.owners()).isEmpty() ? doubts : objections).add(KEY_IN_USE);
+    }
+    if (row.anonymized && row.owners().isEmpty()) {
+      unpredictable = true;
+    }
+    followReferrers(row, link);
+  }
+
+  private void leave(Row row, Link link) {
+    unpredictable |= !leftByAReferrer.add(row);
+    followReferrers(row, link);
+  }
+
+  /** A row has its referrers' live owners, or else its last ones. Only a sweep takes dead ones. */
+  private void followReferrers(Row row, Link link) {
+    Set<Owner> claimed = live(leadsTo(row, link));
+    if (!claimed.isEmpty()) {
+      restamp(row, link, union(claimed, dead(row.owners(link))));
+    }
+  }
+
+  private List<Row> joined(Row row, Link link) {
+    return rows(other -> row.joins(link, other));
+  }
+
+  private Set<Owner> leadsTo(Row row, Link link) {
+    if (link.kind() == Kind.SUBJECT) {
+      return row.key(link) == null ? Set.of() : Set.of(requireNonNull(named(row.key(link))));
+    }
+    return joined(row, link).stream().flatMap(other -> other.owners().stream()).collect(toSet());
+  }
+
+  private @Nullable Owner named(@Nullable Integer subject) {
+    return subject == null ? null : new Owner(subject, generation(subject));
+  }
+
+  private void objectIf(boolean condition, String state) {
+    if (condition) {
+      objections.add(state);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.cenotaph.postgres.random;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Writes, erasures, reopenings, new rules, restores and archived partitions, in random order. */
+class RandomHistoryTest extends RandomHistory {
+  private static final int STEPS = 150;
+
+  static LongStream seeds() {
+    return seeds(8);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void everyRowHasItsOwnersAtEveryStep(long seed) {
+    run(
+        seed,
+        () -> {
+          for (int step = 0; step < STEPS; step++) {
+            step();
+          }
+          assertThat(outcomes.count("insert") + outcomes.count("update"))
+              .as("writes accepted, of %s", outcomes)
+              .isPositive();
+          eraseEveryone();
+          System.out.println("Seed " + seed + ": " + outcomes);
+        });
+  }
+
+  private void step() throws Exception {
+    switch (random.nextInt(75)) {
+      case 0, 1, 2 -> erase();
+      case 3, 4 -> reopen();
+      case 5, 6, 7 -> sweep();
+      case 8 -> rareStep();
+      default -> write();
+    }
+  }
+
+  private void rareStep() throws Exception {
+    switch (random.nextInt(3)) {
+      case 0 -> restoreAnOlderDump();
+      case 1 -> eraseWhileATableIsArchived();
+      default -> {
+        any(schema.tables).keep = true;
+        changeRules();
+      }
+    }
+  }
+
+  private void restoreAnOlderDump() throws Exception {
+    log.add("-- dump");
+    server.dump();
+    OwnershipModel dumped = model.begin(false);
+    for (int i = 0; i < 10; i++) {
+      write();
+    }
+    erase();
+    sweep();
+    reopen();
+    log.add("-- restore");
+    store.close();
+    server.restoreDump();
+    claim();
+    reconnect();
+    Map<Integer, Long> generations = new TreeMap<>(model.generations);
+    model = dumped;
+    for (var subject : generations.entrySet()) {
+      while (model.generation(subject.getKey()) < subject.getValue()) {
+        long next = model.generation(subject.getKey()) + 1;
+        fence(schema.subject(subject.getKey()), next);
+        model.generations.put(subject.getKey(), next);
+      }
+    }
+    conceal();
+    checkEverything();
+    sweep();
+  }
+
+  /** Its partitions are copied out and dropped, and come back as new tables. */
+  private void eraseWhileATableIsArchived() throws Exception {
+    List<Shape> unkeyed =
+        schema.tables.stream()
+            .filter(table -> table.partitioned)
+            .filter(
+                table ->
+                    schema.foreignKeys.stream()
+                        .noneMatch(key -> key.from() == table || key.to() == table))
+            .toList();
+    if (unkeyed.isEmpty()) {
+      return;
+    }
+    Shape table = any(unkeyed);
+    log.add("-- archive " + table);
+    List<Row> away = model.rows(row -> row.table == table);
+    model.rows.removeAll(away);
+    for (String part : SchemaSql.partitions(table)) {
+      sql(admin, "CREATE TEMP TABLE away_%1$s AS TABLE %1$s; DROP TABLE %1$s".formatted(part));
+    }
+    erase();
+    sweep();
+    reopen();
+    log.add("-- bring " + table + " back");
+    for (String part : SchemaSql.partitions(table)) {
+      sql(
+          admin,
+          """
+          CREATE TABLE %1$s (LIKE %2$s INCLUDING ALL); INSERT INTO %1$s TABLE away_%1$s;
+          DROP TABLE away_%1$s; ALTER TABLE %2$s ATTACH PARTITION %1$s %3$s"""
+              .formatted(part, table, SchemaSql.bounds(part)));
+    }
+    model.rows.addAll(away);
+    assertThat(store.verifier().survey().getFaultsList()).isEmpty();
+    sweep();
+  }
+
+  private void eraseEveryone() throws Exception {
+    for (int subject : liveSubjects()) {
+      erase(subject);
+      if (random.nextBoolean()) {
+        sweep();
+      }
+    }
+    sweep();
+    schema.everythingIsDue = true;
+    changeRules();
+    sweep();
+  }
+}
