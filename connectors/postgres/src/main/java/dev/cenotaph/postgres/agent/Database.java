@@ -3,7 +3,7 @@ package dev.cenotaph.postgres.agent;
 import com.google.common.io.Closer;
 import dev.cenotaph.agent.RewindGuard;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.v1.PositionSet;
@@ -147,7 +147,7 @@ final class Database implements Closeable {
   }
 
   private boolean requireOurs(Sql sql) throws SQLException, IOException {
-    Attachment.requireAttached(sql);
+    Format.requireAttached(sql);
     String claimed = sql.texts("SELECT coalesce(node, ?) FROM cenotaph.state", node).get(0);
     if (!claimed.equals(node)) {
       throw new IOException("This database belongs to " + claimed + ", not to " + node);

@@ -5,33 +5,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.RecordFile;
-import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.model.Column;
-import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.sweep.Targets;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a sweep learns that a second sweep after a restore could not, kept on the agent's own disk:
- * when each subject was erased, and the hashes of its join keys that no foreign key guards. The
- * backup may be older than the rows that had those keys. The hashes' secret is not here. An agent
- * that stands by keeps one too.
+ * When each subject was erased, kept on the agent's own disk. A row may be kept for a time from its
+ * erasure, and a restore must not start that time anew. An agent that stands by keeps one too.
  *
  * <p>The first record is the file's id. Each of the others is a JSON array of rows of {@code
- * cenotaph.key} or {@code cenotaph.erasure}.
+ * cenotaph.erasure}. Releases up to 0.3.0 also wrote rows of keys, which have no time and are passed
+ * over.
  */
 final class ErasureRecord implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureRecord.class);
@@ -44,14 +38,10 @@ final class ErasureRecord implements Closeable {
       INSERT INTO cenotaph.erasure SELECT f.subject, generation - generation % 2, f.position, erased_at, last_table_id
       FROM w, cenotaph.fence f, cenotaph.state WHERE f.subject = w.subject AND generation > 1 ON CONFLICT DO NOTHING""";
 
-  private static final String ROWS =
-      """
-      SELECT to_jsonb(e) - 'n' FROM cenotaph.erasure e WHERE %1$s
-      UNION ALL SELECT to_jsonb(k) - 'n' FROM cenotaph.key k WHERE %1$s AND kind LIKE 'key %%' AND kind = ANY (?)""";
-
-  private static final String NEWEST =
-      "SELECT greatest(0, (SELECT max(n) FROM cenotaph.key WHERE kind LIKE 'key %'), (SELECT max(n) FROM cenotaph.erasure))";
-
+  private static final String KEEPS_ROWS =
+      "SELECT EXISTS (SELECT FROM cenotaph.attached WHERE rule #> '{listed,keep}' <> 'null')";
+  private static final String ROWS = "SELECT to_jsonb(e) - 'n' FROM cenotaph.erasure e WHERE %s";
+  private static final String NEWEST = "SELECT greatest(0, max(n)) FROM cenotaph.erasure";
   private static final String COPIED = "SELECT max(copied) FROM cenotaph.recalled WHERE file = ?";
 
   /**
@@ -66,25 +56,13 @@ final class ErasureRecord implements Closeable {
       INSERT INTO cenotaph.recalled AS r VALUES (?, ?, ?, 0, ?) ON CONFLICT (file) DO UPDATE
       SET through = excluded.through, copied = excluded.copied, others_gave = r.others_gave + excluded.others_gave""";
 
-  private static final String FROM_A_SEQUENCE =
-      """
-      SELECT EXISTS (SELECT FROM pg_attribute a WHERE attrelid = ?::bigint AND attname = ANY (?::text[])
-        AND (attidentity <> '' OR EXISTS (
-          SELECT FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
-          JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
-          WHERE adrelid = a.attrelid AND adnum = a.attnum)))""";
-
-  /** A key comes back with no position, so it takes no row from whoever had it in the backup. */
   private static final String RECALL =
       """
       WITH given AS (SELECT ?::jsonb AS rows),
-      keys AS (INSERT INTO cenotaph.key SELECT hash, subject, generation, kind, 0, false, 0
-        FROM given, jsonb_populate_recordset(NULL::cenotaph.key, rows) WHERE hash IS NOT NULL
-        ON CONFLICT DO NOTHING RETURNING 1),
       erasures AS (INSERT INTO cenotaph.erasure AS e SELECT subject, generation, position, at, last_table_id, 0
         FROM given, jsonb_populate_recordset(NULL::cenotaph.erasure, rows) WHERE at IS NOT NULL
         ON CONFLICT (subject, generation) DO UPDATE SET at = excluded.at, n = 0 WHERE excluded.at < e.at RETURNING 1)
-      INSERT INTO cenotaph.recalled AS r VALUES (?, ?, 0, (SELECT count(*) FROM keys) + (SELECT count(*) FROM erasures))
+      INSERT INTO cenotaph.recalled AS r VALUES (?, ?, 0, (SELECT count(*) FROM erasures))
       ON CONFLICT (file) DO UPDATE SET through = excluded.through, gave = r.gave + excluded.gave""";
 
   private final Disk disk;
@@ -123,7 +101,7 @@ final class ErasureRecord implements Closeable {
           from.next(had < from.start() || had > from.end() ? from.start() : had, from.end());
       for (; entry != null; entry = from.next(entry.end(), from.end())) {
         if (entry.damaged()) {
-          LOG.error("{} in {} is damaged, so some erased join keys may be forgotten", FILE, disk);
+          LOG.error("{} in {} is damaged, so some rows may be kept for longer than their rule says", FILE, disk);
         }
         boolean rows = !entry.damaged() && text(entry).startsWith("[");
         sql.run(RECALL, rows ? text(entry) : "[]", id, entry.end());
@@ -141,18 +119,25 @@ final class ErasureRecord implements Closeable {
     if (file == null
         ? newest + given != passedOver
         : given > 0 || newest > sql.number(COPIED, id)) {
-      add(sql, Schema.read(sql));
+      add(sql);
       passedOver = newest + given;
     }
   }
 
   /**
-   * Copies what the database has learned. A sweep calls it inside the transaction that has recorded
-   * its keys. Those take turns on one connection, so no lower number commits after a higher one is
-   * seen.
+   * Notes when the targets were erased, unless that is known. Sweeps take turns on one connection,
+   * so no lower number commits after a higher one is seen.
    */
-  synchronized void add(Sql sql, Schema schema) throws SQLException, IOException {
-    String[] kinds = worthRecalling(sql, schema).stream().map(KeyForm::kind).toArray(String[]::new);
+  boolean note(Sql sql, Targets targets) throws SQLException, IOException {
+    if (sql.holds(KEEPS_ROWS)) {
+      targets.run(sql, NOTE_ERASURES);
+    }
+    add(sql);
+    return true;
+  }
+
+  /** Copies what the database has learned. */
+  private synchronized void add(Sql sql) throws SQLException, IOException {
     if (closed) {
       throw new IOException("The store is closed");
     }
@@ -165,13 +150,9 @@ final class ErasureRecord implements Closeable {
         if (newest <= copied && given == 0) {
           return;
         }
-        append(
-            sql,
-            to,
-            "(n > %d AND n <= %d OR n = 0 AND %b)".formatted(copied, newest, given > 0),
-            kinds);
-      } else if (kinds.length > 0 || keepsRows(schema)) {
-        begin(sql, kinds);
+        append(sql, to, "(n > %s AND n <= %s OR n = 0 AND %s)".formatted(copied, newest, given > 0));
+      } else if (sql.holds(KEEPS_ROWS)) {
+        begin(sql);
       } else {
         return;
       }
@@ -181,53 +162,22 @@ final class ErasureRecord implements Closeable {
     sql.run(NOTE_COPIED, id, Objects.requireNonNull(file).end(), newest, given);
   }
 
-  /**
-   * A restore rewinds sequences. A joined row that takes its key from one is written before its
-   * owner's row, so it would be refused if that key came back.
-   */
-  private static List<KeyForm> worthRecalling(Sql sql, Schema schema) throws SQLException {
-    List<KeyForm> forms = new ArrayList<>();
-    Set<String> counted = new HashSet<>();
-    for (Link.Via link : schema.viaLinks()) {
-      if (!schema.enforced(link)) {
-        forms.add(link.form());
-        Object columns = link.columns().stream().map(Column::name).toArray(String[]::new);
-        if (sql.holds(FROM_A_SEQUENCE, link.table().oid, columns)) {
-          counted.add(link.form().kind());
-        }
-      }
-    }
-    forms.removeIf(form -> counted.contains(form.kind()));
-    return forms;
-  }
-
-  /** Notes when the targets were erased, unless that is known. */
-  static void noteErasures(Sql sql, Schema schema, Targets targets) throws SQLException {
-    if (keepsRows(schema)) {
-      targets.run(sql, NOTE_ERASURES);
-    }
-  }
-
-  private static boolean keepsRows(Schema schema) {
-    return schema.tables.stream().anyMatch(table -> table.keep() != null);
-  }
-
   /** The first file has all that the database knows. */
-  private void begin(Sql sql, Object kinds) throws SQLException {
+  private void begin(Sql sql) throws SQLException {
     try (RecordFile draft = new RecordFile(disk.draft(FILE + ".new"), FORMAT, 1)) {
       draft.appendDurably(UUID.randomUUID().toString().getBytes(UTF_8));
-      append(sql, draft, "true", kinds);
+      append(sql, draft, "true");
     }
     disk.rename(FILE + ".new", FILE);
     open(new RecordFile(disk.open(FILE), FORMAT, 1));
   }
 
-  private static void append(Sql sql, RecordFile to, String condition, Object kinds)
+  private static void append(Sql sql, RecordFile to, String condition)
       throws SQLException {
     long end = to.end();
     Batch batch = new Batch(to);
     try {
-      sql.stream(ROWS.formatted(condition), row -> batch.add(row.getString(1)), kinds);
+      sql.stream(ROWS.formatted(condition), row -> batch.add(row.getString(1)));
       batch.flush();
     } catch (UncheckedIOException e) {
       to.cutTo(end);

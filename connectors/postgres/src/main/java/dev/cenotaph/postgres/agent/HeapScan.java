@@ -6,17 +6,15 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.postgres.catalog.ReservedIds;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.StoredIds;
 import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.fence.Retention;
-import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
-import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Template;
 import dev.cenotaph.postgres.sweep.Sweeps;
-import dev.cenotaph.postgres.sweep.Targets;
 import dev.cenotaph.postgres.sweep.Unnameable;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.v1.Row;
@@ -41,19 +39,10 @@ final class HeapScan implements RowScan {
 
   private static final String ROWS =
       """
-      SELECT c.subject, c.generation, t.ctid::text FROM (
-        SELECT t.ctid, %s FROM ONLY %s t WHERE t.ctid >= ?::tid AND t.ctid < ?::tid AND NOT (%s) OFFSET 0) t,
-      LATERAL (%s) c""";
-
-  private static final String PAGES =
-      "(SELECT * FROM ONLY %s t WHERE t.ctid >= ?::tid AND t.ctid < ?::tid OFFSET 0)";
-
-  /** Other owners' dead claims are left out, because the row is not theirs to lose. */
-  private static final String JOINED_CLAIMS =
-      """
-      (SELECT DISTINCT subject, generation, true FROM (%1$s) c WHERE %2$s)
-      UNION ALL (SELECT * FROM (%1$s) c WHERE standing AND generation = coalesce(
-        (SELECT f.generation FROM cenotaph.fence f WHERE f.subject = c.subject), 1) LIMIT 1)""";
+      SELECT cenotaph_private.subject_of(owner), cenotaph_private.generation_of(owner), place::text FROM (
+        SELECT t.ctid, cenotaph_private.tidy(${owners}) FROM ONLY ${table} t
+        WHERE t.ctid >= ?::tid AND t.ctid < ?::tid AND NOT ${kept} OFFSET 0) t (place, owners), unnest(owners) owner
+      WHERE owner <> '?'""";
 
   /** A rewritten table has a new file, and is begun again. */
   private record Place(long table, long file, long page, long pages) {
@@ -112,23 +101,18 @@ final class HeapScan implements RowScan {
   private List<Row> rows(Sql sql, Schema schema, Table table, long page, long end)
       throws SQLException {
     PersonalTable root = table.root();
-    Claims claims = Claims.sparingUndated();
-    Retention retention = new Retention(schema, claims, false);
+    Retention retention = Retention.of(schema);
     String query =
-        ROWS.formatted(
-            Quote.list(root.judgedColumns(), column -> column.in("t")),
-            table.name(),
-            retention.mayKeep(root)
-                ? "CASE WHEN %s THEN %s ELSE false END"
-                    .formatted(claims.anyPending(root, "t"), retention.everKept(root, "t"))
-                : "false",
-            Quote.join(
-                root.links,
-                " UNION ALL ",
-                link ->
-                    link instanceof Link.Via
-                        ? JOINED_CLAIMS.formatted(claims.of(link, "t"), claims.pending(link, "t"))
-                        : claims.of(link, "t")));
+        Template.of(ROWS)
+            .with("owners", Owners.of(root.links, "t"))
+            .with("table", table.name())
+            .with(
+                "kept",
+                retention.mayKeep(root)
+                    ? "CASE WHEN %s THEN %s ELSE false END"
+                        .formatted(Owners.anyDead(root, "t"), retention.everKept(root, "t"))
+                    : "false")
+            .sql();
     Object[] places = {"(" + page + ",0)", "(" + end + ",0)"};
     sql.followIndexes();
     List<Row> rows =
@@ -138,13 +122,8 @@ final class HeapScan implements RowScan {
                 new Row(
                     row.getString(1), row.getLong(2), ByteString.copyFromUtf8(row.getString(3))),
             places);
-    boolean direct = !root.directLinks().isEmpty();
-    if (direct && rows.stream().anyMatch(row -> ReservedIds.has(row.subject()))) {
-      unnameable.foundIn(root.name, ReservedIds.PROBLEM);
-    } else if (direct && rows.stream().anyMatch(row -> Ids.flaw(row.subject()) != null)) {
-      unnameable.foundIn(root.name, Unnameable.INVALID_ID);
-    } else if (Unnameable.hasOwnerless(sql, schema, root, PAGES.formatted(table.name()), places)) {
-      unnameable.foundIn(root.name, Unnameable.OWNERLESS);
+    if (!root.subjectLinks().isEmpty() && rows.stream().anyMatch(row -> Ids.flaw(row.subject()) != null)) {
+      unnameable.foundIn(root.name);
     }
     return rows.stream()
         .filter(row -> StoredIds.nameable(row.subject()))
@@ -159,7 +138,7 @@ final class HeapScan implements RowScan {
     for (Row row : rows) {
       places
           .computeIfAbsent(new Target(row.subject(), row.generation()), first -> new HashSet<>())
-          .add('"' + row.locator().toStringUtf8() + '"');
+          .add(row.locator().toStringUtf8());
     }
     List<Target> targets = List.copyOf(places.keySet());
     long removed = 0;
@@ -168,11 +147,6 @@ final class HeapScan implements RowScan {
       batch = LongStream.of(sweeps.sweep(targets, ROWS_PER_REMOVAL)).sum();
       removed += batch;
     } while (batch >= ROWS_PER_REMOVAL);
-    return removed
-        + sweeps.sweepPlaces(
-            new Targets(
-                targets,
-                target -> Long.MAX_VALUE,
-                target -> "{" + String.join(",", places.getOrDefault(target, Set.of())) + "}"));
+    return removed + sweeps.sweepPlaces(places);
   }
 }

@@ -15,8 +15,8 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Pages through a table that has no primary key. Its rows have only their places to be ordered by,
- * and an update moves them, so the server holds a copy of the result between pages.
+ * Pages through one query's result, of which the server holds a copy between pages. Rows move
+ * between tables and keys, so pages from several snapshots could miss one or give it twice.
  */
 final class HeldRows {
   private static final int MOST_HELD = 64;
@@ -57,14 +57,14 @@ final class HeldRows {
         "The listing was left too long, or its agent was replaced; start it again");
     uses.put(from.name, new Use(subject, System.nanoTime()));
     String name = Quote.name(from.name);
-    sql.script("MOVE ABSOLUTE %d IN %s".formatted(from.rows, name));
+    sql.script("MOVE ABSOLUTE %s IN %s".formatted(from.rows, name));
     long rows = from.rows;
     boolean[] more = {true};
     int fetched;
     do {
       List<Boolean> given =
           sql.list(
-              "FETCH %d FROM %s".formatted(ROWS_PER_FETCH, name),
+              "FETCH %s FROM %s".formatted(ROWS_PER_FETCH, name),
               row -> {
                 boolean wanted = more[0];
                 more[0] = wanted && wantsMore.read(row);

@@ -1,11 +1,9 @@
 package dev.cenotaph.postgres.agent;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.RecordFile;
+import dev.cenotaph.postgres.catalog.Descriptions;
 import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
@@ -13,7 +11,6 @@ import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -21,29 +18,24 @@ import java.util.List;
  * the rules of its backup, and a sweep by those would delete rows that must now be kept, or leave
  * rows that must now go. Any thread may call.
  */
-public final class KnownRules {
+final class KnownRules {
   private static final String FILE = "postgres-rules";
   private static final String FORMAT = "postgres rules";
 
   private static final String NEWEST =
       "SELECT digest, attached_at_ms FROM cenotaph.description ORDER BY 2 DESC LIMIT 1";
 
-  private static final String NOTE_ATTACHED =
-      """
-      INSERT INTO cenotaph.description SELECT '%s', greatest(max(attached_at_ms) + 1, cenotaph.now_ms())
-        FROM cenotaph.description ON CONFLICT (digest) DO UPDATE SET attached_at_ms = excluded.attached_at_ms;
-      """;
 
-  public record Attached(String digest, long atMs) {}
+  record Attached(String digest, long atMs) {}
 
   private final Disk disk;
   private final String ofTheFile;
   private Attached newest = new Attached("", 0);
 
   /** A damaged file is written anew from the database. */
-  public KnownRules(Disk disk, PostgresConfig config) throws IOException {
+  KnownRules(Disk disk, PostgresConfig config) throws IOException {
     this.disk = disk;
-    ofTheFile = digest(config);
+    ofTheFile = Descriptions.digest(config);
     Io.checked(this::load);
   }
 
@@ -57,24 +49,12 @@ public final class KnownRules {
   }
 
   /** Whether this agent has ever seen the database attached. */
-  public static boolean existOn(Disk disk) {
+  static boolean existOn(Disk disk) {
     return disk.exists(FILE);
   }
 
-  /** The statement by which attach records its file. */
-  public static String noteAttached(PostgresConfig config) {
-    return NOTE_ATTACHED.formatted(digest(config));
-  }
-
-  private static String digest(PostgresConfig config) {
-    List<PostgresConfig.Listed> tables =
-        config.tables().stream().sorted(Comparator.comparing(PostgresConfig.Listed::name)).toList();
-    String json = Io.call(() -> Json.MAPPER.writeValueAsString(tables));
-    return Hashing.sha256().hashString(json, UTF_8).toString();
-  }
-
   /** Remembers the database's rules if they are newer, and says whether they are the newest. */
-  public boolean follow(Sql sql) throws SQLException, IOException {
+  boolean follow(Sql sql) throws SQLException, IOException {
     // Taken first, because another thread may see a later attach while this one reads.
     Attached known = newest();
     Attached found = sql.one(NEWEST, row -> new Attached(row.getString(1), row.getLong(2)));
@@ -95,7 +75,7 @@ public final class KnownRules {
   }
 
   /** The agent's own file speaks for an attach that it was not there to see. */
-  public List<StoreFault> faults(Sql sql) throws SQLException, IOException {
+  List<StoreFault> faults(Sql sql) throws SQLException, IOException {
     if (!follow(sql)) {
       return fault("was restored with older rules than it has had; attach again", true);
     }

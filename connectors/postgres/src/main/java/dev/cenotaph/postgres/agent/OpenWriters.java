@@ -3,18 +3,16 @@ package dev.cenotaph.postgres.agent;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.model.PersonalTable;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
- * One round of the {@link Drain}. A writer locks its table before its rows are judged, and keeps
+ * The {@link Drain}'s wait for all subjects at once. A writer locks its table before its rows are judged, and keeps
  * the lock to its end. So one that did not hold the lock when a fence had been published meets that
  * fence, and a sweep need wait only for those that did. Writers never wait.
  */
@@ -34,14 +32,14 @@ final class OpenWriters {
   }
 
   /**
-   * Waits until no transaction can commit a row to these tables that was judged without the fence.
+   * Waits until no transaction can commit a row to a personal table that was judged without the fence.
    * Returns the last position of which that is true, or nothing if a writer takes long.
    */
-  OptionalLong await(Sql sql, List<PersonalTable> tables, long position) throws SQLException {
+  OptionalLong await(Sql sql, long position) throws SQLException {
     if (settled() >= position) {
       return OptionalLong.of(settled());
     }
-    for (list(sql, tables); unaware(position).isPresent(); list(sql, tables)) {
+    for (list(sql); unaware(position).isPresent(); list(sql)) {
       if (unaware(position).orElseThrow().compareTo(PATIENCE) > 0) {
         return OptionalLong.empty();
       }
@@ -62,10 +60,10 @@ final class OpenWriters {
         .max(Duration::compareTo);
   }
 
-  private void list(Sql sql, List<PersonalTable> tables) throws SQLException {
+  private void list(Sql sql) throws SQLException {
     long position = published.getAsLong();
     Map<String, Seen> now = new HashMap<>();
-    for (Writer writer : Writer.list(sql, tables)) {
+    for (Writer writer : Writer.list(sql)) {
       Seen fresh = new Seen(listedAt, Stopwatch.createStarted());
       now.put(writer.id(), open.getOrDefault(writer.id(), fresh));
     }

@@ -8,10 +8,9 @@ import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.SavedProgress;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.postgres.attach.Doctor;
+import dev.cenotaph.postgres.catalog.SecondConnection;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.StoredIds;
-import dev.cenotaph.postgres.sweep.Sweeper;
 import dev.cenotaph.postgres.sweep.Sweeps;
 import dev.cenotaph.postgres.sweep.Targets;
 import dev.cenotaph.protocol.Generations;
@@ -30,10 +29,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** Sweeps and progress on one connection, and fences and the lease on another. */
-final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
+public final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
   /**
-   * A fence's position is its place in the log, unless a recovery has reordered the log. Rows and
-   * keys are dated by these positions, so the fences that are here keep theirs and the others
+   * A fence's position is its place in the log, unless a recovery has reordered the log. Progress is
+   * saved by these positions, so the fences that are here keep theirs and the others
    * follow them. The log has them all, so both end at the same position once it is installed.
    */
   private static final String ADD_FENCES =
@@ -99,7 +98,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   private final Sweeps sweeps;
   private final AtomicLong published = new AtomicLong();
   private final Drain drain;
-  private final CatchUp catchUp = new CatchUp(published::get);
+  private final ErasureRecord record;
   private final Unsharing unsharing;
   private long concealedAt;
   private volatile Positions progress = Positions.NONE;
@@ -108,13 +107,14 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     this.database = database;
     link = database.patientLink("sweeper");
     fences = database.yieldingLink("fences");
-    sweeps = new Sweeps(link, record, Sweeper.Reach.ALL);
-    drain = new Drain(link, published::get, () -> outdateSnapshots(link));
+    this.record = record;
+    sweeps = new Sweeps(link::acrossTables, Sweeps.Reach.ALL);
+    drain = new Drain(link, published::get);
     unsharing =
         new Unsharing(
             link,
-            new Drain(link, published::get, () -> outdateSnapshots(link)),
-            new Sweeps(link, record, Sweeper.Reach.SHARED),
+            new Drain(link, published::get),
+            new Sweeps(link::acrossTables, Sweeps.Reach.SHARED),
             inspector,
             () -> Positions.range(1, published.get()).minus(progress));
   }
@@ -131,9 +131,9 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
   public void shutOutEarlierWriters() throws IOException {
     database.claim();
     try {
-      database.control().transaction(Doctor::tryLink);
+      database.control().transaction(SecondConnection::tryIt);
     } catch (IOException e) {
-      throw new IOException("The database " + Doctor.linkProblem(e), e);
+      throw new IOException("The database " + SecondConnection.problem(e), e);
     }
     progress =
         Database.decode(
@@ -152,7 +152,7 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
                     POSITIONS,
                     row -> positions.merge(targets.get(row.getInt(1)), row.getLong(2), Math::max)));
     drain.await(positions);
-    catchUp.await(link, positions);
+    link.acrossTables(sql -> record.note(sql, Targets.of(targets)));
     return sweeps.sweep(targets, limit);
   }
 
@@ -281,12 +281,6 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
     published.accumulateAndGet(head.getPosition(), Math::max);
   }
 
-  /** From here on, every older snapshot is treated as one that lacks a fence. */
-  private static void outdateSnapshots(Database.Link link) throws IOException {
-    link.save("installed_by = pg_current_xact_id()");
-    link.transaction(sql -> sql.texts("SELECT cenotaph.publish()"));
-  }
-
   @Override
   public void grant(Supplier<Duration> left) throws IOException {
     fences.transaction(
@@ -301,11 +295,10 @@ final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEng
 
   @Override
   public void conceal() {
-    catchUp.follow(fences);
     conceal(sql -> Duration.ofMillis(sql.number(PATIENCE_MS, MOST_CONCEALING.toMillis())));
   }
 
-  void conceal(Duration patience) throws IOException {
+  public void conceal(Duration patience) throws IOException {
     conceal(sql -> patience);
     refuseUnconcealed();
   }

@@ -11,7 +11,6 @@ import dev.cenotaph.http.Node;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Inspector;
-import dev.cenotaph.postgres.attach.Doctor;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.sweep.Unnameable;
 import dev.cenotaph.protocol.v1.Reason;
@@ -63,7 +62,7 @@ public final class PostgresStore implements SharedStore {
     rules = new KnownRules(disk, config);
     database.control().stepwise(rules::follow);
     Unnameable unnameable = new Unnameable();
-    verifier = new PostgresVerifier(database, new Doctor(config), unnameable, rules);
+    verifier = new PostgresVerifier(database, config, unnameable, rules);
     engine = new PostgresEngine(database, record, verifier);
     parts.register(engine.unsharing());
     reader = new RowReader(database);
@@ -93,7 +92,7 @@ public final class PostgresStore implements SharedStore {
   }
 
   /** The disk is the agent's own, which no restore of the database takes back. */
-  static PostgresStore open(PostgresConfig config, String node, Disk disk) throws IOException {
+  public static PostgresStore open(PostgresConfig config, String node, Disk disk) throws IOException {
     Closer parts = Closer.create();
     try {
       return new PostgresStore(config, node, disk, parts);

@@ -28,8 +28,7 @@ final class Rewrite implements Purger {
   private static final String DROP_SAMPLES =
       """
       DELETE FROM pg_statistic WHERE starelid IN (SELECT relation FROM cenotaph.member UNION
-        SELECT indexrelid FROM pg_index JOIN cenotaph.member ON relation = indrelid
-        UNION VALUES ('cenotaph.hint'::regclass), ('cenotaph.former'));
+        SELECT indexrelid FROM pg_index JOIN cenotaph.member ON relation = indrelid);
       DELETE FROM pg_statistic_ext_data WHERE stxoid IN (
         SELECT oid FROM pg_statistic_ext JOIN cenotaph.member ON relation = stxrelid)""";
 
@@ -80,7 +79,7 @@ final class Rewrite implements Purger {
             sql.script("VACUUM (FULL) " + table.name());
           }
           sql.script(
-              "VACUUM (FULL) cenotaph.hint, cenotaph.former, pg_statistic, pg_statistic_ext_data");
+              "VACUUM (FULL) pg_statistic, pg_statistic_ext_data");
           overwriteLog(sql, throttle);
           return true;
         });

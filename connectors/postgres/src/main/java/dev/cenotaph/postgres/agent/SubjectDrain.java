@@ -7,9 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.sweep.Targets;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -26,8 +24,7 @@ import java.util.TreeMap;
 
 /**
  * Does the {@link Drain}'s work for single subjects, while a long transaction keeps it from being
- * done for all. Each round waits only for the writers whose {@link Announcements} name the subject,
- * or a key that the earlier rounds have shown to be the subject's.
+ * done for all. It waits only for the writers that have announced the subject.
  */
 final class SubjectDrain {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -41,19 +38,14 @@ final class SubjectDrain {
   private static final Duration BETWEEN_FULL_ROUNDS = Duration.ofSeconds(1);
 
   private static final String ANNOUNCED =
-      """
-      SELECT DISTINCT w.n, lock FROM w, LATERAL (%s) own, cenotaph.announcement(name) lock
-      WHERE lock = ANY (?::integer[])""";
-
+      "SELECT w.n, lock FROM w, cenotaph.announcement(w.subject) lock WHERE lock = ANY (?::integer[])";
   private static final String LISTED =
-      """
-      SELECT w.n, writer FROM w, unnest(?::integer[]) writer WHERE cenotaph_private.has_listed(
-        writer, ARRAY(SELECT DISTINCT cenotaph.listing(name) FROM (%s) own LIMIT 10001))""";
+      "SELECT w.n, writer FROM w, unnest(?::integer[]) writer WHERE cenotaph_private.has_listed(writer, w.subject)";
 
-  /** How many rounds a subject has begun, and who is left of the last one's writers. */
+  /** Whether a round has listed a subject's writers, and who is left of them. */
   private static final class Wait {
     private final Stopwatch age = Stopwatch.createStarted();
-    private int rounds;
+    private boolean listed;
     private List<String> writers = List.of();
 
     /** Its last round did not look, and took it for one that every listing writer has listed. */
@@ -67,18 +59,15 @@ final class SubjectDrain {
   }
 
   private final Database.Link link;
-  private final Drain.Snapshots snapshots;
   private final NavigableMap<Long, Wait> byPosition = new TreeMap<>();
   private final Stopwatch sinceFullRound = Stopwatch.createStarted();
 
-  SubjectDrain(Database.Link link, Drain.Snapshots snapshots) {
+  SubjectDrain(Database.Link link) {
     this.link = link;
-    this.snapshots = snapshots;
   }
 
   /** Throws if a writer takes long. The next call goes on waiting for the same ones. */
-  void await(Schema schema, Map<Target, Long> positions) throws IOException {
-    int rounds = 1 + schema.tables.stream().mapToInt(PersonalTable::depth).max().orElse(0);
+  void await(Map<Target, Long> positions) throws IOException {
     Map<Target, Wait> waits = new HashMap<>();
     positions.forEach((target, position) -> waits.put(target, waitAt(position)));
     if (sinceFullRound.elapsed().compareTo(BETWEEN_FULL_ROUNDS) > 0) {
@@ -87,15 +76,14 @@ final class SubjectDrain {
     while (true) {
       Map<Target, Wait> ready =
           Map.copyOf(
-              Maps.filterValues(waits, wait -> wait.writers.isEmpty() && wait.rounds < rounds));
+              Maps.filterValues(waits, wait -> !wait.listed));
       if (!ready.isEmpty()) {
-        snapshots.outdate();
-        link.acrossTables(sql -> beginRound(sql, schema, ready));
+        link.acrossTables(sql -> beginRound(sql, ready));
       } else if (waits.values().stream().allMatch(wait -> wait.writers.isEmpty())) {
         return;
       } else {
         Uninterruptibles.sleepUninterruptibly(OpenWriters.POLL);
-        strikeEnded(link.acrossTables(sql -> Writer.list(sql, schema.tables)), waits);
+        strikeEnded(link.acrossTables(Writer::list), waits);
       }
     }
   }
@@ -103,7 +91,7 @@ final class SubjectDrain {
   /** Each repeat of a round settles some of them, so none waits for a stranger's end. */
   private static void takeBackPresumption(Wait wait) {
     if (wait.presumed && !wait.writers.isEmpty()) {
-      wait.rounds--;
+      wait.listed = false;
       wait.writers = List.of();
     } else {
       wait.presumed = false;
@@ -123,27 +111,25 @@ final class SubjectDrain {
     return position == 0 ? new Wait(0) : byPosition.computeIfAbsent(position, Wait::new);
   }
 
-  private boolean beginRound(Sql sql, Schema schema, Map<Target, Wait> waits) throws SQLException {
-    List<Writer> open = Writer.list(sql, schema.tables);
+  private boolean beginRound(Sql sql, Map<Target, Wait> waits) throws SQLException {
+    List<Writer> open = Writer.list(sql);
     List<Target> targets =
         waits.entrySet().stream()
             .sorted(Comparator.comparingLong(each -> -each.getValue().position))
             .map(Map.Entry::getKey)
             .toList();
-    String names = Announcements.ofSubject(schema);
-    sql.followIndexes();
     SetMultimap<Target, Integer> own =
         matches(
             sql,
             targets,
-            ANNOUNCED.formatted(names),
+            ANNOUNCED,
             open.stream().flatMap(writer -> writer.announced().stream()).toList());
     List<Integer> listing = open.stream().map(Writer::lists).filter(number -> number >= 0).toList();
     SetMultimap<Target, Integer> listers = HashMultimap.create();
     Set<Target> presumed = new HashSet<>();
     for (List<Target> some : Lists.partition(targets, MOST_FOUND_LISTED)) {
       if (listers.size() < MOST_FOUND_LISTED) {
-        listers.putAll(matches(sql, some, LISTED.formatted(names), listing));
+        listers.putAll(matches(sql, some, LISTED, listing));
       } else {
         some.forEach(older -> listers.putAll(older, listing));
         presumed.addAll(some);
@@ -152,7 +138,7 @@ final class SubjectDrain {
     }
     waits.forEach(
         (target, wait) -> {
-          wait.rounds++;
+          wait.listed = true;
           if (!wait.presumed) {
             wait.age.reset().start();
           }

@@ -1,9 +1,9 @@
 package dev.cenotaph.postgres.agent;
 
 import com.google.common.util.concurrent.RateLimiter;
-import dev.cenotaph.postgres.attach.Doctor;
 import dev.cenotaph.postgres.catalog.CatalogCache;
 import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.Repairs;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Subscriptions;
@@ -32,18 +32,8 @@ final class Surveyor {
         AND ((nspname, relname) IN (TABLE cenotaph.impersonal) OR (nspname, '*') IN (TABLE cenotaph.impersonal))
         AND c.oid NOT IN (SELECT relation FROM cenotaph.member) ORDER BY 1""";
 
-  /** Has every erasure verified again. */
-  static final String NOTE_REPAIR =
-      "UPDATE cenotaph.state SET repaired_at_ms = greatest(repaired_at_ms + 1, cenotaph.now_ms()),"
-          + " cleared = '{}' WHERE position > 0";
-
   private static final String NOTE_TAKEN_IN =
-      """
-      WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING 1),
-      noted AS (INSERT INTO cenotaph.dating (attached, link, part) TABLE cenotaph_private.arrived)
-      """
-          + NOTE_REPAIR
-          + " AND EXISTS (TABLE taken) RETURNING 1";
+      "WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING 1) " + Repairs.NOTE + " AND EXISTS (TABLE taken)";
 
   /**
    * What ended writers have left. See cenotaph.listed in judge.sql. It takes a range, since a plan
@@ -55,27 +45,25 @@ final class Surveyor {
 
   private final RateLimiter tidying = RateLimiter.create(1);
   private final Database.Link link;
-  private final Doctor doctor;
+  private final PostgresConfig config;
   private final Unnameable unnameable;
   private final KnownRules rules;
-  private final FormerKeys formerKeys = new FormerKeys();
   private final CatalogCache<List<String>> mended = new CatalogCache<>();
   private final CatalogCache<List<String>> repaired = new CatalogCache<>();
   private final CatalogCache<Survey> catalog = new CatalogCache<>();
 
-  Surveyor(Database.Link link, Doctor doctor, Unnameable unnameable, KnownRules rules) {
+  Surveyor(Database.Link link, PostgresConfig config, Unnameable unnameable, KnownRules rules) {
     this.rules = rules;
     this.link = link;
-    this.doctor = doctor;
+    this.config = config;
     this.unnameable = unnameable;
   }
 
   Survey survey() throws IOException {
     try {
-      link.transaction(formerKeys::tidy);
       dropListed();
     } catch (IOException e) {
-      LOG.debug("Cannot yet tidy the records of keys: {}", e.getMessage());
+      LOG.debug("Cannot yet tidy what ended writers have listed: {}", e.getMessage());
     }
     Optional<Survey> unchanged = link.transaction(this::ifUnchanged);
     if (unchanged.isPresent()) {
@@ -88,9 +76,7 @@ final class Surveyor {
     link.transaction(
         sql -> {
           sql.script(Database.INSISTS);
-          if (!sql.texts(NOTE_TAKEN_IN).isEmpty()) {
-            sql.run("SELECT cenotaph_private.find_undated()");
-          }
+          sql.run(NOTE_TAKEN_IN);
           return true;
         });
     return link.transaction(sql -> complete(sql, catalog.get(sql, this::tablesAndFaults)));
@@ -132,15 +118,14 @@ final class Surveyor {
 
   private Survey complete(Sql sql, Survey fromCatalog) throws SQLException, IOException {
     Survey.Builder survey = fromCatalog.toBuilder().addAllFaults(rules.faults(sql));
-    for (var table : unnameable.tables().entrySet()) {
+    for (String table : unnameable.tables()) {
       survey.addFaults(
-          Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table.getKey(), table.getValue(), false));
+          Faults.of(StoreFault.Kind.UNNAMEABLE_OWNER, table, Unnameable.INVALID_ID, false));
     }
     for (var table : UndatedRows.tables(sql).entrySet()) {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNDATED_ROWS, table.getKey(), table.getValue(), false));
     }
-    survey.setStalledBy(sql.number(CatchUp.STALLED_BY));
     // This comes last, so that a survey which misses a mended fault sees its repair.
     return sql.one(
         "SELECT cenotaph.now_ms(), repaired_at_ms FROM cenotaph.state",
@@ -148,9 +133,6 @@ final class Surveyor {
   }
 
   private Survey tablesAndFaults(Sql sql) throws SQLException {
-    LeftBehind.followLostParts(sql);
-    sql.run(ClearedRows.NOTE_KEYS);
-    sql.run(EnumLabels.NOTE);
     Subscriptions.follow(sql);
     Survey.Builder survey = Survey.newBuilder();
     Schema.entries(sql).stream()
@@ -160,7 +142,7 @@ final class Surveyor {
     for (String table : sql.texts(IMPERSONAL)) {
       survey.addTablesBuilder().setTable(table).setRule(CoveredTable.Rule.IMPERSONAL);
     }
-    return survey.addAllFaults(doctor.storeFaults(sql)).build();
+    return survey.addAllFaults(Faults.ofTheStore(sql, config)).build();
   }
 
   private static CoveredTable covered(PostgresConfig.Listed table) {

@@ -8,8 +8,8 @@ import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
-import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.v1.Finding;
@@ -45,7 +45,7 @@ final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
     Sql connection = Sql.connect(config, "control", Database.CONTROL_PATIENCE_S);
     boolean attached = true;
     try {
-      attached = connection.stepwise(Attachment::isUpToDate);
+      attached = connection.stepwise(Format::isUpToDate);
     } finally {
       if (attached) {
         connection.close();
@@ -62,7 +62,7 @@ final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
 
   @Override
   public void check() throws IOException {
-    if (connection.stepwise(Attachment::isUpToDate)) {
+    if (connection.stepwise(Format::isUpToDate)) {
       throw new IOException("The database has been attached again");
     }
   }

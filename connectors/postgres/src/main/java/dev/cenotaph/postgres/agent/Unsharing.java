@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,7 +39,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It has a thread of its own, because it must not wait for a pause to end, and the lease must
  * not wait for it. It changes nothing during a fault that attaching one more table may mend: the
- * link that it would cut may be all that leads from the subject to that table.
+ * owner that it would take off a row may be all that leads from the subject to that table.
  */
 final class Unsharing implements Closeable {
   /**
@@ -209,7 +208,7 @@ final class Unsharing implements Closeable {
   private static Positions sharingAgain(Sql sql, Positions positions) throws SQLException {
     Map<Target, Long> fences = fences(sql, positions);
     Targets targets = Targets.of(List.copyOf(fences.keySet()));
-    fences.keySet().retainAll(Set.copyOf(SharedRows.owners(sql, Schema.read(sql), targets, true)));
+    fences.keySet().retainAll(SharedRows.owners(sql, Schema.read(sql), targets));
     return Positions.of(Longs.toArray(fences.values()));
   }
 
@@ -223,9 +222,9 @@ final class Unsharing implements Closeable {
     if (version.equals(unshareable)) {
       return false;
     }
-    Schema schema = Schema.read(sql);
-    unshareable = SharedRows.rulesAllow(schema) ? "" : version;
-    return SharedRows.canExist(schema);
+    boolean canShare = SharedRows.canExist(Schema.read(sql));
+    unshareable = canShare ? "" : version;
+    return canShare;
   }
 
   private CompletableFuture<Long> nextPass() {
@@ -334,13 +333,13 @@ final class Unsharing implements Closeable {
       return;
     }
     drain.await(fences);
-    List<Target> sharing = owners(List.copyOf(fences.keySet()), false);
+    List<Target> sharing = owners(List.copyOf(fences.keySet()));
     Positions more = Positions.NONE;
     Positions locked = Positions.NONE;
     for (int look = 1; !sharing.isEmpty(); look++) {
       int limit = Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_PASS / sharing.size());
       long[] changed = sweeps.sweep(sharing, limit);
-      List<Target> left = owners(sharing, true);
+      List<Target> left = owners(sharing);
       more = Positions.NONE;
       locked = Positions.NONE;
       for (Target each : left) {
@@ -358,9 +357,9 @@ final class Unsharing implements Closeable {
     done = done.plus(positions.minus(more));
   }
 
-  private List<Target> owners(List<Target> targets, boolean recorded) throws IOException {
+  private List<Target> owners(List<Target> targets) throws IOException {
     return link.acrossTables(
-        sql -> SharedRows.owners(sql, Schema.read(sql), Targets.of(targets), recorded));
+        sql -> List.copyOf(SharedRows.owners(sql, Schema.read(sql), Targets.of(targets))));
   }
 
   @Override

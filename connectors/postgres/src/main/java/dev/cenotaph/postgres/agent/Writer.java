@@ -1,7 +1,6 @@
 package dev.cenotaph.postgres.agent;
 
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.model.PersonalTable;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.Set;
  * An open transaction that has locked a personal table for writing.
  *
  * @param name how an operator can find it
- * @param announced its {@link Announcements} by locks
+ * @param announced the subjects that it has announced by locks. See announce in judge.sql.
  * @param lists the number under which it lists further ones, or -1
  */
 record Writer(String id, String name, Set<Integer> announced, int lists) {
@@ -30,12 +29,12 @@ record Writer(String id, String name, Set<Integer> announced, int lists) {
         coalesce(min(objid::bigint) FILTER (WHERE here AND locktype = 'advisory'
           AND classid = 'cenotaph.listed'::regclass AND objsubid = 2), -1)
       FROM (SELECT l.*, l.database = d.oid AS here, l.database = d.oid
-          AND relation IN (SELECT relation FROM cenotaph.member WHERE id = ANY (?::integer[])) AS personal
+          AND relation IN (SELECT relation FROM cenotaph.member) AS personal
         FROM pg_locks l, pg_database d WHERE granted AND datname = current_database()) held
       LEFT JOIN pg_prepared_xacts ON transaction = transactionid
       GROUP BY virtualtransaction HAVING bool_or(personal AND mode = 'RowExclusiveLock')""";
 
-  static List<Writer> list(Sql sql, List<PersonalTable> tables) throws SQLException {
+  static List<Writer> list(Sql sql) throws SQLException {
     return sql.list(
         OPEN,
         row ->
@@ -43,8 +42,7 @@ record Writer(String id, String name, Set<Integer> announced, int lists) {
                 row.getString(1),
                 row.getString(2),
                 Set.of((Integer[]) row.getArray(3).getArray()),
-                row.getInt(4)),
-        (Object) tables.stream().mapToInt(table -> table.id).toArray());
+                row.getInt(4)));
   }
 
   boolean mayWriteAnyOf(Set<Integer> announcements) {

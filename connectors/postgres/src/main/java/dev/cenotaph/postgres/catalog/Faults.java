@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.catalog;
 import static java.util.Comparator.comparing;
 
 import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.v1.StoreFault.Kind;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
@@ -14,7 +15,14 @@ import java.util.Map;
 
 /** Reads from the catalogue whatever makes a count of zero prove nothing. */
 public final class Faults {
-  private static final String FENCE = ClearedRows.withNulledColumns(Sql.resource("catalog/faults.sql"));
+  private static final String FENCE = Sql.resource("catalog/faults.sql");
+
+  /** An agent's file may be older than the last attach, and name tables that are gone. */
+  private static final String UNATTACHED =
+      """
+      SELECT name FROM unnest(?::text[]) name
+      WHERE to_regclass(name) IS NOT NULL AND to_regclass(name) NOT IN (SELECT relation FROM cenotaph.member)""";
+
   private static final String LEAKS = Sql.resource("catalog/leaks.sql");
 
   /** The condition that the fence is broken in a way that can bring rows back. */
@@ -43,12 +51,7 @@ public final class Faults {
                     row.getString(1),
                     row.getString(2),
                     row.getBoolean(3))));
-    faults.addAll(LeftBehind.faults(sql));
-    faults.addAll(LooseRows.faults(sql));
-    faults.addAll(ClearedRows.faults(sql));
-    faults.addAll(EnumLabels.faults(sql));
     faults.addAll(Subscriptions.faults(sql));
-    faults.addAll(FirstCopies.faults(sql));
     for (Unclassified table : Unclassified.tables(sql)) {
       Kind kind = table.offshoot() ? Kind.COPY : Kind.UNCLASSIFIED_TABLE;
       faults.add(of(kind, table.name(), table.problem(), false));
@@ -57,6 +60,20 @@ public final class Faults {
     Map<String, StoreFault> distinct = new LinkedHashMap<>();
     faults.forEach(fault -> distinct.putIfAbsent(fault.getName(), fault));
     return distinct.values().stream().limit(MOST).toList();
+  }
+
+  /** The same, with the tables that the file lists and that are not attached. */
+  public static List<StoreFault> ofTheStore(Sql sql, PostgresConfig config) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>(all(sql));
+    Object listed = config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new);
+    for (String table : sql.texts(UNATTACHED, listed)) {
+      if (faults.stream().noneMatch(fault -> fault.getName().equals(table))) {
+        String problem =
+            "is listed, but not attached; attach again, or restart the agent with the attached file";
+        faults.add(of(Kind.UNCLASSIFIED_TABLE, table, problem, false));
+      }
+    }
+    return faults;
   }
 
   public static List<StoreFault> ofTheFence(Sql sql) throws SQLException {

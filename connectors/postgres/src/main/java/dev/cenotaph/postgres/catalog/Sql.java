@@ -155,11 +155,17 @@ public final class Sql implements Closeable {
   }
 
   /**
-   * For the rest of the transaction. The planner cannot tell how many keys a subject has, and would
-   * read whole tables on a wrong guess.
+   * For the rest of the transaction. The planner cannot tell how many rows a subject has, and would
+   * read whole tables on a wrong guess. A bitmap scan reads all of a huge subject for each batch.
    */
+  public void followIndexes(boolean withBitmaps) throws SQLException {
+    script(
+        "SET LOCAL enable_seqscan = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_bitmapscan = "
+            + withBitmaps);
+  }
+
   public void followIndexes() throws SQLException {
-    script("SET LOCAL enable_seqscan = off; SET LOCAL enable_mergejoin = off");
+    followIndexes(false);
   }
 
   /**
@@ -168,11 +174,6 @@ public final class Sql implements Closeable {
    */
   public void searchPath(String path) throws SQLException {
     run("SELECT pg_catalog.set_config('search_path', ?::pg_catalog.text, true)", path);
-  }
-
-  /** Undoes part of {@link #followIndexes}. */
-  public void allowTableScans() throws SQLException {
-    script("SET LOCAL enable_seqscan = on");
   }
 
   public void run(String statement, Object... values) throws SQLException {

@@ -1,113 +1,214 @@
 package dev.cenotaph.postgres.fence;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.cenotaph.postgres.catalog.ReservedIds;
 import dev.cenotaph.postgres.catalog.Schema;
-import dev.cenotaph.postgres.catalog.UndatedRows;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Rule;
+import dev.cenotaph.postgres.model.Template;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
-/** The SQL that fences one table: its columns, its view, its policy and its triggers. */
-final class FenceScript {
-  /** Stands for the table or partition in the scripts that are kept for later partitions. */
-  static final String MEMBER = "\0";
+/**
+ * The SQL that fences one table, in the steps that let apps go on writing: its columns, its
+ * indexes, the triggers that stamp new rows, its constraints, and at last the policies.
+ */
+public final class FenceScript {
+  private static final String ATTACHED =
+      """
+      INSERT INTO cenotaph.attached (id, relation, rule, columns, triggers, checks, policy_script, trigger_script, sweep_script)
+      VALUES (${id}, ${name}, ${rule}, ARRAY[${columns}], ARRAY[${triggers}], ARRAY[${checks}]::name[],
+      ${policy_script},
+      ${trigger_script},
+      ${sweep_script});
+      """;
+  private static final String GUARD_ALL =
+      """
+      SELECT cenotaph_private.guard(relation, id) FROM cenotaph.member;
+      UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id);
+      DELETE FROM cenotaph.judged;
+      INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member;
+      UPDATE cenotaph.state SET last_table_id = greatest(last_table_id, (SELECT max(id) FROM cenotaph.attached));
+      SELECT cenotaph.pad(), cenotaph_private.find_undated(), cenotaph_private.mend();
+      """;
+
+  /**
+   * An index that the fence needs.
+   *
+   * @param suffix tells it from the table's other such indexes, and changes with its definition
+   * @param definition what follows the table's name in CREATE INDEX
+   */
+  public record Index(PersonalTable table, String suffix, boolean unique, String definition) {}
+
+  /** A CHECK constraint that the fence needs. Its name changes with its meaning. */
+  public record Check(String name, String condition) {}
 
   private final Schema schema;
   private final PersonalTable table;
-  private final boolean wasStamped;
 
-  FenceScript(Schema schema, PersonalTable table, boolean wasStamped) {
+  public FenceScript(Schema schema, PersonalTable table) {
     this.schema = schema;
     this.table = table;
-    this.wasStamped = wasStamped;
   }
 
-  /** The tables that it has its owners through must come first. */
-  String sql() {
-    Map<String, String> triggers = triggers();
-    return "-- "
-        + table.name.replaceAll("\\R", " ")
-        + "\n"
-        + addColumns()
-        + view()
-        + new TableFunctions(schema, table).sql()
-        + new KeyHolders(schema, table).functions()
-        + VacantKeys.functions(schema, table)
-        + LooseRows.functions(table)
-        + new KeptRowGuard(schema, table).function()
-        + UndatedRows.functions(table, gainsStamp())
-        + """
-        INSERT INTO cenotaph.attached VALUES (%d, %s, %s, ARRAY[%s], ARRAY[%s], %b,
-        %s,
-        %s,
-        %s,
-        ARRAY[%s]::name[], %s);
-        SELECT cenotaph_private.guard(relation, id) FROM cenotaph.member WHERE id = %1$d;
-
-        """
-            .formatted(
-                table.id,
-                Quote.text(table.name),
-                Quote.text(table.rule.json()),
-                Quote.list(neededColumns(), column -> Quote.text(column.name())),
-                Quote.list(triggers.keySet(), Quote::text),
-                table.simple(),
-                format(
-                    new Policies(schema, table).script()
-                        + new KeyHolders(schema, table).truncateTrigger()
-                        + new KeptRowGuard(schema, table).truncateTrigger()
-                        + VacantKeys.truncateTrigger(table)
-                        + FirstCopies.trigger(table)),
-                format(
-                    Quote.join(
-                        triggers.entrySet(),
-                        "\n",
-                        each -> trigger(each.getKey(), each.getValue()))),
-                format(trigger("zzz_cen_sweep", sweepTrigger())),
-                Quote.list(UndatedRows.unstated(table), UndatedRows::name),
-                format(
-                    "CREATE POLICY cenotaph_undated ON %s AS RESTRICTIVE USING (%s OR %s) WITH CHECK (true)"
-                        .formatted(
-                            MEMBER, TableFunctions.isDated(table, MEMBER), Policies.VALIDATING)))
-        + (gainsStamp() ? Stamps.backdate(table) : "");
+  /** Fences every table. No table may have a rule in {@code cenotaph.attached}, or a policy. */
+  public static String enforce(Schema schema) {
+    StringBuilder script = new StringBuilder("CREATE SCHEMA IF NOT EXISTS cenotaph_rules;\n");
+    for (PersonalTable table : schema.tables) {
+      FenceScript fence = new FenceScript(schema, table);
+      script
+          .append("-- " + table.name.replaceAll("\\R", " ") + "\n")
+          .append(schema.linksTo(table).isEmpty() ? "" : Followers.view(schema, table))
+          .append(fence.stampingFunctions())
+          .append(Upkeep.functions(schema, table))
+          .append(SharedRowGuard.function(schema, table))
+          .append(KeptRowGuard.function(schema, table))
+          .append(fence.attached());
+    }
+    return script + GUARD_ALL;
   }
 
-  private boolean gainsStamp() {
-    return table.rule.stamped() && !wasStamped;
-  }
-
-  /** A constant default rewrites no row. */
-  private String addColumns() {
+  /**
+   * Adds the columns, and rewrites no row. Older rows read as of the first generation. {@link
+   * #stamping} drops that default, so that a row which has not met the judge is refused.
+   */
+  public String columns() {
     List<String> added = new ArrayList<>();
-    for (Link.Direct link : table.directLinks()) {
-      if (link.generation() != null) {
-        added.add(link.generation().sql() + " bigint NOT NULL DEFAULT 1");
+    table.subjectLinks().forEach(link -> added.add(link.generation().sql() + " bigint NOT NULL DEFAULT 1"));
+    table.links.forEach(link -> added.add(link.stamp().sql() + " text[] COLLATE pg_catalog.\"C\""));
+    if (table.marksRows()) {
+      added.add(Rule.ANONYMIZED.sql() + " boolean NOT NULL DEFAULT false");
+    }
+    return "ALTER TABLE %s %s;\n"
+        .formatted(table.name, Quote.list(added, column -> "ADD IF NOT EXISTS " + column));
+  }
+
+  private String dropDefaults() {
+    return Quote.join(
+        table.subjectLinks(),
+        "",
+        link -> "ALTER TABLE %s ALTER %s DROP DEFAULT;\n".formatted(table.name, link.generation().sql()));
+  }
+
+  /**
+   * One on each stamp, and a unique one on each parent's key and owners. That makes a change of
+   * owners a change of key, which the server orders against a child's FOR KEY SHARE.
+   */
+  public List<Index> indexes() {
+    Set<Index> indexes = new LinkedHashSet<>();
+    for (Link link : table.links) {
+      String stamp = link.stamp().sql();
+      String definition =
+          link.many()
+              ? "USING gin (%s) WITH (fastupdate = off)".formatted(stamp)
+              : (link instanceof Link.Subject ? "(%1$s) WHERE %1$s IS NOT NULL" : "(%s)").formatted(stamp);
+      indexes.add(new Index(table, "owner_" + digest(definition), false, definition));
+    }
+    for (Link.Parent link : table.parentLinks()) {
+      Set<Column> columns = new TreeSet<>(Comparator.comparing(Column::name));
+      columns.addAll(link.targetColumns());
+      Set<Column> all = new LinkedHashSet<>(columns);
+      all.addAll(link.target().ownerColumns());
+      String definition = "(" + Quote.list(all, Column::sql) + ")";
+      indexes.add(new Index(link.target(), "key_" + digest(definition), true, definition));
+    }
+    return List.copyOf(indexes);
+  }
+
+  /** That every row has its stamps, and ids that a request can name. They bind partitions too. */
+  public List<Check> checks() {
+    List<Check> checks = new ArrayList<>();
+    for (Link link : table.links) {
+      String stamp = link.stamp().sql();
+      String name = link.stamp().name();
+      if (link instanceof Link.Subject subject) {
+        String column = subject.column().sql();
+        checks.add(
+            new Check(
+                name + "_only_if_cleared",
+                "%1$s IS NULL OR (%2$s IS NULL AND cardinality(%1$s) = 1)".formatted(stamp, column)));
+        if (subject.type().isText()) {
+          checks.add(new Check(name + "_can_be_named", "NOT " + ReservedIds.unfit(column)));
+        }
+      } else if (link.many()) {
+        checks.add(new Check(name + "_is_set", stamp + " IS NOT NULL"));
+      } else {
+        checks.add(
+            new Check(
+                name + "_is_one", "%1$s IS NOT NULL AND cardinality(%1$s) <= 1".formatted(stamp)));
       }
     }
-    if (table.identity().contains(Rule.ROW_ID)) {
-      added.add(Rule.ROW_ID.sql() + " uuid");
-    }
-    return Quote.join(
-            added,
-            "",
-            column -> "ALTER TABLE %s ADD IF NOT EXISTS %s;\n".formatted(table.name, column))
-        + (gainsStamp() ? Stamps.add(table) : "")
-        + LooseRows.addColumns(table);
+    return checks;
+  }
+
+  /**
+   * Has every write stamped and judged from here on, and hides nothing. The tables that it joins
+   * must have their stamps. It locks those too, and may be repeated.
+   */
+  public String stamping() {
+    StringBuilder script = new StringBuilder("CREATE SCHEMA IF NOT EXISTS cenotaph_rules;\n");
+    table.joins().stream()
+        .map(Link.Join::target)
+        .distinct()
+        .forEach(target -> script.append(Followers.view(schema, target)));
+    script.append(stampingFunctions()).append(create(table, stampingTriggers()));
+    table.joins().forEach(link -> script.append(create(link.target(), Followers.targetTriggers(link))));
+    return script + dropDefaults();
+  }
+
+  private String stampingFunctions() {
+    return new WriteJudge(schema, table).functions() + Followers.functions(table);
+  }
+
+  private Map<String, String> stampingTriggers() {
+    Map<String, String> triggers = new WriteJudge(schema, table).triggers();
+    triggers.putAll(Followers.settleTrigger(table));
+    return triggers;
+  }
+
+  private static String create(PersonalTable on, Map<String, String> triggers) {
+    return "SELECT cenotaph_private.for_tree(%s, %s);\n"
+        .formatted(Quote.text(on.name), script(triggers));
+  }
+
+  private static String script(Map<String, String> triggers) {
+    return Scripts.format(
+        Quote.join(triggers.entrySet(), "", each -> Scripts.trigger(each.getKey(), each.getValue())));
+  }
+
+  private String attached() {
+    Map<String, String> triggers = stampingTriggers();
+    triggers.putAll(Upkeep.triggers(schema, table));
+    schema.linksTo(table).forEach(link -> triggers.putAll(Followers.targetTriggers(link)));
+    return dropDefaults()
+        + Template.of(ATTACHED)
+            .with("id", table.id)
+            .with("name", Quote.text(table.name))
+            .with("rule", Quote.text(table.rule.json()))
+            .with("columns", Quote.list(neededColumns(), column -> Quote.text(column.name())))
+            .with("triggers", Quote.list(triggers.keySet(), Quote::text))
+            .with("checks", Quote.list(checks(), check -> Quote.text(check.name())))
+            .with("policy_script", Scripts.format(Policies.script(schema, table)))
+            .with("trigger_script", script(triggers))
+            .with("sweep_script", Scripts.format(Upkeep.sweepTrigger(table)))
+            .sql();
   }
 
   private Set<Column> neededColumns() {
-    Set<Column> needed = new LinkedHashSet<>(table.judgedColumns());
+    Set<Column> needed = table.judgedColumns();
     needed.addAll(schema.joinedColumns(table));
-    needed.addAll(table.anonymized());
-    needed.addAll(table.identity());
+    needed.addAll(table.nulled());
     PostgresConfig.Keep keep = table.keep();
     if (keep != null && keep.from() != null) {
       needed.add(table.column(keep.from()));
@@ -115,122 +216,7 @@ final class FenceScript {
     return needed;
   }
 
-  /**
-   * Other tables' policies join this view, which reads beneath every policy and needs no grant. It
-   * is empty for a role that could also name it, such as a member of pg_read_all_data.
-   */
-  private String view() {
-    Set<Column> columns = schema.joinedColumns(table);
-    if (columns.isEmpty()) {
-      return "";
-    }
-    columns.addAll(table.judgedColumns());
-    return """
-        CREATE VIEW %s AS SELECT %s FROM %s WHERE (SELECT NOT (has_schema_privilege('cenotaph_rules', 'USAGE')
-          AND row_security_active('cenotaph.secret'::regclass))) WITH CHECK OPTION;
-        """
-        .formatted(table.rows(), Quote.list(columns, Column::sql), table.name);
-  }
-
-  /** Triggers fire in the order of their names, and zzz_cenotaph must see the final row. */
-  private Map<String, String> triggers() {
-    Map<String, String> triggers = new LinkedHashMap<>();
-    for (Link.Direct link : table.directLinks()) {
-      Column generation = link.generation();
-      if (generation != null) {
-        triggers.put(
-            "aaa_cenotaph_" + link.number(),
-            """
-            BEFORE UPDATE OF %1$s ON %2$s FOR EACH ROW WHEN (NEW.%1$s <> 1)
-            EXECUTE FUNCTION cenotaph_private.note_stated('%3$d_%4$d', %5$s, %6$s)"""
-                .formatted(
-                    generation.sql(),
-                    MEMBER,
-                    table.id,
-                    link.number(),
-                    Quote.text(link.column().name()),
-                    Quote.text(generation.name())));
-      }
-    }
-    if (table.anonymizes()) {
-      String refilled = TableFunctions.refilled(table);
-      String moved =
-          Quote.any(
-              table.identity(),
-              c -> "OLD.%1$s::text IS DISTINCT FROM NEW.%1$s::text".formatted(c.sql()));
-      String run = " EXECUTE FUNCTION " + table.object("anonymized") + "()";
-      triggers.put(
-          "zzz_cen_anonymized",
-          "BEFORE UPDATE ON %s FOR EACH ROW WHEN (%s OR %s)".formatted(MEMBER, refilled, moved)
-              + run);
-      String filled = Quote.any(table.nulled(), c -> "num_nulls(" + c.in("NEW") + ") = 0");
-      triggers.put(
-          "zzz_cen_inserted",
-          "BEFORE INSERT ON %s FOR EACH ROW WHEN (%s)".formatted(MEMBER, filled) + run);
-      triggers.put("zzz_cen_deleted", "AFTER DELETE ON " + MEMBER + " FOR EACH ROW" + run);
-    }
-    String judge = " EXECUTE FUNCTION " + table.object("judge") + "()";
-    if (table.simple()) {
-      // The policy alone will not do, since a superuser's view skips it for any role.
-      String each = "BEFORE %s ON " + MEMBER + " FOR EACH ROW WHEN (%s)%s";
-      triggers.put("zzz_cen_update", each.formatted("UPDATE", announce("OLD", "NEW"), judge));
-      triggers.put("zzz_cenotaph", each.formatted("INSERT", announce("NEW"), judge));
-    } else {
-      triggers.put(
-          "zzz_cenotaph", "BEFORE INSERT OR UPDATE ON " + MEMBER + " FOR EACH ROW" + judge);
-    }
-    // Its condition does all the work, and is never true.
-    triggers.put(
-        "zzz_cen_announce",
-        "AFTER DELETE ON %s FOR EACH ROW WHEN (NOT cenotaph.sweeping() AND %s IS NULL)%s"
-            .formatted(MEMBER, announce("OLD"), judge));
-    triggers.put(
-        "zzz_cen_carried",
-        """
-        AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
-        WHEN (current_setting('cenotaph.carried', true) <> '') EXECUTE FUNCTION %s()"""
-            .formatted(MEMBER, table.object("carried")));
-    triggers.putAll(VacantKeys.triggers(table));
-    triggers.putAll(new KeyHolders(schema, table).triggers(MEMBER));
-    return triggers;
-  }
-
-  private String announce(String... rows) {
-    return Announcements.call(schema, table, rows);
-  }
-
-  /** A rule's statements cannot be told from the sweep's own, so then it watches those too. */
-  private String sweepTrigger() {
-    return """
-        BEFORE UPDATE OR DELETE ON %s FOR EACH ROW
-        WHEN ((pg_trigger_depth() > 0 OR current_setting('cenotaph.ruled', true) = 'true') AND cenotaph.sweeping())
-        EXECUTE FUNCTION %s()"""
-        .formatted(MEMBER, table.object("spare"));
-  }
-
-  private static String trigger(String name, String definition) {
-    return "CREATE TRIGGER %1$s %2$s;\nALTER TABLE %3$s ENABLE ALWAYS TRIGGER %1$s;"
-        .formatted(name, definition, MEMBER);
-  }
-
-  /**
-   * A partition inherits no trigger for statements, so each member gets these with its policies.
-   */
-  static String statementTrigger(String name, String events, String function) {
-    return statementTrigger(name, "BEFORE " + events, "", function + "()");
-  }
-
-  static String statementTrigger(String name, String events, String condition, String call) {
-    return """
-        ;
-        CREATE OR REPLACE TRIGGER %1$s %2$s ON %3$s %4$s EXECUTE FUNCTION %5$s;
-        ALTER TABLE ONLY %3$s ENABLE ALWAYS TRIGGER %1$s"""
-        .formatted(name, events, MEMBER, condition, call);
-  }
-
-  /** A script as an argument of SQL's format(). A doubled {@link #MEMBER} becomes a literal. */
-  static String format(String script) {
-    return Quote.body(
-        script.replace("%", "%%").replace(MEMBER + MEMBER, "%1$L").replace(MEMBER, "%1$s"));
+  private static String digest(String definition) {
+    return Hashing.sha256().hashString(definition, UTF_8).toString().substring(0, 8);
   }
 }

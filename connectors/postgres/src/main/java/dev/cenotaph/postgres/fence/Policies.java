@@ -1,131 +1,74 @@
 package dev.cenotaph.postgres.fence;
 
-import static dev.cenotaph.postgres.FenceScript.MEMBER;
-
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
-import dev.cenotaph.postgres.model.Quote;
-import java.util.List;
+import dev.cenotaph.postgres.model.Template;
 
-/** One table's row-level security. Policies are checked in the order of their names. */
+/** Fills in table/policies.sql: one table's row-level security. */
 final class Policies {
-  static final String VALIDATING = "cenotaph_private.validating(" + MEMBER + MEMBER + "::regclass)";
-
-  /** A row that is being written has no place yet. */
-  static final String UNWRITTEN = MEMBER + ".ctid = '(4294967295,0)'";
-
-  /** More go into a function, or every query would plan them all, and many would be compiled. */
-  private static final int MOST_JOINS_IN_A_POLICY = 2;
-
-  private final Schema schema;
-  private final PersonalTable table;
-  private final Claims claims = Claims.forPolicy();
-
-  Policies(Schema schema, PersonalTable table) {
-    this.schema = schema;
-    this.table = table;
-  }
-
-  String script() {
-    return fence()
-        + insert()
-        + conflict()
-        + new SharedRowGuard(schema, table).policy()
-        + closedWrites("zzz_cen_writing", "BEFORE INSERT OR UPDATE OR DELETE", "", "begin_write")
-        + closedWrites(
-            "aaa_cen_written",
-            "AFTER UPDATE OR DELETE",
-            "WHEN (current_setting('cenotaph.withheld', true) <> '')",
-            "end_write");
-  }
+  private static final String MEMBER = Scripts.MEMBER;
 
   /**
-   * Either of two equal policies stands if the other is dropped or altered, and the server runs
-   * only one of them for a read. It also checks a new row by USING, which a fence may have
-   * overtaken since it was judged. That refusal must be on record too.
+   * The server also checks a new row by USING, which a fence may have overtaken since the row was
+   * judged.
    */
-  private String fence() {
-    String rule =
-        """
-        USING (%1$s OR %2$s OR CASE WHEN %3$s THEN cenotaph_private.admit_claim(%4$s) IS NULL ELSE false END)
-        WITH CHECK (cenotaph_private.has_judge(%5$s::regclass) OR cenotaph_private.require_judge(%5$s::regclass, %6$s))"""
-            .formatted(
-                shows() + FirstCopies.hideHeirs(schema, table, UNWRITTEN),
-                VALIDATING,
-                UNWRITTEN,
-                TableFunctions.bestClaim(table, MEMBER),
-                MEMBER + MEMBER,
-                TableFunctions.anyClaim(table, MEMBER));
-    return Quote.join(
-        List.of("cenotaph_fence", "cenotaph_twin"),
-        ";\n",
-        name -> "CREATE POLICY %s ON %s AS RESTRICTIVE\n%s".formatted(name, MEMBER, rule));
+  private static final String FENCE =
+      """
+      USING (CASE ${short_way}
+          WHEN current_setting('cenotaph.withheld', true) <> '' THEN cenotaph_private.withhold(${id}, ${owners})
+          ELSE cenotaph_private.shows(${owners}, ${unseen}) END
+        OR ${validating} OR CASE WHEN ${unwritten} THEN cenotaph_private.admit_written(${owners}) ELSE false END)
+      WITH CHECK (cenotaph_private.has_judge(${oid}) OR cenotaph_private.require_judge(${oid}, ${owners}))""";
+
+  /** For a row with one owner, whose fence the statement's snapshot shows. It calls no function. */
+  private static final String SHORT_WAY =
+      """
+      WHEN (${unseen} ? ${subject}) IS FALSE THEN coalesce(
+            (SELECT " f".live FROM cenotaph_private.fence " f" WHERE " f".subject = ${subject}), 1)${is_its_generation}""";
+
+  private Policies() {}
+
+  /** A format, whose argument is the table or one of its partitions. */
+  static String script(Schema schema, PersonalTable table) {
+    String owners = Owners.of(table, MEMBER);
+    boolean oneOwner = table.owningLinks().size() == 1 && !table.mayShare();
+    String fence =
+        Scripts.withTable(Template.of(FENCE), table)
+            .with("short_way", oneOwner ? shortWay(table.owningLinks().get(0)) : "")
+            .with("owners", owners)
+            .with("unseen", oneOwner ? "NULL" : Scripts.UNSEEN)
+            .with("validating", Scripts.VALIDATING)
+            .with("unwritten", Scripts.UNWRITTEN)
+            .with("oid", Scripts.MEMBER_OID)
+            .sql();
+    // See begin_write in link.sql.
+    return Scripts.template("policies", table).with("fence", fence).with("owners", owners).sql()
+        + SharedRowGuard.policy(schema, table)
+        + Scripts.statementTrigger(
+            "zzz_cen_writing",
+            "BEFORE INSERT OR UPDATE OR DELETE",
+            "",
+            "cenotaph_private.begin_write(" + table.id + ")")
+        + Scripts.statementTrigger(
+            "aaa_cen_written",
+            "AFTER UPDATE OR DELETE",
+            "current_setting('cenotaph.withheld', true) <> ''",
+            "cenotaph_private.end_write(" + table.id + ")")
+        + KeptRowGuard.truncateTrigger(schema, table);
   }
 
-  private String shows() {
-    String withheld =
-        "WHEN current_setting('cenotaph.withheld', true) <> '' THEN cenotaph_private.withhold(%d, %s)"
-            .formatted(table.id, TableFunctions.anyClaim(table, MEMBER));
-    if (table.simple()) {
-      Link.Direct link = table.directLinks().get(0);
-      return "CASE WHEN %s THEN %s\n%s\nELSE cenotaph_private.current(%s::text, %s) END"
-          .formatted(
-              Claims.seen(link.subject(MEMBER)),
-              claims.current(link, MEMBER),
-              withheld,
-              link.column().in(MEMBER),
-              claims.generation(link, MEMBER));
+  private static String shortWay(Link link) {
+    Template way = Template.of(SHORT_WAY).with("unseen", Scripts.UNSEEN);
+    if (link instanceof Link.Subject subject) {
+      return way.with("subject", subject.subject(MEMBER))
+          .with("is_its_generation", " = " + subject.generation().in(MEMBER))
+          .sql();
     }
-    return """
-        CASE WHEN %s OR (NOT %s AND %s IS NOT NULL) THEN true
-          %s
-          ELSE coalesce(%s -> 'live' <> 'false', %s OR NOT %s) END"""
-        .formatted(
-            table.joins() <= MOST_JOINS_IN_A_POLICY
-                ? claims.anyLive(table.links, MEMBER)
-                : TableFunctions.plainlyShows(table, MEMBER),
-            Quote.any(table.links, link -> link.present(MEMBER)),
-            Claims.UNSEEN,
-            withheld,
-            TableFunctions.bestClaim(table, MEMBER),
-            UNWRITTEN,
-            FirstCopies.hidesOwnerless(table));
-  }
-
-  private String insert() {
-    if (!table.simple()) {
-      return "";
-    }
-    Link.Direct link = table.directLinks().get(0);
-    return """
-        ;
-        CREATE POLICY cenotaph_insert ON %1$s AS RESTRICTIVE FOR INSERT
-        WITH CHECK (CASE WHEN %2$s AND coalesce(
-            (SELECT false FROM cenotaph_private.fence " f" WHERE " f".subject = %3$s), %4$s = 1)
-          THEN true ELSE cenotaph_private.admit(%5$s::text, %4$s) END)"""
-        .formatted(
-            MEMBER,
-            Claims.seen(link.subject(MEMBER)),
-            link.subject(MEMBER),
-            claims.generation(link, MEMBER),
-            link.column().in(MEMBER));
-  }
-
-  /** See admit_conflict in judge.sql. */
-  private String conflict() {
-    return """
-        ;
-        CREATE POLICY cenotaph_conflict ON %1$s AS RESTRICTIVE FOR UPDATE
-        USING (CASE WHEN %1$s.xmax <> 0 AND (SELECT cenotaph_private.upserting())
-          THEN cenotaph_private.admit_conflict(%1$s.xmax, %2$s) ELSE true END)
-        WITH CHECK (true)"""
-        .formatted(MEMBER, TableFunctions.bestClaim(table, MEMBER));
-  }
-
-  /** See begin_write in link.sql. A partition inherits no trigger for statements. */
-  private String closedWrites(String name, String events, String condition, String function) {
-    return FenceScript.statementTrigger(
-        name, events, condition, "cenotaph_private.%s(%d)".formatted(function, table.id));
+    String owner = link.stamp().in(MEMBER) + "[1]";
+    return way.with("subject", "substr(%1$s, strpos(%1$s, ':') + 1)".formatted(owner))
+        .with("is_its_generation", "::text = split_part(%1$s, ':', 1) OR %1$s = '?'".formatted(owner))
+        .sql();
   }
 }

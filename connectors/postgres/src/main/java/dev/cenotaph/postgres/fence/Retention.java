@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.ForeignKey;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
@@ -12,61 +13,70 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The SQL that says until when an erased row is kept: by its own table's rule, or because erased
  * rows that are kept refer to it, directly or through others.
  */
-final class Retention {
+public final class Retention {
   private static final String DESCENT =
       """
       WITH RECURSIVE below (id, part, place, due) AS (
-        SELECT %d, %2$s.tableoid, %2$s.ctid, %3$s
+        SELECT %s, %2$s.tableoid, %2$s.ctid, %3$s
         UNION SELECT next.* FROM below, LATERAL (%4$s) next)""";
 
   private static final String STEP =
       """
-      SELECT %d, c.tableoid, c.ctid, %s FROM %s p, %s c
-      WHERE below.id = %d AND p.tableoid = below.part AND p.ctid = below.place AND %s AND %s""";
+      SELECT %s, c.tableoid, c.ctid, %s FROM %s p, %s c
+      WHERE below.id = %s AND p.tableoid = below.part AND p.ctid = below.place AND %s AND %s""";
 
   private final Schema schema;
-  private final Claims claims;
-  private final boolean erasedNow;
 
-  /** {@code erasedNow} is for a preview, when the fences do not have the erasure's time. */
-  Retention(Schema schema, Claims claims, boolean erasedNow) {
+  /** The owners who count as erased from now, whatever the fences say, or null. */
+  private final @Nullable String doomed;
+
+  private Retention(Schema schema, @Nullable String doomed) {
     this.schema = schema;
-    this.claims = claims;
-    this.erasedNow = erasedNow;
+    this.doomed = doomed;
+  }
+
+  public static Retention of(Schema schema) {
+    return new Retention(schema, null);
+  }
+
+  /** For a preview. The argument is the SQL for an array of the owners that would be erased. */
+  public static Retention ifErased(Schema schema, String owners) {
+    return new Retention(schema, owners);
   }
 
   /** When the row falls due, which may be in the past, or null if no rule keeps it. */
-  String due(PersonalTable table, String row) {
+  public String due(PersonalTable table, String row) {
     return holders(table).isEmpty()
         ? ownDue(table, row)
         : "(" + descent(table, row) + " SELECT max(due) FROM below)";
   }
 
   /** That the row must stay for now. */
-  String kept(PersonalTable table, String row) {
+  public String kept(PersonalTable table, String row) {
     return dueAfter(table, row, "now()");
   }
 
   /** The same by the clock, however long ago the transaction began. */
-  String stillKept(PersonalTable table, String row) {
+  public String stillKept(PersonalTable table, String row) {
     return dueAfter(table, row, "clock_timestamp()");
   }
 
   /** That a rule keeps the row, or did until it fell due. */
-  String everKept(PersonalTable table, String row) {
+  public String everKept(PersonalTable table, String row) {
     return table.keep() != null ? "true" : dueAfter(table, row, "'-infinity'");
   }
 
-  boolean mayKeep(PersonalTable table) {
+  public boolean mayKeep(PersonalTable table) {
     return !keepers(table).isEmpty();
   }
 
-  String why(PersonalTable table) {
+  public String why(PersonalTable table) {
     PostgresConfig.Keep keep = table.keep();
     return keep != null
         ? keep.why()
@@ -76,12 +86,11 @@ final class Retention {
             .collect(joining("; ", "referred to by rows kept for: ", ""));
   }
 
-  /** A column of the erasure that ended a claim to a row of the table, or null if none is noted. */
-  static String ofErasure(String column, String claim, PersonalTable table) {
-    return """
-        (SELECT e.%s FROM cenotaph.erasure e WHERE e.subject = %2$s.subject AND e.generation > %2$s.generation
-          AND e.last_table_id >= %3$d ORDER BY e.generation LIMIT 1)"""
-        .formatted(column, claim, table.id);
+  /** That the row has an owner whose erasure has yet to deal with it. */
+  public String hasErasedOwner(PersonalTable table, String row) {
+    return doomed == null
+        ? Owners.anyDead(table, row)
+        : "(%s && %s OR %s)".formatted(Owners.of(table, row), doomed, Owners.anyDead(table, row));
   }
 
   /** The descent is lazy, so this stops at the first row that answers it. */
@@ -102,16 +111,8 @@ final class Retention {
       boolean zoned = from.type().equals("timestamp with time zone");
       starts.add(from.in(row) + (zoned ? "" : "::timestamp AT TIME ZONE 'UTC'"));
     }
-    if (!erasedNow) {
-      starts.add(
-          "(SELECT max(coalesce(%s, f.erased_at)) FROM (%s) claim JOIN cenotaph.fence f USING (subject))"
-              .formatted(
-                  ofErasure("at", "claim", table),
-                  claims.all(table, row)
-                      + Quote.join(
-                          Shares.links(table),
-                          "",
-                          link -> " UNION ALL " + Shares.of(claims, link, row))));
+    if (doomed == null) {
+      starts.add("cenotaph_private.erased_at(" + Owners.of(table, row) + ", " + table.id + ")");
     }
     starts.add("now()");
     // The bounds keep an infinite date from becoming no time at all.
@@ -133,7 +134,7 @@ final class Retention {
                   key.from(),
                   key.parent().id,
                   key.refers("c", "p"),
-                  claims.anyPending(child, "c"));
+                  hasErasedOwner(child, "c"));
             });
     return DESCENT.formatted(table.id, row, ownDue(table, row), steps);
   }

@@ -1,174 +1,138 @@
 package dev.cenotaph.postgres.fence;
 
-import static dev.cenotaph.postgres.FenceScript.MEMBER;
-
 import dev.cenotaph.postgres.catalog.Schema;
-import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
-import dev.cenotaph.postgres.model.Rule;
-import dev.cenotaph.postgres.sweep.SharedRows;
-import java.util.ArrayList;
+import dev.cenotaph.postgres.model.Template;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 
 /**
  * The SQL that fails a read of a shared row which an erased owner has yet to be taken out of. A
  * policy cannot mask columns, and leaving the row out would give its live owner a wrong answer.
  *
- * <p>{@link Unsharing} usually clears the row before the acknowledgement, so this meets the rows
- * that it could not, those that have needed it since, and the versions that an older snapshot
- * keeps. See shared-rows.sql.
+ * <p>The agent usually clears the row before the acknowledgement, so this meets the rows that it
+ * could not, those that have fallen due since, and the versions that an older snapshot keeps. See
+ * shared-rows.sql.
  */
-final class SharedRowGuard {
+public final class SharedRowGuard {
   private static final String OWN_SNAPSHOT =
       "(SELECT current_setting('transaction_isolation') LIKE 'read %committed')";
-
   private static final String UNCLEARED =
       "(SELECT cenotaph_private.uncleared(" + OWN_SNAPSHOT + "))";
 
   /** A cursor keeps the snapshot of the statement that declared it. */
   private static final String UNSEEN =
       """
-      CASE WHEN %s AND (SELECT cenotaph.sees_all() OR NOT cenotaph_private.has_cursors()) THEN '{}' ELSE %s END"""
-          .formatted(OWN_SNAPSHOT, Claims.UNSEEN);
-
-  private final Schema schema;
-  private final PersonalTable table;
-  private final List<Column> judged;
-  private final Claims claims;
-
-  SharedRowGuard(Schema schema, PersonalTable table) {
-    this.schema = schema;
-    this.table = table;
-    judged = List.copyOf(table.judgedColumns());
-    claims = Claims.sparingUndated().onlyWhere(subject -> "NOT " + fencedSince(subject));
-  }
+      CASE WHEN %s AND (SELECT cenotaph.sees_all() OR NOT cenotaph_private.has_cursors())
+        THEN '{}' ELSE %s END"""
+          .formatted(OWN_SNAPSHOT, Scripts.UNSEEN);
 
   /**
    * A row that has been locked or changed may have been cleared since the snapshot, with no new
    * fence, as when it fell due. A sweep's own triggers must be able to read what it is clearing.
    * The new version of a row whose update has waited for another has no table yet.
    */
-  String policy() {
-    if (!SharedRows.canExist(schema, table)) {
-      return "";
-    }
-    String touched = "(NOT %s AND %s.xmax <> 0)".formatted(OWN_SNAPSHOT, MEMBER);
-    return """
-        ;
-        CREATE POLICY cenotaph_shared ON %1$s AS RESTRICTIVE FOR SELECT
-        USING (CASE WHEN %2$s OR %1$s.tableoid = 0 OR (isempty(%3$s) AND %4$s = '{}' AND NOT %5$s) OR (SELECT cenotaph.sweeping()) THEN true
-          WHEN NOT %6$s THEN true
-          WHEN %7$s THEN true
-          ELSE cenotaph_private.not_yet_cleared(%1$s.tableoid) END)"""
-        .formatted(
-            MEMBER,
-            Policies.UNWRITTEN,
-            UNCLEARED,
-            UNSEEN,
-            touched,
-            call(table, MEMBER, UNSEEN, touched),
-            Policies.VALIDATING);
+  private static final String POLICY =
+      """
+      ;
+      CREATE POLICY cenotaph_shared ON ${member} AS RESTRICTIVE FOR SELECT USING (CASE
+        WHEN ${unwritten} OR ${member}.tableoid = 0 OR (isempty(${uncleared}) AND ${unseen} = '{}' AND NOT ${touched})
+          OR (SELECT cenotaph.sweeping()) THEN true
+        WHEN NOT cenotaph_private.owes(${owing}, ${uncleared}, ${unseen}, ${touched}) THEN true
+        WHEN ${kept} OR ${validating} THEN true
+        ELSE cenotaph_private.not_yet_cleared(${member}.tableoid) END)""";
+
+  private static final String CHECK =
+      """
+      CASE WHEN isempty(${uncleared}) THEN true
+        WHEN NOT cenotaph_private.owes(${owing}, ${uncleared}, '{}', false) THEN true
+        WHEN ${owners} <@ cenotaph_private.erased(${owners}) OR ${kept} THEN true
+        ELSE cenotaph_private.not_yet_cleared(t.tableoid) END""";
+
+  private static final String STILL_KEPT =
+      """
+      CREATE OR REPLACE FUNCTION ${function}(oid, tid) RETURNS boolean STABLE LANGUAGE plpgsql
+      SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS ${quote}
+      BEGIN
+        RETURN EXISTS (SELECT FROM ${table} t WHERE t.tableoid = $1 AND t.ctid = $2 AND ${kept});
+      END ${quote};
+      """;
+
+  private SharedRowGuard() {}
+
+  /** Whether a row that shows can have columns that the erasure of one of its owners clears. */
+  public static boolean guards(PersonalTable table) {
+    return !clearing(table).isEmpty();
   }
 
   /** The same check of the row {@code t}, for the agent, which no policy binds. */
-  static String check(PersonalTable table) {
-    return SharedRows.rulesAllow(table)
-        ? """
-        CASE WHEN isempty(%s) THEN true WHEN %s THEN cenotaph_private.not_yet_cleared(t.tableoid)
-          ELSE true END"""
-            .formatted(UNCLEARED, call(table, "t", "'{}'", "false"))
-        : "true";
+  public static String check(Schema schema, PersonalTable table) {
+    return !guards(table)
+        ? "true"
+        : Template.of(CHECK)
+            .with("uncleared", UNCLEARED)
+            .with(
+                "owing",
+                owing(table, "t", owners -> "NOT %1$s <@ cenotaph_private.erased(%1$s)".formatted(owners)))
+            .with("owners", Owners.of(table, "t"))
+            .with("kept", kept(schema, table, "t"))
+            .sql();
   }
 
-  private static String call(PersonalTable table, String row, String unseen, String touched) {
-    return "%s(%s, %s, %s, %s, %6$s.tableoid, %6$s.ctid)"
-        .formatted(
-            table.object("uncleared"),
-            Quote.list(table.judgedColumns(), column -> column.in(row)),
-            UNCLEARED,
-            unseen,
-            touched,
-            row);
+  static String policy(Schema schema, PersonalTable table) {
+    String row = Scripts.MEMBER;
+    return !guards(table)
+        ? ""
+        : Scripts.withTable(Template.of(POLICY), table)
+            .with("unwritten", Scripts.UNWRITTEN)
+            .with("uncleared", UNCLEARED)
+            .with("unseen", UNSEEN)
+            .with("touched", "(NOT %s AND %s.xmax <> 0)".formatted(OWN_SNAPSHOT, row))
+            .with("owing", owing(table, row, owners -> "cenotaph_private.shows(" + owners + ", NULL)"))
+            .with("kept", kept(schema, table, row))
+            .with("validating", Scripts.VALIDATING)
+            .sql();
   }
 
-  /** Says whether a row is yet to be cleared. A kept one is not, until it falls due. */
-  String function() {
-    if (!SharedRows.rulesAllow(table)) {
-      return "";
-    }
-    Retention retention = new Retention(schema, claims, false);
-    return TableFunctions.function(
-        "%s(%s, int8multirange, jsonb, boolean, oid, tid) RETURNS boolean"
-            .formatted(
-                table.object("uncleared"), Quote.list(judged, TableFunctions::parameterType)),
-        "STABLE " + TableFunctions.AS_OWNER,
-        """
-        BEGIN
-          IF NOT EXISTS (SELECT FROM (SELECT %s) t WHERE %s) THEN
-            RETURN false;
-          END IF;
-          RETURN %s;
-        END"""
-            .formatted(
-                Quote.list(
-                    IntStream.range(0, judged.size()).boxed().toList(),
-                    i -> "$" + (i + 1) + " AS " + judged.get(i).sql()),
-                owed(),
-                retention.mayKeep(table)
-                    ? "NOT EXISTS (SELECT FROM %s t WHERE t.tableoid = %s AND t.ctid = %s AND %s)"
-                        .formatted(
-                            table.name, argument(4), argument(5), retention.stillKept(table, "t"))
-                    : "true"));
+  /** Says whether a row is kept, and so stays whole until it falls due. */
+  static String function(Schema schema, PersonalTable table) {
+    Retention retention = Retention.of(schema);
+    return !guards(table) || !retention.mayKeep(table)
+        ? ""
+        : Scripts.withTable(Template.of(STILL_KEPT), table)
+            .with("function", table.object("still_kept"))
+            .with("kept", retention.stillKept(table, "t"))
+            .sql();
   }
 
-  /** What {@link SharedRows#owners} looks for, from the side of the row {@code t}. */
-  private String owed() {
-    String touched = argument(3);
-    List<String> ways = new ArrayList<>();
-    for (Link link : table.links.size() > 1 ? table.links : List.<Link>of()) {
-      ways.add(
-          "%s AND %s"
-              .formatted(
-                  claims.pending(link, "t"),
-                  any(claims.of(link, "t"), touched + " OR " + uncleared("true"))));
-    }
-    for (Link.Via link : Shares.links(table)) {
-      ways.add(any(Shares.of(claims, link, "t"), touched + " OR " + uncleared("true")));
-      // Until the key is recorded as shared, only the joined rows show that it is.
-      String older = table.rule.stamped() ? "f.position > " + Rule.STAMP.in("t") : "true";
-      ways.add(
-          any(
-              claims.byJoin(link, "t"),
-              "c.standing AND NOT (%s) AND %s AND NOT %s AND NOT %s AND NOT %s"
-                  .formatted(
-                      claims.isLive("c"),
-                      uncleared(older),
-                      Shares.recorded(link, "t", "c"),
-                      Shares.allRecorded(link, "c"),
-                      claims.anonymizedFor(table, "t", "c"))));
-    }
-    return Quote.any(ways, way -> "(" + way + ")");
+  private static String kept(Schema schema, PersonalTable table, String row) {
+    return Retention.of(schema).mayKeep(table)
+        ? "%s(%2$s.tableoid, %2$s.ctid)".formatted(table.object("still_kept"), row)
+        : "false";
   }
 
-  private static String any(String claims, String condition) {
-    return "EXISTS (SELECT FROM (%s) c WHERE %s)".formatted(claims, condition);
+  /** The owners whose erasure changes a column. A key is cut only when it has no live owner. */
+  private static String owing(PersonalTable table, String row, UnaryOperator<String> anyLive) {
+    return Quote.join(
+        clearing(table),
+        " || ",
+        link -> {
+          String owners = Owners.of(link, row);
+          return link.many() && link.cleared().isEmpty()
+              ? "CASE WHEN %s THEN %s ELSE %s END"
+                  .formatted(anyLive.apply(owners), Owners.NOBODY, owners)
+              : owners;
+        });
   }
 
-  /** That the claim {@code c} has an uncleared fence {@code f} for which the condition holds. */
-  private String uncleared(String condition) {
-    return "(%s OR EXISTS (SELECT FROM cenotaph.fence f WHERE f.subject = c.subject AND f.position <@ %s AND %s))"
-        .formatted(fencedSince("c.subject"), argument(1), condition);
-  }
-
-  private String fencedSince(String subject) {
-    return "cenotaph_private.fenced_since(%s, %s)".formatted(subject, argument(2));
-  }
-
-  /** One of the function's arguments that follow the columns, from 1. */
-  private String argument(int number) {
-    return "$" + (judged.size() + number);
+  private static List<Link> clearing(PersonalTable table) {
+    boolean severalLinks = table.owningLinks().size() > 1;
+    return table.owningLinks().stream()
+        .filter(link -> table.mayShare())
+        .filter(link -> !link.cleared().isEmpty() || (severalLinks && !link.cutBy().isEmpty()))
+        .toList();
   }
 }

@@ -90,6 +90,19 @@ public sealed interface Link {
       return ValueType.of(column());
     }
 
+    /**
+     * That the row's column has exactly the id of a target, in a form that its index serves. The
+     * target has the id as {@code subject}, and as each type that it can be read as.
+     */
+    public String names(String row, String target) {
+      return "%s AND %s = %s.subject".formatted(matches(row, target), subject(row), target);
+    }
+
+    /** The same by the column's own rules, which may take several spellings for one. */
+    public String matches(String row, String target) {
+      return type().equal(column(), row, type().idOf(target));
+    }
+
     /** The row's subject, to be compared byte for byte. */
     public String subject(String row) {
       return "(" + column().in(row) + "::pg_catalog.text COLLATE pg_catalog.\"C\")";

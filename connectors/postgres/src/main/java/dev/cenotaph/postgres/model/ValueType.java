@@ -88,6 +88,11 @@ public record ValueType(String name, String schema, String blindCollation) {
             isText() && !collation.isEmpty() ? " COLLATE " + collation : "");
   }
 
+  /** A target's id as a value of this type, which is null if it is no such value. */
+  public String idOf(String target) {
+    return target + (NUMBERS.contains(name) || name.equals("uuid") ? ".as_" + name : ".subject");
+  }
+
   /** Whether every value of an earlier type is still one of this, with the same text. */
   public boolean includes(ValueType earlier) {
     return name.equals(earlier.name)

@@ -58,7 +58,7 @@ final class CycleRemoval {
         .forEach(
             (table, rows) -> {
               deletes.add(
-                  "gone%d AS (DELETE FROM ONLY %s t WHERE %s RETURNING t.tableoid::text || t.ctid)"
+                  "gone%s AS (DELETE FROM ONLY %s t WHERE %s RETURNING t.tableoid::text || t.ctid)"
                       .formatted(table.oid(), table.name(), LockedRow.AT_PLACES));
               results.add("TABLE gone" + table.oid());
               places.add(LockedRow.places(rows));

@@ -3,7 +3,9 @@ package dev.cenotaph.postgres.sweep;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.Retention;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Template;
 import dev.cenotaph.protocol.v1.SubjectPreview;
 import dev.cenotaph.protocol.v1.TablePreview;
 import java.sql.SQLException;
@@ -14,31 +16,29 @@ import java.util.Map;
 public final class Preview {
   private static final String FATES =
       """
-      SELECT CASE WHEN due > now() THEN 'kept' WHEN NOT changed THEN 'shared' WHEN %b THEN 'anonymized'
+      SELECT CASE WHEN due > now() THEN 'kept' WHEN NOT own THEN 'shared' WHEN %s THEN 'anonymized'
           WHEN shared THEN 'shared' ELSE 'deleted' END,
         count(*), (extract(epoch FROM max(due)) * 1000)::bigint
-      FROM w, LATERAL (
-        SELECT changed, shared, CASE WHEN changed THEN due END AS due FROM (%s) t OFFSET 0) t GROUP BY 1""";
+      FROM w, LATERAL (%s OFFSET 0) t GROUP BY 1""";
 
   private Preview() {}
 
   public static SubjectPreview of(Sql sql, Schema schema, Targets subject) throws SQLException {
-    Claims now = Claims.sparingOthersUndated();
-    Claims after = now.without("w.subject");
-    OwnedRows owned = new OwnedRows(now, OwnedRows.Scope.BOTH);
-    Retention retention = new Retention(schema, after, true);
+    Retention retention = Retention.ifErased(schema, "w.owners");
     Map<String, TablePreview.Builder> tables = new LinkedHashMap<>();
     for (PersonalTable table : schema.tables) {
       String fields =
-          "%s AS changed, %s AS shared, %s AS due"
-              .formatted(
-                  table.anonymized().isEmpty() ? after.anyPending(table, "t") : "true",
-                  after.anyLive(table.links, "t"),
-                  retention.due(table, "t"));
+          Template.of(
+                  "${own} AS own, NOT ${owners} <@ (w.owners || cenotaph_private.erased(${owners})) AS shared,"
+                      + " (${due})::timestamptz AS due")
+              .with("own", OwnedRows.has(table.owningLinks()))
+              .with("owners", Owners.of(table, "t"))
+              .with("due", Fates.due(table, retention))
+              .sql();
+      OwnedRows.followIndexes(sql, table);
       subject.query(
           sql,
-          FATES.formatted(
-              table.anonymizes(), owned.select(table, table.name, link -> fields, "true")),
+          FATES.formatted(table.anonymizes(), OwnedRows.named(table, fields)),
           row -> {
             TablePreview.Builder preview = entry(tables, table.name);
             long rows = row.getLong(2);
@@ -54,8 +54,8 @@ public final class Preview {
             };
           });
     }
-    for (Blockers.Blocker blocker : Blockers.find(sql, schema, subject, owned, after, retention)) {
-      TablePreview.Builder preview = entry(tables, blocker.key().childName());
+    for (Blockers.Blocker blocker : Blockers.find(sql, schema, schema.tables, subject, retention, "w.owners")) {
+      TablePreview.Builder preview = entry(tables, blocker.table());
       String before = preview.getWhyBlocking().isEmpty() ? "" : preview.getWhyBlocking() + "; ";
       preview
           .setBlocking(preview.getBlocking() + blocker.rows())

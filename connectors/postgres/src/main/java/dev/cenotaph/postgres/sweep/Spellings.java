@@ -7,6 +7,7 @@ import com.google.common.collect.TreeMultimap;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.ValueType;
 import dev.cenotaph.protocol.Ids;
@@ -27,9 +28,9 @@ public final class Spellings {
       throws SQLException {
     SetMultimap<Integer, String> found = TreeMultimap.create();
     for (PersonalTable table : schema.tables) {
-      for (Link.Direct link : table.directLinks()) {
+      for (Link.Subject link : table.subjectLinks()) {
         ValueType type = link.type();
-        if (type.isText() && !type.caseBlind()) {
+        if (!link.owns() || (type.isText() && !type.caseBlind())) {
           continue;
         }
         // An integer or a UUID prints in one way only, so most ids need no look at the table.
@@ -39,9 +40,9 @@ public final class Spellings {
             FIND.formatted(
                 link.subject("t"),
                 table.name,
-                printsOneWay ? Targets.id(type) + "::text <> w.subject" : "true",
-                OwnedRows.sameValue(link, "t"),
-                new Claims().current(link, "t")),
+                printsOneWay ? type.idOf("w") + "::text <> w.subject" : "true",
+                link.matches("t", "w"),
+                "cenotaph_private.erased(ARRAY[" + Owners.named(link, "t") + "]) = '{}'"),
             row -> found.put(row.getInt(1), Ids.escape(row.getString(2))));
       }
     }
@@ -49,7 +50,7 @@ public final class Spellings {
   }
 
   /** Throws if the column's new type spells a fenced subject's id as one with another fence. */
-  public static void requireStillFenced(Sql sql, Link.Direct link) throws SQLException {
+  public static void requireStillFenced(Sql sql, Link.Subject link) throws SQLException {
     String type = link.type().name();
     String readable =
         switch (type) {

@@ -1,30 +1,42 @@
 package dev.cenotaph.postgres.sweep;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.postgres.agent.Database;
-import dev.cenotaph.postgres.agent.ErasureRecord;
-import dev.cenotaph.postgres.catalog.ReservedIds;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.UndatedRows;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A sweep's two transactions: the join keys first, and then a batch of rows. One thread only. */
+/** Runs each batch of a sweep in a transaction, with the checks around it. One thread only. */
 public final class Sweeps {
+  /** Which of a subject's rows a batch deals with. */
+  public enum Reach {
+    ALL,
+    /** Those that apps see. They are credited to the sweep that takes the rest. */
+    SHARED
+  }
+
+  /** Opens a transaction that has locked the tables. */
+  public interface Transactions {
+    Map<Target, Long> run(Sql.Work<Map<Target, Long>> work) throws IOException;
+  }
+
   /**
    * Rows inserted so far into tables that no sweep reaches. It is empty if no sweep can add any.
    */
   private static final String INSERTED_ELSEWHERE =
       """
       SELECT format('%I.%I', schemaname, relname), n_tup_ins FROM pg_catalog.pg_stat_xact_user_tables
-      WHERE (SELECT cenotaph_private.sweep_runs_triggers())
-        AND n_tup_ins > 0 AND schemaname <> 'cenotaph' AND relid NOT IN (SELECT relation FROM cenotaph.member)
+      WHERE (SELECT cenotaph_private.sweep_runs_triggers()) AND n_tup_ins > 0 AND schemaname <> 'cenotaph'
+        AND relid NOT IN (SELECT relation FROM cenotaph.member)
         AND coalesce(pg_partition_root(relid), relid)::text NOT IN (TABLE cenotaph.accepted)""";
 
   private static final String AWAITS_REOPENING =
@@ -32,22 +44,18 @@ public final class Sweeps {
       SELECT FROM w WHERE through < 9223372036854775807 AND EXISTS (SELECT FROM cenotaph.dating)
         AND NOT EXISTS (SELECT FROM cenotaph.fence f WHERE f.subject = w.subject AND generation > through)""";
 
-  private final Database.Link link;
-  private final ErasureRecord record;
-  private final Sweeper.Reach reach;
+  private final Transactions transactions;
+  private final Reach reach;
 
-  /**
-   * Those whose last batch was full. Recording all their keys again for each would be quadratic.
-   */
-  private final KeyCursors underWay = new KeyCursors();
+  /** Those whose last batch was full. */
+  private final Set<Target> underWay = new HashSet<>();
 
-  /** It serves the batches that have no keys to record. One that finds it outdated rolls back. */
+  /** It serves the later batches of a large sweep. One that finds it outdated rolls back. */
   private @Nullable Schema lastRead;
 
-  public Sweeps(Database.Link link, ErasureRecord record, Sweeper.Reach reach) {
+  public Sweeps(Transactions transactions, Reach reach) {
+    this.transactions = transactions;
     this.reach = reach;
-    this.link = link;
-    this.record = record;
   }
 
   public long[] sweep(List<Target> asked, int limit) throws IOException {
@@ -58,16 +66,11 @@ public final class Sweeps {
           target,
           (a, b) -> a.throughGeneration() > b.throughGeneration() ? a : b);
     }
-    Targets targets = Targets.of(List.copyOf(widest.values()));
-    KeyCursors cursors = underWay.take(targets.list());
-    Targets fresh = Targets.of(targets.list().stream().filter(each -> !cursors.has(each)).toList());
-    Map<Target, Long> changed = batch(targets, fresh, limit, cursors);
-    changed.forEach(
-        (target, rows) -> {
-          if (rows >= limit) {
-            underWay.keep(target, cursors);
-          }
-        });
+    List<Target> targets = List.copyOf(widest.values());
+    boolean resumed = underWay.containsAll(targets);
+    targets.forEach(underWay::remove);
+    Map<Target, Long> changed = batch(Targets.of(targets), limit, resumed);
+    underWay.addAll(Maps.filterValues(changed, rows -> rows >= limit).keySet());
     long[] counts = new long[asked.size()];
     for (int i = 0; i < counts.length; i++) {
       Long rows = changed.remove(widest.get(asked.get(i).subject()));
@@ -76,37 +79,23 @@ public final class Sweeps {
     return counts;
   }
 
-  /**
-   * Sweeps the rows at the targets' places, which an index may not lead to, and drops the hints.
-   */
-  public long sweepPlaces(Targets targets) throws IOException {
-    Map<Target, Long> changed = batch(targets, targets, Integer.MAX_VALUE, null);
-    link.acrossTables(
-        sql -> {
-          JoinKeys.dropHints(sql, targets.subjects());
-          return true;
-        });
-    return changed.values().stream().mapToLong(Long::longValue).sum();
+  /** Sweeps the rows at each target's places, which an index may not lead to. */
+  public long sweepPlaces(Map<Target, Set<String>> places) throws IOException {
+    return batch(Targets.at(places), Integer.MAX_VALUE, false).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
-  /** With no cursors, it looks at the targets' places. */
-  private Map<Target, Long> batch(
-      Targets targets, Targets unrecorded, int limit, @Nullable KeyCursors cursors)
-      throws IOException {
-    boolean byPlace = cursors == null;
-    if (lastRead == null || !unrecorded.list().isEmpty()) {
-      lastRead = link.acrossTables(sql -> recordKeys(sql, targets, unrecorded, cursors));
-    }
-    Schema schema = lastRead;
-    return link.acrossTables(
+  private Map<Target, Long> batch(Targets targets, int limit, boolean resumed) throws IOException {
+    return transactions.run(
         sql -> {
           requireDated(sql, targets);
-          ReservedIds.requireUnambiguous(sql, schema, targets.subjects());
+          Schema schema = resumed && lastRead != null ? lastRead : Schema.read(sql);
+          lastRead = schema;
           Map<String, Long> before = insertedElsewhere(sql);
-          Sweeper sweeper = new Sweeper(sql, schema, targets, limit, cursors);
-          sql.followIndexes();
-          Map<Target, Long> changed = sweeper.sweep(reach);
-          if (!byPlace && reach == Sweeper.Reach.ALL) {
+          Sweeper sweeper = new Sweeper(sql, schema, targets, limit);
+          Map<Target, Long> changed = sweeper.sweep(reach, resumed);
+          if (!targets.byPlace() && reach == Reach.ALL) {
             sweeper.requireUnblocked();
           }
           // A trigger may have changed other rows, and kept those that were to go.
@@ -117,31 +106,6 @@ public final class Sweeps {
           }
           return changed;
         });
-  }
-
-  private Schema recordKeys(Sql sql, Targets targets, Targets fresh, @Nullable KeyCursors cursors)
-      throws SQLException, IOException {
-    requireDated(sql, targets);
-    Schema read = Schema.read(sql);
-    Targets unrecorded = fresh;
-    if (lastRead != null && lastRead.differsFrom(read)) {
-      // A new join has keys that the sweeps under way have not recorded.
-      unrecorded = targets;
-      underWay.clear();
-      if (cursors != null) {
-        cursors.clear();
-      }
-    }
-    sql.followIndexes();
-    JoinKeys.recoverHints(sql, read, unrecorded);
-    FormerKeys.dropUnused(sql, read, unrecorded);
-    if (reach == Sweeper.Reach.ALL) {
-      // A subscriber takes the note for a sign that it need apply no more updates to kept rows.
-      ErasureRecord.noteErasures(sql, read, unrecorded);
-    }
-    JoinKeys.record(sql, read, unrecorded, cursors == null);
-    record.add(sql, read);
-    return read;
   }
 
   private static void requireDated(Sql sql, Targets targets) throws SQLException, IOException {

@@ -3,11 +3,13 @@ package dev.cenotaph.postgres.sweep;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.StoredIds;
-import dev.cenotaph.postgres.model.ValueType;
+import dev.cenotaph.postgres.model.Quote;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -19,14 +21,24 @@ import org.jspecify.annotations.Nullable;
  * The subjects of a query, as its relation {@code w}. Each has its place in the list as {@code n},
  * and its id as every type of subject column would read it, so that an index can find its rows.
  *
- * @param from where to look: a list of places, or the hash of the first join key
+ * <p>{@code owners} has an owner for each of its generations up to {@code through}. {@code
+ * reopened} is its live owner, or empty if it has no fence or is erased, and {@code erased} has the
+ * others. Both are read in the snapshot that finds the rows, so a late sweep spares new rows.
+ *
+ * @param places where to look, if no index is to be trusted
  */
-public record Targets(List<Target> list, ToLongFunction<Target> room, Function<Target, String> from) {
+public record Targets(
+    List<Target> list, ToLongFunction<Target> room, Map<Target, Set<String>> places) {
   private static final String RELATION =
       """
-      WITH w AS MATERIALIZED (SELECT * FROM unnest(?::integer[], ?::text[], ?::bigint[], ?::bigint[],
-        ?::text[], ?::text[]::bigint[], ?::text[]::numeric[], ?::text[]::uuid[])
-        w (n, subject, through, room, "from", as_bigint, as_numeric, as_uuid))
+      WITH w AS MATERIALIZED (SELECT given.*, owners, reopened, array_remove(owners, reopened) AS erased
+        FROM unnest(?::integer[], ?::text[], ?::bigint[], ?::bigint[],
+          ?::text[], ?::text[]::bigint[], ?::text[]::numeric[], ?::text[]::uuid[])
+          given (n, subject, through, room, places, as_bigint, as_numeric, as_uuid),
+        LATERAL (SELECT (SELECT f.generation FROM cenotaph.fence f WHERE f.subject = given.subject COLLATE "C") OFFSET 0) f (newest),
+        LATERAL (SELECT ARRAY(SELECT generation || ':' || given.subject FROM generate_series(
+            1, CASE WHEN through > 65536 THEN least(through, coalesce(newest, 1)) ELSE through END, 2) generation),
+          CASE WHEN newest % 2 = 1 THEN newest || ':' || given.subject ELSE '' END OFFSET 0) o (owners, reopened))
       """;
 
   public static final Pattern NUMBER = Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,3})?");
@@ -36,19 +48,24 @@ public record Targets(List<Target> list, ToLongFunction<Target> room, Function<T
       Pattern.compile("(?i)([0-9a-f]{4}-?){7}[0-9a-f]{4}|\\{([0-9a-f]{4}-?){7}[0-9a-f]{4}}");
 
   public static Targets of(List<Target> list) {
-    return new Targets(list, target -> Long.MAX_VALUE, target -> "{}");
+    return new Targets(list, target -> Long.MAX_VALUE, Map.of());
+  }
+
+  static Targets at(Map<Target, Set<String>> places) {
+    return new Targets(List.copyOf(places.keySet()), target -> Long.MAX_VALUE, places);
+  }
+
+  /** Some of these, each with room for so many rows. */
+  Targets with(List<Target> some, ToLongFunction<Target> most) {
+    return new Targets(some, most, places);
+  }
+
+  boolean byPlace() {
+    return !places.isEmpty();
   }
 
   public static Targets allOf(String subject) {
     return of(List.of(new Target(subject, Long.MAX_VALUE)));
-  }
-
-  /** The id in {@code w} as a value of this type, which is null if it is no such value. */
-  public static String id(ValueType type) {
-    return switch (type.name()) {
-      case "bigint", "numeric", "uuid" -> "w.as_" + type.name();
-      default -> "w.subject";
-    };
   }
 
   /** Runs a query that follows the WITH clause of {@code w}. */
@@ -90,7 +107,7 @@ public record Targets(List<Target> list, ToLongFunction<Target> room, Function<T
       StoredIds.of(sql).stored(subjects()),
       list.stream().mapToLong(Target::throughGeneration).toArray(),
       list.stream().mapToLong(room).toArray(),
-      texts(from),
+      texts(target -> "{" + Quote.list(places.getOrDefault(target, Set.of()), place -> '"' + place + '"') + "}"),
       texts(target -> asInteger(target.subject())),
       texts(target -> NUMBER.matcher(target.subject()).matches() ? target.subject() : null),
       texts(target -> UUID.matcher(target.subject()).matches() ? target.subject() : null)

@@ -1,32 +1,23 @@
 package dev.cenotaph.postgres.sweep;
 
-import dev.cenotaph.postgres.catalog.ReservedIds;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 
-/**
- * The tables with rows that no plain request would erase: their subject is no valid id, or their
- * join leads to no row, as with the address that a customer has moved from.
- */
+/** The tables with rows that no plain request would erase, because their subject is no valid id. */
 public final class Unnameable {
   public static final String INVALID_ID =
       "has rows whose subject is no valid id (1 to 128 printable ASCII characters, with no space),"
-          + " so a request must name it as \"invalid:\" and its URL encoding, within that length; correct those ids";
+          + " so a request must name it as \"invalid:\" and its URL encoding; correct those ids";
 
-  public static final String OWNERLESS =
-      "has rows that join no owner's row, so no request can erase them; delete them or give them"
-          + " an owner, or if they are no subject's, name the table in \"accept\" and attach again";
-
-  private Map<String, String> lastPass = Map.of();
-  private Map<String, String> thisPass = new TreeMap<>();
+  private Set<String> lastPass = Set.of();
+  private Set<String> thisPass = new TreeSet<>();
 
   /** Each such table and its problem. It may read all of every table. */
   public static Map<String, String> search(Sql sql, Schema schema) throws SQLException {
@@ -34,56 +25,28 @@ public final class Unnameable {
     for (PersonalTable table : schema.tables) {
       String invalid =
           Quote.any(
-              table.directLinks().stream().filter(link -> link.type().isText()).toList(),
+              table.subjectLinks().stream().filter(link -> link.type().isText()).toList(),
               link -> link.subject("t") + " !~ '^[!-~]{1,128}$'");
-      if (ReservedIds.anyIn(sql, table)) {
-        found.put(table.name, ReservedIds.PROBLEM);
-      } else if (sql.holds(
-          "SELECT EXISTS (SELECT FROM %s t WHERE %s)".formatted(table.name, invalid))) {
+      if (sql.holds("SELECT EXISTS (SELECT FROM %s t WHERE %s)".formatted(table.name, invalid))) {
         found.put(table.name, INVALID_ID);
-      } else if (hasOwnerless(sql, schema, table, table.name)) {
-        found.put(table.name, OWNERLESS);
       }
     }
     return found;
   }
 
-  /** Whether these rows of the table include one whose key joins nothing. */
-  public static boolean hasOwnerless(
-      Sql sql, Schema schema, PersonalTable table, String rows, Object... values)
-      throws SQLException {
-    List<Link.Via> loose =
-        table.viaLinks().stream().filter(link -> !schema.enforced(link)).toList();
-    if (loose.isEmpty() || sql.holds("SELECT ? IN (TABLE cenotaph.accepted)", table.name)) {
-      return false;
-    }
-    Claims claims = new Claims();
-    return sql.holds(
-        "SELECT count(*) > 0 FROM %s t WHERE %s AND %s"
-                .formatted(
-                    rows,
-                    Quote.any(loose, link -> link.present("t")),
-                    Quote.join(table.links, " AND ", link -> claims.leadsNowhere(link, "t")))
-            + (table.anonymizes()
-                ? " AND NOT EXISTS (SELECT FROM cenotaph.key k WHERE k.hash = %s)"
-                    .formatted(KeyedHash.of(table.anonymizedKey("t")))
-                : ""),
-        values);
-  }
-
-  public synchronized void foundIn(String table, String problem) {
-    thisPass.putIfAbsent(table, problem);
+  public synchronized void foundIn(String table) {
+    thisPass.add(table);
   }
 
   public synchronized void passEnded() {
     lastPass = thisPass;
-    thisPass = new TreeMap<>();
+    thisPass = new TreeSet<>();
   }
 
-  /** Each table and its problem, as far as the patrol has seen. */
-  public synchronized Map<String, String> tables() {
-    Map<String, String> all = new TreeMap<>(thisPass);
-    all.putAll(lastPass);
+  /** As far as the patrol has seen. */
+  public synchronized Set<String> tables() {
+    Set<String> all = new TreeSet<>(thisPass);
+    all.addAll(lastPass);
     return all;
   }
 }

@@ -1,16 +1,16 @@
 -- A text that changes whenever anything does that faults.sql, leaks.sql, unclassified.sql or a repair reads.
 -- A catalogue row gets a new xmin when it is changed. VACUUM and ANALYZE write in place, and leave it.
 SELECT concat_ws(' ', count(*), sum(hashtextextended(xmin::text, 0)), current_setting('fsync'),
-  EXISTS (SELECT FROM pg_largeobject_metadata), (SELECT count(*) FROM cenotaph.unvouched WHERE NOT searched),
+  EXISTS (SELECT FROM pg_largeobject_metadata),
   (SELECT sum(hashtextextended(concat_ws(' ', oid, rolname, rolsuper, rolbypassrls, rolinherit), 0)) FROM pg_roles))
 FROM (
   -- Apps may make temporary tables all the time.
   SELECT xmin FROM pg_class WHERE relpersistence <> 't'
   UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND (attacl IS NOT NULL
-    OR attname IN ('cenotaph_generation', 'cenotaph_since') OR attrelid IN (SELECT relation::oid FROM cenotaph.attached))
+    OR attname IN ('cenotaph_generation', 'cenotaph_owner') OR attrelid IN (SELECT relation::oid FROM cenotaph.attached))
   UNION ALL SELECT xmin FROM pg_namespace
   UNION ALL SELECT xmin FROM pg_inherits
-  UNION ALL SELECT xmin FROM pg_enum
+  UNION ALL SELECT xmin FROM pg_constraint WHERE conname ~ '^cenotaph_'
   UNION ALL SELECT xmin FROM pg_policy
   UNION ALL SELECT xmin FROM pg_trigger
   UNION ALL SELECT xmin FROM pg_event_trigger
@@ -21,7 +21,6 @@ FROM (
   UNION ALL SELECT xmin FROM pg_publication_rel
   UNION ALL SELECT xmin FROM pg_publication_namespace
   UNION ALL SELECT xmin FROM pg_subscription_rel
-  UNION ALL SELECT xmin FROM cenotaph.undated_link WHERE EXISTS (SELECT FROM pg_subscription_rel)
   UNION ALL SELECT xmin FROM cenotaph.attached
   UNION ALL SELECT xmin FROM cenotaph.impersonal
   UNION ALL SELECT xmin FROM cenotaph.accepted) every_row

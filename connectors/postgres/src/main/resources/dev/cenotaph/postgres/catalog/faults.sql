@@ -1,7 +1,7 @@
 -- What breaks the fence. Each row is an object, what is wrong with it and how to mend it, and
 -- whether rows of confirmed erasures may have come back that way.
 WITH RECURSIVE member AS (
-  SELECT m.root, a.columns, a.triggers, a.policy_judges_writes, a.policy_script ~ 'cenotaph_twin' AS twinned,
+  SELECT m.root, a.columns, a.triggers, a.checks,
     c.oid, relkind, relispartition, relrowsecurity, relforcerowsecurity
   FROM cenotaph.member m JOIN cenotaph.attached a USING (id) JOIN pg_class c ON c.oid = m.relation),
 listed AS (
@@ -45,13 +45,20 @@ UNION ALL
 SELECT oid::regclass::text, format('has lost its column %I; correct the file if it was renamed, and attach again', needed), true
 FROM member m, unnest(columns) needed
 WHERE NOT relispartition AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = m.oid AND attname = needed
-  AND (attnotnull OR attname !~ '^cenotaph_(generation|since)'))
+  AND (attnotnull OR attname !~ '^cenotaph_generation'))
 UNION ALL
-SELECT DISTINCT a.relation::text, 'has gained a foreign key that sets its join column to null, which leaves '
-  'rows with no owner; attach again', true
-FROM cenotaph.attached a JOIN member m ON m.root = a.relation JOIN nulled_column n ON n.relation = m.oid,
-  jsonb_array_elements(a.rule #> '{listed,via}') via
-WHERE via -> 'on' -> n.name IS NOT NULL AND NOT a.rule -> 'nulled' @> jsonb_build_array(via -> 'on')
+SELECT oid::regclass::text, format('has lost the constraint %I, which shows that every row can be erased; attach again', needed), true
+FROM member m, unnest(checks) needed
+WHERE NOT relispartition AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = m.oid AND conname = needed AND convalidated)
+UNION ALL
+-- Without this index, a change of owner does not wait for the writer of a new child.
+SELECT DISTINCT m.oid::regclass::text, 'has lost the unique index on its key and its owners; attach again', false
+FROM cenotaph.attached child, jsonb_array_elements(child.rule -> 'links') link, cenotaph.attached parent
+JOIN member m ON m.root = parent.relation AND relkind = 'r'
+WHERE link ->> 'kind' = 'PARENT' AND link #>> '{via,table}' = parent.rule #>> '{listed,name}' AND EXISTS (
+  SELECT FROM jsonb_array_elements(parent.rule -> 'links') own WHERE own -> 'owns' = 'true' AND NOT EXISTS (
+    SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey::int2[])
+    WHERE indrelid = m.oid AND indisunique AND indisvalid AND indpred IS NULL AND attname = own ->> 'stamp'))
 UNION ALL
 -- Policies, triggers and views follow a renamed column, while sweeps go by its name.
 SELECT DISTINCT relation::text, format('is fenced by a column that was renamed to %I; '
@@ -64,16 +71,10 @@ FROM member WHERE relkind <> 'f' AND NOT (relrowsecurity AND relforcerowsecurity
 UNION ALL
 SELECT oid::regclass::text, format('has lost the policy %s, or it was altered; attach again', needed), true
 FROM member, unnest('{cenotaph_fence, cenotaph_twin}'::name[]) needed
-WHERE relkind <> 'f' AND (twinned OR needed = 'cenotaph_fence') AND NOT EXISTS (
+WHERE relkind <> 'f' AND NOT EXISTS (
   SELECT FROM pg_policy p WHERE polrelid = member.oid AND polname = needed
     AND NOT polpermissive AND polcmd = '*' AND polroles = '{0}'
     AND strpos(polqual::text, ':funcid ' || 'cenotaph_private.validating'::regproc::oid || ' ') > 0)
-UNION ALL
-SELECT oid::regclass::text, 'has lost the policy cenotaph_insert, or it was altered; attach again', true
-FROM member m WHERE relkind <> 'f' AND policy_judges_writes AND NOT EXISTS (
-  SELECT FROM pg_policy p WHERE polrelid = m.oid AND polname = 'cenotaph_insert'
-    AND NOT polpermissive AND polcmd = 'a' AND polroles = '{0}'
-    AND strpos(polwithcheck::text, ':funcid ' || 'cenotaph_private.admit'::regproc::oid || ' ') > 0)
 UNION ALL
 SELECT oid::regclass::text, format('has the trigger %s missing or not always enabled; attach again', needed), true
 FROM member m, unnest(triggers) needed WHERE NOT EXISTS (
@@ -83,7 +84,6 @@ UNION ALL
 SELECT tgrelid::regclass::text, format('has the trigger %I, which can change a row after it is judged; '
   'give it a name that sorts before zzz_cenotaph', tgname), true
 FROM pg_trigger WHERE tgtype & 3 = 3 AND tgtype & 20 <> 0 AND tgenabled <> 'D' AND tgname > 'zzz_cenotaph'
-  AND tgname NOT IN ('zzz_cenotaph_key', 'zzz_cenotaph_rekey')
   AND tgrelid IN (SELECT oid FROM member)
 UNION ALL
 SELECT DISTINCT oid::regclass::text, format('lets others write to %s as %I, who bypasses row-level '
@@ -99,6 +99,11 @@ SELECT 'cenotaph', 'has a disabled event trigger, which must fence new partition
   'have an administrator run SELECT cenotaph.watch_ddl()', false
 WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtname IN ('cenotaph', 'cenotaph_start', 'cenotaph_drop')
   AND evtenabled NOT IN ('A', 'O'))
+UNION ALL
+SELECT 'cenotaph', 'has no event trigger, so nothing stops a DROP TABLE from losing kept rows; '
+  'have an administrator run SELECT cenotaph.watch_ddl()', false
+WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph_drop')
+  AND EXISTS (SELECT FROM cenotaph.attached WHERE rule #> '{listed,keep}' <> 'null')
 UNION ALL
 SELECT DISTINCT relation::text, 'shows erased rows, because its owner bypasses row-level security; '
   'attach again, set security_invoker on it, or change its owner', false

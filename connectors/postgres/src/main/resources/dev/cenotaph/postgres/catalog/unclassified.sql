@@ -8,7 +8,7 @@ offshoot AS NOT MATERIALIZED (
   UNION ALL
   SELECT attrelid FROM pg_attribute WHERE attname = 'cenotaph_generation'
   UNION ALL
-  SELECT attrelid FROM pg_attribute WHERE attname = 'cenotaph_since'),
+  SELECT attrelid FROM pg_attribute WHERE attname = 'cenotaph_owner'),
 classified (oid) AS (
   SELECT unnest(?::bigint[])::oid
   UNION

@@ -9,15 +9,18 @@ BEGIN
   EXECUTE format('SELECT cenotaph_rules.%I($1)', 'hides_kept_' || attached) INTO hides USING relation;
   RETURN hides;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
-  -- A broken fence must not stop the restore that mends it.
-  RETURN false;
+  -- The fence is broken, as by a renamed column, so any row may be a kept one. A restore runs as a role that is exempt.
+  EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s) AND EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)', relation)
+    INTO hides;
+  RETURN hides;
 END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph_private.refuse_losing_kept(relation text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE 'cenotaph: % has erased subjects'' rows that must be kept, and that this role cannot see or copy', relation
     USING ERRCODE = 'dependent_objects_still_exist', HINT = 'DELETE spares them. The agent''s role can remove them, '
-      'or copy them with all their columns into a table that it then attaches as a partition.';
+      'or copy them with all their columns into a table that it then attaches as a partition. '
+      'While the fence is broken, every row counts as kept, so attach again first.';
 END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph_private.spare_kept() RETURNS trigger LANGUAGE plpgsql
@@ -31,14 +34,17 @@ END $$;
 
 -- An event trigger can read a table only before the drop, and is told which it was only afterwards. So this
 -- notes those that the statements may mean. A detached partition still has the trigger that names its rule.
-CREATE OR REPLACE FUNCTION cenotaph_private.note_kept(statements text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION cenotaph_private.note_kept(tag text, statements text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM set_config('cenotaph.keeping', ARRAY(
     WITH RECURSIVE named (relation) AS (
-      SELECT c.oid FROM cenotaph_private.names_after('drop\s+table', statements) n JOIN pg_class c ON relname = n.name::name
-      WHERE NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles
-          WHERE rolname = coalesce(nullif(current_setting('role'), 'none')::name, session_user))
-        AND pg_has_role(session_user, relowner, 'MEMBER')
+      SELECT c.oid FROM pg_class c JOIN pg_namespace s ON s.oid = relnamespace
+      WHERE NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = cenotaph_private.caller())
+        AND relkind IN ('r', 'p') AND CASE tag
+          WHEN 'DROP TABLE' THEN relname IN (SELECT n.name::name FROM cenotaph_private.names_after('drop\s+table', statements) n)
+            AND (pg_has_role(session_user, relowner, 'MEMBER') OR pg_has_role(session_user, nspowner, 'MEMBER'))
+          WHEN 'DROP SCHEMA' THEN nspname IN (SELECT n.name::name FROM cenotaph_private.names_after('drop\s+schema', statements) n)
+          ELSE true END
       UNION SELECT inhrelid FROM named JOIN pg_inherits ON inhparent = relation)
     SELECT relation FROM (SELECT relation, split_part(encode(tgargs, 'escape'), E'\\', 1) AS id
       FROM named JOIN pg_trigger ON tgrelid = relation AND tgname = 'aaa_cen_kept' OFFSET 0) guarded

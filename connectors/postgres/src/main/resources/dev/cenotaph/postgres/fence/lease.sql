@@ -97,17 +97,12 @@ BEGIN
   RAISE 'an earlier agent still has a transaction open';
 END $$;
 
--- While these tables are small, the planner would read all of one for each row that is checked.
+-- While the fences are few, the planner would read them all for each row that is checked.
 -- These rows make it use the index. They change nothing, and a real fence takes the place of its own.
 CREATE OR REPLACE FUNCTION cenotaph.pad() RETURNS void LANGUAGE sql AS $$
   INSERT INTO cenotaph_private.fence SELECT 'padding ' || n, 1, -n FROM generate_series(0, 1999) n
   ON CONFLICT DO NOTHING;
-  INSERT INTO cenotaph.key SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', 0
-  FROM generate_series(0, 1999) n ON CONFLICT DO NOTHING;
-  INSERT INTO cenotaph.former (hash, subject, generation, kind, key, check_at)
-  SELECT sha256(int4send(n)), 'padding ' || n, 1, 'padding', '{}', 'infinity'
-  FROM generate_series(0, 1999) n ON CONFLICT DO NOTHING;
-  ANALYZE (SKIP_LOCKED) cenotaph_private.fence, cenotaph.key, cenotaph.former
+  ANALYZE (SKIP_LOCKED) cenotaph_private.fence
 $$;
 
 -- Lists a backup on certificates.

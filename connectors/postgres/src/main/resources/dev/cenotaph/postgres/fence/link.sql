@@ -104,7 +104,7 @@ END $$;
 -- Answers by the newest fences, whatever the caller's snapshot.
 CREATE OR REPLACE FUNCTION cenotaph_private.newest(question text, about jsonb) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-  IF cenotaph.sees_all() THEN
+  IF cenotaph.sees_all() OR cenotaph_private.attaching() THEN
     RETURN cenotaph_private.answer(question, about);
   END IF;
   RETURN cenotaph_private.ask_anew(question, about);
@@ -207,20 +207,23 @@ BEGIN
   END IF;
 END $$;
 
--- Puts a refusal on record, or fails with CE003.
-CREATE OR REPLACE FUNCTION cenotaph_private.audit(subject text, reason text, expected bigint, observed bigint)
+-- Puts a refusal on record, or fails with CE003. The agent takes them in order, so of several only the last is awaited.
+CREATE OR REPLACE FUNCTION cenotaph_private.audit(
+  subject text, reason text, expected bigint, observed bigint, awaited boolean DEFAULT true)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   event text;
 BEGIN
-  IF current_setting('transaction_isolation') <> 'read committed' AND NOT EXISTS (TABLE cenotaph_link.login) THEN
+  IF cenotaph_private.attaching() THEN
+    RETURN;
+  ELSIF current_setting('transaction_isolation') <> 'read committed' AND NOT EXISTS (TABLE cenotaph_link.login) THEN
     RAISE 'cenotaph: the database was fenced or restored after this transaction began'
       USING ERRCODE = 'serialization_failure';
   END IF;
   BEGIN
     event := cenotaph_link.ask(format('SELECT cenotaph.record(%L, %L, %s, %s)',
       left(subject, 129), reason, expected, greatest(observed, 0)));
-    IF NOT cenotaph_link.ask(format('SELECT cenotaph.taken(%s)', event))::boolean THEN
+    IF awaited AND NOT cenotaph_link.ask(format('SELECT cenotaph.taken(%s)', event))::boolean THEN
       RAISE 'the agent is down or behind';
     END IF;
   EXCEPTION WHEN OTHERS THEN
@@ -232,17 +235,20 @@ BEGIN
   END;
 END $$;
 
--- The same for a write that cannot be judged. The claim is null if nothing says whose row it is for.
-CREATE OR REPLACE FUNCTION cenotaph_private.audit_unverified(claim jsonb) RETURNS void LANGUAGE plpgsql AS $$
+-- The same for a write that cannot be judged. The owner is null if nothing says whose row it is for.
+CREATE OR REPLACE FUNCTION cenotaph_private.audit_unverified(owner text, awaited boolean DEFAULT true) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  subject text := nullif(cenotaph_private.subject_of(nullif(owner, '?')), '');
 BEGIN
-  PERFORM cenotaph_private.audit(coalesce(claim ->> 'subject', '(unknown)'), 'unverified',
-    coalesce(cenotaph_private.answer('generation', jsonb_build_array(claim ->> 'subject'))::bigint, 1),
-    (claim -> 'generation')::bigint);
+  PERFORM cenotaph_private.audit(coalesce(subject, '(unknown)'), 'unverified',
+    coalesce(cenotaph_private.answer('generation', jsonb_build_array(subject))::bigint, 1),
+    cenotaph_private.generation_of(owner), awaited);
 END $$;
 
 -- With no lease, a policy fails at the first row that a statement reads, which need not be one that
 -- it would change. So an update or delete is shown none of its table's rows, and fails at its end,
--- in the name of the one subject whose rows it reached. This notes which statement that is, by its
+-- in the name of each subject whose rows it reached. This notes which statement that is, by its
 -- callers. An insert that may turn into an update is judged by its row.
 -- It runs as the writer, and names the schema of all that it uses.
 CREATE OR REPLACE FUNCTION cenotaph_private.begin_write() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -259,34 +265,39 @@ BEGIN
       AND pg_catalog.concat(pg_catalog.current_setting('cenotaph.withheld', true)) OPERATOR(pg_catalog.=) '' THEN
     GET DIAGNOSTICS context = PG_CONTEXT;
     PERFORM pg_catalog.set_config('cenotaph.withheld', pg_catalog.jsonb_build_object(
-      'table', TG_ARGV[0], 'callers', pg_catalog.regexp_replace(context, '^.*', '', 'n'))::pg_catalog.text, true);
+      'table', TG_ARGV[0], 'owners', '{}'::pg_catalog.jsonb,
+      'callers', pg_catalog.regexp_replace(context, '^.*', '', 'n'))::pg_catalog.text, true);
   END IF;
   RETURN NULL;
 END $$;
 
--- Hides a row from such a statement. Any other reader would take that for the truth, so it fails.
-CREATE OR REPLACE FUNCTION cenotaph_private.withhold(attached integer, claim jsonb) RETURNS boolean
+-- Hides a row from such a statement. Any other reader would take that for the truth, so it fails. So does a
+-- statement that reaches over 32 subjects, since it is likely to be scanning the table.
+CREATE OR REPLACE FUNCTION cenotaph_private.withhold(attached integer, owners text[]) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   note jsonb := current_setting('cenotaph.withheld');
+  met jsonb := (note -> 'owners') || (SELECT coalesce(jsonb_object_agg(owner, true), '{"?": true}') FROM unnest(owners) owner);
   context text;
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
-  IF claim IS NULL OR note #> '{claim,subject}' <> claim -> 'subject' OR note ->> 'table' <> attached::text
+  IF (SELECT count(*) FROM jsonb_object_keys(met)) > 32 OR note ->> 'table' <> attached::text
       OR note ->> 'callers' <> regexp_replace(context, '^.*', '', 'n') THEN
     PERFORM cenotaph_private.cannot_judge();
   END IF;
-  PERFORM set_config('cenotaph.withheld', (note || jsonb_build_object('claim', claim))::text, true);
+  PERFORM set_config('cenotaph.withheld', (note || jsonb_build_object('owners', met))::text, true);
   RETURN false;
 END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph_private.end_write() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  claim jsonb := nullif(current_setting('cenotaph.withheld'), '')::jsonb -> 'claim';
+  met text[] := ARRAY(SELECT jsonb_object_keys(nullif(current_setting('cenotaph.withheld'), '')::jsonb -> 'owners'));
 BEGIN
-  IF claim IS NOT NULL THEN
-    PERFORM cenotaph_private.audit_unverified(claim);
+  FOR n IN 1 .. cardinality(met) LOOP
+    PERFORM cenotaph_private.audit_unverified(met[n], n = cardinality(met));
+  END LOOP;
+  IF met <> '{}' THEN
     PERFORM cenotaph.closed();
   END IF;
   PERFORM set_config('cenotaph.withheld', '', true);

@@ -10,10 +10,7 @@ SELECT * FROM (
     (SELECT count(DISTINCT polname) FROM pg_policy p JOIN pg_depend ON classid = 'pg_policy'::regclass AND objid = p.oid
       WHERE polrelid = c.oid AND NOT polpermissive AND polroles = '{0}' AND refclassid = 'pg_proc'::regclass
         AND (polname, polcmd, refobjid) IN (('cenotaph_fence', '*', 'cenotaph_private.validating'::regproc),
-          ('cenotaph_twin', '*', 'cenotaph_private.validating'::regproc),
-          ('cenotaph_insert', 'a', 'cenotaph_private.admit'::regproc))
-    -- The fence of format 2, which an upgrade checks, has no twin.
-    ) < 1 + (policy_script ~ 'cenotaph_twin')::integer + policy_judges_writes::integer AS lacks_policy,
+          ('cenotaph_twin', '*', 'cenotaph_private.validating'::regproc))) < 2 AS lacks_policy,
     (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ANY (a.triggers) AND tgenabled = 'A')
       < cardinality(a.triggers) AS lacks_trigger
   FROM cenotaph.member m JOIN cenotaph.attached a USING (id) JOIN pg_class c ON c.oid = m.relation
@@ -51,7 +48,7 @@ BEGIN
     AND (xmax = 0 OR NOT cenotaph_private.committed(xmax)));
 END $$;
 
-CREATE OR REPLACE FUNCTION cenotaph_private.require_judge(relation regclass, claim jsonb) RETURNS boolean
+CREATE OR REPLACE FUNCTION cenotaph_private.require_judge(relation regclass, owners text[]) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_setting('cenotaph.changing', true) = 'on'
@@ -65,7 +62,7 @@ BEGIN
     RAISE 'cenotaph: % was fenced or restored after this transaction began', relation
       USING ERRCODE = 'serialization_failure';
   END IF;
-  PERFORM cenotaph_private.audit_unverified(claim);
+  PERFORM cenotaph_private.audit_unverified(owners[1]);
   RETURN cenotaph_private.refuse_unfenced(relation);
 END $$;
 
@@ -181,8 +178,8 @@ BEGIN
   END LOOP;
 END $$;
 
--- Installs part of the log in a fence table that has lost rows, and still has later ones. Rows and keys
--- are dated by the places of those that are left, so they stay. After a recovery has reordered the log,
+-- Installs part of the log in a fence table that has lost rows, and still has later ones. Progress
+-- is saved by the places of those that are left, so they stay. After a recovery has reordered the log,
 -- one of them may have a lost fence's place. That fence takes a free one, and none beyond the log's end.
 CREATE OR REPLACE FUNCTION cenotaph_private.refill(after bigint, subjects text[], generations bigint[])
 RETURNS void LANGUAGE plpgsql AS $$
@@ -218,16 +215,3 @@ BEGIN
   UPDATE cenotaph_private.fence SET position = through
   WHERE position = (SELECT max(position) FROM cenotaph.fence) AND position < through;
 END $$;
-
--- New partitions that the agent has yet to search for rows with no owner. See LeftBehind.java.
-CREATE TABLE IF NOT EXISTS cenotaph.arrived (relation regclass NOT NULL);
-ALTER TABLE cenotaph.arrived REPLICA IDENTITY FULL;
-
-CREATE OR REPLACE FUNCTION cenotaph_private.note_arrival() RETURNS trigger LANGUAGE plpgsql AS $$
-BEGIN
-  INSERT INTO cenotaph.arrived SELECT inhrelid::regclass FROM pg_inherits WHERE inhrelid = NEW.relation
-  EXCEPT SELECT relation FROM cenotaph.judged WHERE relation = NEW.relation;
-  RETURN NULL;
-END $$;
-CREATE OR REPLACE TRIGGER arrival AFTER INSERT ON cenotaph.taken_in FOR EACH ROW EXECUTE FUNCTION cenotaph_private.note_arrival();
-ALTER TABLE cenotaph.taken_in ENABLE ALWAYS TRIGGER arrival;

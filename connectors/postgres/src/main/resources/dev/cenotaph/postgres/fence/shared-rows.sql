@@ -39,10 +39,19 @@ BEGIN
       'cannot clear the row: end the transaction that holds it, resume the store, or mend what "cenotaph postgres doctor" names.';
 END $$;
 
--- The date of a joined row that is written now. It is also the column's default, for the rows that are loaded
--- into a table before it becomes a partition. See StampJudge.java.
-CREATE OR REPLACE FUNCTION cenotaph.stamp() RETURNS bigint LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Whether any of these owners of a shared row is erased, and may have been acknowledged. The other arguments are
+-- what uncleared() and unseen() gave, and whether the row may have been cleared since the snapshot with no new fence.
+CREATE OR REPLACE FUNCTION cenotaph_private.owes(owners text[], uncleared int8multirange, unseen jsonb, touched boolean)
+RETURNS boolean STABLE LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  owner text;
 BEGIN
-  RETURN coalesce(cenotaph_private.newest('position', NULL)::bigint, 0);
+  FOREACH owner IN ARRAY array_remove(owners, '?') LOOP
+    IF cenotaph_private.fenced_since(cenotaph_private.subject_of(owner), unseen) OR EXISTS (
+        SELECT FROM cenotaph_private.fence f WHERE f.subject = cenotaph_private.subject_of(owner) COLLATE "C"
+          AND f.live <> cenotaph_private.generation_of(owner) AND (touched OR f.position <@ uncleared)) THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
 END $$;

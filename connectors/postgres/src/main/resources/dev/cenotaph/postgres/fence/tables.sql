@@ -64,17 +64,14 @@ BEGIN
   PERFORM set_config('cenotaph.changing', coalesce(changing, ''), true);
 END $$;
 
--- The partitions that have been loaded while they were detached, and so had no trigger to judge their rows.
-CREATE TABLE IF NOT EXISTS cenotaph.loaded (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), part regclass NOT NULL);
-
-CREATE OR REPLACE FUNCTION cenotaph_private.note_loaded() RETURNS trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Runs a script, which is a format, for a table and for each child that does not inherit its triggers.
+CREATE OR REPLACE FUNCTION cenotaph_private.for_tree(root regclass, script text) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
 BEGIN
-  IF NOT cenotaph_private.has_judge(TG_RELID) THEN
-    INSERT INTO cenotaph.loaded (part) SELECT TG_RELID::regclass UNION SELECT relid FROM pg_partition_tree(TG_RELID)
-    EXCEPT SELECT part FROM cenotaph.loaded;
-  END IF;
-  RETURN NULL;
+  PERFORM cenotaph_private.change(format(script, c.oid::regclass)) FROM pg_class c WHERE NOT relispartition AND c.oid IN (
+    WITH RECURSIVE tree (relation) AS (
+      SELECT root::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relation)
+    TABLE tree);
 END $$;
 
 -- Gives a table the fence's policies, in place of what is left of them.
@@ -83,16 +80,12 @@ LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
   was pg_class := (SELECT c FROM pg_class c WHERE oid = relation);
   policies name[] := ARRAY(SELECT polname FROM pg_policy WHERE polrelid = relation);
-  script text := format('DROP POLICY IF EXISTS cenotaph_fence ON %1$s; DROP POLICY IF EXISTS cenotaph_insert ON %1$s;'
+  script text := format('DROP POLICY IF EXISTS cenotaph_fence ON %1$s;'
     || 'DROP POLICY IF EXISTS cenotaph_conflict ON %1$s; DROP POLICY IF EXISTS cenotaph_twin ON %1$s;'
     || 'DROP POLICY IF EXISTS cenotaph_shared ON %1$s;'
     || (SELECT policy_script FROM cenotaph.attached WHERE id = secure.attached)
     || '; ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;', relation);
 BEGIN
-  IF was.relispartition THEN
-    script := script || format('CREATE OR REPLACE TRIGGER aaa_cen_loaded BEFORE INSERT ON %1$s
-      EXECUTE FUNCTION cenotaph_private.note_loaded(); ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER aaa_cen_loaded;', relation);
-  END IF;
   -- Whoever was exempt from the table's own policies stays exempt from them.
   IF NOT was.relrowsecurity AND 'cenotaph_anyone' <> ALL (policies) THEN
     script := script || format('DROP POLICY IF EXISTS cenotaph_owner ON %1$s;
@@ -119,11 +112,8 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.take_in(relation regclass, attached integer) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE format('INSERT INTO cenotaph.taken_in (attached, relation, loaded) SELECT $1, $2, $3 FROM ONLY %s LIMIT 1', relation)
-    USING attached, relation, relation IN (SELECT part FROM cenotaph.loaded) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
-      AND NOT EXISTS (SELECT FROM cenotaph.judged j WHERE j.relation = take_in.relation)
-      AND NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND polname = 'cenotaph_fence');
-  DELETE FROM cenotaph.loaded WHERE part = relation OR NOT EXISTS (SELECT FROM pg_class WHERE oid = part);
+  EXECUTE format('INSERT INTO cenotaph.taken_in (attached, relation) SELECT $1, $2 FROM ONLY %s LIMIT 1', relation)
+    USING attached, relation;
   -- A write to a parent is judged by the parent's policy, and lands in a partition.
   PERFORM cenotaph_private.take_in(inhrelid, attached) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
   WHERE inhparent = relation AND relkind <> 'f';
@@ -162,9 +152,8 @@ BEGIN
     END IF;
   END LOOP;
   FOR item IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger
-      WHERE tgfoid IN ('cenotaph_private.note_stated'::regproc, 'cenotaph_private.begin_write'::regproc,
-        'cenotaph_private.end_write'::regproc, to_regproc('cenotaph_private.spare_kept'),
-        to_regproc('cenotaph_private.note_loaded')) AND tgparentid = 0 LOOP
+      WHERE tgparentid = 0 AND tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = 'cenotaph_private'::regnamespace)
+        AND tgname ~ '^(aaa|zzz)_cen' LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', item.tgname, item.relation);
   END LOOP;
   FOR item IN SELECT oid::regclass AS index FROM pg_class
@@ -205,11 +194,10 @@ BEGIN
   FROM pg_catalog.unnest(pg_catalog.current_schemas(false)) name WHERE name OPERATOR(pg_catalog.<>) 'cenotaph';
 END $$;
 
--- Starts a batch of a sweep for these subjects. The team's own triggers get the settings that they expect.
-CREATE OR REPLACE FUNCTION cenotaph_private.begin_sweep(subjects text[]) RETURNS void LANGUAGE plpgsql AS $$
+-- Starts a batch of a sweep. The team's own triggers get the settings that they expect.
+CREATE OR REPLACE FUNCTION cenotaph_private.begin_sweep() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM set_config('cenotaph.sweeping', 'on', true), set_config('row_security', 'on', true),
-    set_config('cenotaph.swept', to_jsonb(subjects)::text, true),
     set_config('cenotaph.ruled', cenotaph_private.has_rules()::text, true);
   PERFORM cenotaph_private.use_teams_path();
 END $$;
@@ -237,11 +225,6 @@ BEGIN
     -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
     EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
     PERFORM cenotaph_private.take_in(member.relation, member.id);
-    BEGIN
-      EXECUTE format('SELECT cenotaph_rules.unmark_refilled_%s($1)', member.id) USING member.relation;
-    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
-      -- A broken fence must not stop the statement. The attach that mends it does this too.
-    END;
     INSERT INTO cenotaph.judged VALUES (member.relation, member.id);
     IF member.fenced THEN
       -- Its policies may be those of an earlier attach.
@@ -250,9 +233,7 @@ BEGIN
       PERFORM cenotaph_private.guard(member.relation, member.id);
     END IF;
   END LOOP;
-  DELETE FROM cenotaph.judged WHERE leaving AND relation NOT IN (SELECT relation FROM cenotaph.member);
-  UPDATE cenotaph.judged SET leaving = false WHERE leaving;
-  PERFORM cenotaph_private.hide_undated();
+  DELETE FROM cenotaph.judged WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
   PERFORM cenotaph_private.hand_over(relation) FROM (
     SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
   -- This trigger costs each update and delete a little, so it is added only where it is needed.

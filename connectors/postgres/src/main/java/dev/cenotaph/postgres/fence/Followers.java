@@ -1,0 +1,173 @@
+package dev.cenotaph.postgres.fence;
+
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Rule;
+import dev.cenotaph.postgres.model.Template;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The triggers that change a row's stamps after it was written, because another row has. */
+final class Followers {
+  static final String SETTLE = "zzz_cen_settle";
+
+  private Followers() {}
+
+  /** The view through which other tables' rules read a table. It follows a renamed table. */
+  static String view(Schema schema, PersonalTable target) {
+    Set<Column> columns = schema.joinedColumns(target);
+    columns.addAll(target.ownerColumns());
+    if (target.anonymizes()) {
+      columns.add(Rule.ANONYMIZED);
+    }
+    return Template.of(
+            """
+            DROP VIEW IF EXISTS ${view};
+            CREATE VIEW ${view} WITH (security_invoker) AS SELECT ${columns} FROM ${table};
+            """)
+        .with("view", target.object("rows"))
+        .with("columns", Quote.list(columns, Column::sql))
+        .with("table", target.name)
+        .sql();
+  }
+
+  /** The functions for the table's joins. */
+  static String functions(PersonalTable table) {
+    return table.joins().isEmpty()
+        ? ""
+        : settle(table)
+            + Quote.join(
+                table.joins(), "", link -> link instanceof Link.Parent ? handOn(link) : claim(link));
+  }
+
+  /** The table's own trigger, by name, which settles its pending rows at the commit. */
+  static Map<String, String> settleTrigger(PersonalTable table) {
+    return table.joins().isEmpty()
+        ? Map.of()
+        : Map.of(
+            SETTLE,
+            Template.of(
+                    """
+                    AFTER INSERT OR UPDATE ON ${member} DEFERRABLE INITIALLY DEFERRED FOR EACH ROW
+                    WHEN (${pending} AND cenotaph_private.unsettle('${setting}')) EXECUTE FUNCTION ${settle}()""")
+                .with("member", Scripts.MEMBER)
+                .with("pending", Quote.any(table.joins(), link -> "'?' = ANY (" + link.stamp().in("NEW") + ")"))
+                .with("setting", settled(table))
+                .with("settle", table.object("settle"))
+                .sql());
+  }
+
+  /** The triggers that a join needs on its target, by name. */
+  static Map<String, String> targetTriggers(Link.Join link) {
+    Set<Column> deciding = link.target().ownerColumns();
+    String run = " EXECUTE FUNCTION " + function(link) + "()";
+    Map<String, String> triggers = new LinkedHashMap<>();
+    if (link instanceof Link.Referrer) {
+      deciding.addAll(link.targetColumns());
+      triggers.put(
+          "zzz_cen_refer_" + link.id(),
+          "AFTER INSERT OR DELETE ON " + Scripts.MEMBER + " FOR EACH ROW" + run);
+    }
+    triggers.put(
+        "zzz_cen_follow_" + link.id(),
+        "AFTER UPDATE ON %s FOR EACH ROW WHEN (NOT %s)%s"
+            .formatted(Scripts.MEMBER, Scripts.same(deciding), run));
+    return triggers;
+  }
+
+  private static String function(Link.Join link) {
+    return "cenotaph_rules.follow_" + link.id();
+  }
+
+  private static String settled(PersonalTable table) {
+    return "cenotaph.settled_" + table.id;
+  }
+
+  private static String handOn(Link.Join link) {
+    return Scripts.template("hand-on", link.table())
+        .with("function", function(link))
+        .with("target_id", link.target().id)
+        .with("old_owners", Owners.of(link.target(), "OLD"))
+        .with("new_owners", Owners.of(link.target(), "NEW"))
+        .with("stamp", link.stamp().sql())
+        .with("under_old_key", link.foundBy("t", "OLD"))
+        .with("under_new_key", link.foundBy("t", "NEW"))
+        .with("unmarked", "NOT " + Scripts.marked(link.table(), "t"))
+        .sql();
+  }
+
+  private static String claim(Link.Join link) {
+    PersonalTable table = link.table();
+    return Scripts.template("claim", table)
+        .with("function", function(link))
+        .with("new_owners", Owners.of(link.target(), "NEW"))
+        .with(
+            "anonymized",
+            table.anonymizes()
+                ? "%s AND %s = '{}'".formatted(Rule.ANONYMIZED.in("t"), Owners.of(table, "t"))
+                : "false")
+        .with("referred", link.foundBy("t", "referrer"))
+        .with("stamp", link.stamp().sql())
+        .with("look_up", Owners.lookUp(link, "t"))
+        .sql();
+  }
+
+  private static String settle(PersonalTable table) {
+    List<PersonalTable> targets =
+        table.joins().stream()
+            .map(Link.Join::target)
+            .filter(target -> !target.joins().isEmpty())
+            .distinct()
+            .toList();
+    return Scripts.template("settle", table)
+        .with("settle", table.object("settle"))
+        .with("settle_rows", table.object("settle_rows"))
+        .with("setting", settled(table))
+        .with(
+            "settle_targets",
+            Quote.join(targets, "\n  ", target -> "PERFORM " + target.object("settle_rows") + "();"))
+        .with("settle_links", Quote.join(table.joins(), "\n  ", Followers::settle))
+        .sql();
+  }
+
+  private static String settle(Link.Join link) {
+    return Scripts.withTable(
+            Template.of(
+                """
+                IF EXISTS (SELECT FROM ${table} t WHERE ${pending}) THEN
+                    voice := cenotaph_private.hush();
+                    UPDATE ${table} t SET ${stamp} = cenotaph_private.settled(
+                      ${look_up}, ${strangers}, '${reuse}', ${subject}, ${id}, ${name}::regclass)
+                    WHERE ${pending};
+                    PERFORM cenotaph_private.speak(voice);
+                  END IF;"""),
+            link.table())
+        .with("pending", Owners.stamped(link, "t", "'?'::text"))
+        .with("stamp", link.stamp().sql())
+        .with("look_up", Owners.lookUp(link, "t"))
+        .with("strangers", !link.owns() || (link instanceof Link.Referrer && link.via().strangers()))
+        .with("reuse", link.owns() ? link.choice().reuse().name().toLowerCase(Locale.ROOT) : "never")
+        .with("subject", subjectInKey(link).map(id -> id.in("t") + "::text").orElse("NULL"))
+        .with("name", Quote.text(link.table().name))
+        .sql();
+  }
+
+  /** The part of the key that is the id of the target's only owner, through any chain of joins. */
+  private static Optional<Column> subjectInKey(Link link) {
+    if (!(link instanceof Link.Join join)) {
+      return Optional.of(link.columns().get(0));
+    }
+    List<Link> owning = join.target().owningLinks();
+    return (owning.size() == 1 ? subjectInKey(owning.get(0)) : Optional.<Column>empty())
+        .flatMap(id -> join.pairs().stream().filter(pair -> pair.other().equals(id)).findFirst())
+        .map(Link.Pair::own);
+  }
+}

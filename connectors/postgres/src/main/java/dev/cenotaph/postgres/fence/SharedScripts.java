@@ -1,0 +1,39 @@
+package dev.cenotaph.postgres.fence;
+
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Quote;
+import java.util.List;
+
+/** The part of the fence that is the same in every database. */
+public final class SharedScripts {
+  /** Takes Cenotaph's own tables from format 3 to format 4. */
+  public static final String FORMAT_4 = Sql.resource("fence/format-4.sql");
+
+  /** A function that is written in SQL comes after those that it calls. */
+  private static final List<String> FUNCTIONS =
+      List.of(
+          "lease",
+          "link",
+          "judge",
+          "tables",
+          "owners",
+          "stamping",
+          "fenced-columns",
+          "undated",
+          "shared-rows",
+          "kept-rows",
+          "repair",
+          "event-triggers");
+
+  private SharedScripts() {}
+
+  /** It may be repeated. */
+  public static String functions() {
+    return Quote.join(FUNCTIONS, "\n", name -> Sql.resource("fence/" + name + ".sql"));
+  }
+
+  /** For the end of any script that creates an object. */
+  public static String privileges() {
+    return Sql.resource("fence/privileges.sql");
+  }
+}

@@ -1,0 +1,120 @@
+package dev.cenotaph.postgres.fence;
+
+import com.google.common.collect.ImmutableMap;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Template;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Fills in table/upkeep.sql: the functions of a table that no plain write needs. */
+final class Upkeep {
+  private Upkeep() {}
+
+  static String functions(Schema schema, PersonalTable table) {
+    Template template = Scripts.template("upkeep", table);
+    for (String name :
+        List.of("carried", "spare", "replace_owner", "restamp", "find_undated", "renew")) {
+      template.with(name, table.object(name));
+    }
+    return template
+        .with("old_owners", Owners.of(table, "OLD"))
+        .with("new_owners", Owners.of(table, "NEW"))
+        .with("old_names", Owners.of(table.links, "OLD"))
+        .with("kept", Retention.of(schema).kept(table, "OLD"))
+        .with("anonymizes", table.anonymizes())
+        .with("marked", Scripts.marked(table, "OLD"))
+        .with("replace_in_stamps", Quote.join(table.links, "\n  ", Upkeep::replace))
+        .with("follow_parents", Quote.join(table.parentLinks(), "\n  ", Upkeep::followParent))
+        .with("has_first_rows", Quote.any(table.links, Upkeep::hasFirstRows))
+        .with("renew_generations", Quote.join(table.subjectLinks(), "\n  ", Upkeep::renew))
+        .sql();
+  }
+
+  /** By name. */
+  static Map<String, String> triggers(Schema schema, PersonalTable table) {
+    Set<Column> linking = table.judgedColumns();
+    linking.addAll(schema.joinedColumns(table));
+    return ImmutableMap.of(
+        "zzz_cen_carried",
+        """
+        AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+        WHEN (current_setting('cenotaph.carried', true) <> '') EXECUTE FUNCTION %s()"""
+            .formatted(Scripts.MEMBER, table.object("carried")),
+        // It never runs. It keeps these columns from being dropped, and shows when one is renamed.
+        "zzz_cen_columns",
+        "AFTER UPDATE OF %s ON %s FOR EACH ROW WHEN (false) EXECUTE FUNCTION cenotaph_private.nothing()"
+            .formatted(Quote.list(linking, Column::sql), Scripts.MEMBER));
+  }
+
+  /** A rule's statements cannot be told from the sweep's own, so then it watches those too. */
+  static String sweepTrigger(PersonalTable table) {
+    return Scripts.trigger(
+        "zzz_cen_sweep",
+        """
+        BEFORE UPDATE OR DELETE ON %s FOR EACH ROW
+        WHEN ((pg_trigger_depth() > 0 OR current_setting('cenotaph.ruled', true) = 'true') AND cenotaph.sweeping())
+        EXECUTE FUNCTION %s()"""
+            .formatted(Scripts.MEMBER, table.object("spare")));
+  }
+
+  private static Template of(Link link, String statement) {
+    return Scripts.withTable(Template.of(statement), link.table())
+        .with("stamp", link.stamp().sql());
+  }
+
+  /** Even an update of no row fails on a published table that has no replica identity. */
+  private static String replace(Link link) {
+    return of(
+            link,
+            """
+            IF EXISTS (SELECT FROM ${table} t WHERE ${has}) THEN
+                UPDATE ${table} t SET ${stamp} = cenotaph_private.tidy(array_replace(t.${stamp}, was, now)) WHERE ${has};
+              END IF;""")
+        .with("has", Owners.stamped(link, "t", "was"))
+        .sql();
+  }
+
+  /** The row gains its parent's live owners, and loses those that the parent has not. */
+  private static String followParent(Link.Parent link) {
+    return of(
+            link,
+            """
+            UPDATE ${table} t SET ${stamp} = (SELECT cenotaph_private.minus(
+                  p.owners, cenotaph_private.minus(cenotaph_private.erased(p.owners), t.${stamp})) FROM (SELECT ${parent}) p (owners))
+              WHERE ${disagrees} AND NOT ${marked};
+              GET DIAGNOSTICS changed = ROW_COUNT;
+              total := total + changed;""")
+        .with("parent", Owners.lookUp(link, "t"))
+        .with("disagrees", Owners.disagrees(link, "t"))
+        .with("marked", "(" + Scripts.marked(link.table(), "t") + " AND " + link.stamp().in("t") + " = '{}')")
+        .sql();
+  }
+
+  private static String hasFirstRows(Link link) {
+    return "EXISTS (SELECT FROM %s t WHERE %s)"
+        .formatted(
+            link.table().name,
+            link instanceof Link.Subject subject
+                ? isFirstRow(subject)
+                : Owners.stamped(link, "t", "'1:' || w.subject"));
+  }
+
+  private static String renew(Link.Subject link) {
+    return of(
+            link,
+            "UPDATE ${table} t SET ${generation} = $2 FROM cenotaph_private.as_target($1, $2) w WHERE ${first};")
+        .with("generation", link.generation().sql())
+        .with("first", isFirstRow(link))
+        .sql();
+  }
+
+  private static String isFirstRow(Link.Subject link) {
+    return link.names("t", "w") + " AND " + link.generation().in("t") + " = 1";
+  }
+}

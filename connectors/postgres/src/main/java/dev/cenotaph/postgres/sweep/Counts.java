@@ -1,0 +1,59 @@
+package dev.cenotaph.postgres.sweep;
+
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.fence.Retention;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.protocol.v1.Finding;
+import dev.cenotaph.protocol.v1.Retained;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Counts the rows that name each target, beneath row-level security. */
+public final class Counts {
+  private static final String ALL = "SELECT w.n, (SELECT count(*) FROM (%s) t) FROM w";
+  private static final String LEFT =
+      """
+      SELECT w.n, count(*) - count(due), count(due),
+        ceil(extract(epoch FROM min(due)) * 1000)::bigint, ceil(extract(epoch FROM max(due)) * 1000)::bigint
+      FROM w, LATERAL (%s OFFSET 0) t GROUP BY w.n""";
+
+  private Counts() {}
+
+  public static long[] all(Sql sql, Schema schema, Targets targets) throws SQLException {
+    long[] rows = new long[targets.list().size()];
+    for (PersonalTable table : schema.tables) {
+      OwnedRows.followIndexes(sql, table);
+      targets.query(
+          sql, ALL.formatted(OwnedRows.named(table, "1")), row -> rows[row.getInt(1)] += row.getLong(2));
+    }
+    return rows;
+  }
+
+  /** The same, with the rows that a rule keeps set apart. */
+  public static List<Finding> left(Sql sql, Schema schema, Targets targets) throws SQLException {
+    List<Finding.Builder> findings = targets.list().stream().map(each -> Finding.newBuilder()).toList();
+    Retention retention = Retention.of(schema);
+    for (PersonalTable table : schema.tables) {
+      OwnedRows.followIndexes(sql, table);
+      targets.query(
+          sql,
+          LEFT.formatted(OwnedRows.named(table, "(" + Fates.due(table, retention) + ")::timestamptz AS due")),
+          row -> {
+            Finding.Builder finding = findings.get(row.getInt(1));
+            if (row.getLong(3) > 0) {
+              finding.addRetained(
+                  Retained.newBuilder()
+                      .setTable(table.name)
+                      .setRows(row.getLong(3))
+                      .setWhy(retention.why(table))
+                      .setFirstDueMs(row.getLong(4))
+                      .setUntilMs(row.getLong(5)));
+            }
+            return finding.setRows(finding.getRows() + row.getLong(2));
+          });
+    }
+    Spellings.find(sql, schema, targets).forEach((n, id) -> findings.get(n).addStoredAs(id));
+    return findings.stream().map(Finding.Builder::build).toList();
+  }
+}

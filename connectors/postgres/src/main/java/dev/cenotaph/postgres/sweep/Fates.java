@@ -1,0 +1,77 @@
+package dev.cenotaph.postgres.sweep;
+
+import dev.cenotaph.postgres.fence.Retention;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+
+/** The SQL that says what the erasure of one owner does to the row {@code t}, which names it. */
+final class Fates {
+  private Fates() {}
+
+  /**
+   * That the row stays. Another erased owner counts too, since each sweep takes only its own owner
+   * off a row, and the last one deletes it.
+   *
+   * @param going the SQL for an array of the owners that are being erased
+   */
+  static String stays(PersonalTable table, String row, String going) {
+    String owners = Owners.of(table, row);
+    return table.anonymizes()
+        ? "true"
+        : "NOT (%1$s && %2$s AND %1$s <@ %2$s)".formatted(owners, going);
+  }
+
+  /** Whether any row of the table can stay. */
+  static boolean mayStay(PersonalTable table) {
+    return table.anonymizes() || table.mayShare() || table.links.stream().anyMatch(link -> !link.owns());
+  }
+
+  /** That the row loses an owner by this link. */
+  static String loses(Link link, String row, String going) {
+    return "(%s && %s)".formatted(Owners.of(link, row), going);
+  }
+
+  /** That the row, if it stays, has this column set to null. */
+  static String clears(PersonalTable table, Column column, String row, String going) {
+    return Quote.any(
+        table.links.stream().filter(link -> table.nulledWith(link).contains(column)).toList(),
+        link ->
+            link.cleared().contains(column)
+                ? loses(link, row, going)
+                : "(%s AND %s <@ %s)".formatted(loses(link, row, going), Owners.of(link, row), going));
+  }
+
+  /** That a column of the team's own changes, and not only a stamp. */
+  static String changes(PersonalTable table, String going) {
+    return Quote.any(
+        table.nulled(),
+        column -> "(num_nulls(%s) = 0 AND %s)".formatted(column.in("t"), clears(table, column, "t", going)));
+  }
+
+  /** That apps see the row. */
+  static String shows(PersonalTable table) {
+    return "(%1$s = '{}' OR NOT %1$s <@ cenotaph_private.erased(%1$s))".formatted(Owners.of(table, "t"));
+  }
+
+  /**
+   * Wraps a question of {@link Retention}. A row that only mentions the subject {@code w} is kept
+   * only for an erased owner of its own.
+   */
+  static String ifErased(PersonalTable table, Retention retention, String answer, String otherwise) {
+    return table.links.stream().allMatch(Link::owns) || !retention.mayKeep(table)
+        ? answer
+        : "CASE WHEN %s THEN %s ELSE %s END".formatted(retention.hasErasedOwner(table, "t"), answer, otherwise);
+  }
+
+  static String kept(PersonalTable table, Retention retention) {
+    return ifErased(table, retention, retention.kept(table, "t"), "false");
+  }
+
+  /** When the row falls due, or null if nothing keeps it. */
+  static String due(PersonalTable table, Retention retention) {
+    return ifErased(table, retention, retention.due(table, "t"), "NULL");
+  }
+}

@@ -1,0 +1,185 @@
+-- Owners and stamps. An owner is 'GENERATION:SUBJECT', and a stamp is a sorted array of owners. The owner '?' stands
+-- for those of a row that its transaction has yet to write, and '0:' for those that an anonymized row has lost.
+
+CREATE SCHEMA IF NOT EXISTS cenotaph_rules;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.subject_of(owner text) RETURNS text IMMUTABLE
+RETURN substr(owner, strpos(owner COLLATE "C", ':') + 1);
+
+CREATE OR REPLACE FUNCTION cenotaph_private.generation_of(owner text) RETURNS bigint IMMUTABLE
+RETURN nullif(split_part(owner COLLATE "C", ':', 1), '?')::bigint;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.minus(owners text[], others text[]) RETURNS text[]
+IMMUTABLE STRICT LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT owner COLLATE "C" FROM unnest(owners) owner WHERE owner <> ALL (others) ORDER BY 1);
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.tidy(owners text[]) RETURNS text[] IMMUTABLE STRICT LANGUAGE plpgsql AS $$
+BEGIN
+  IF cardinality(owners) < 2 THEN
+    RETURN owners;
+  END IF;
+  RETURN cenotaph_private.minus(owners, '{}');
+END $$;
+
+-- Those that are not live, by the fences in the query's own snapshot.
+CREATE OR REPLACE FUNCTION cenotaph_private.erased(owners text[]) RETURNS text[] STABLE STRICT LANGUAGE plpgsql AS $$
+DECLARE
+  owner text;
+  erased text[] := '{}';
+BEGIN
+  FOREACH owner IN ARRAY owners LOOP
+    IF cenotaph_private.generation_of(owner) <> coalesce((SELECT f.live FROM cenotaph_private.fence f
+        WHERE f.subject = cenotaph_private.subject_of(owner) COLLATE "C"), 1) THEN
+      erased := erased || owner;
+    END IF;
+  END LOOP;
+  RETURN erased;
+END $$;
+
+-- Those that are live by the newest fences, for a writer. A sweep of any of them waits for it from here on.
+CREATE OR REPLACE FUNCTION cenotaph_private.live(owners text[]) RETURNS text[] STRICT LANGUAGE plpgsql AS $$
+DECLARE
+  owner text;
+  live text[] := '{}';
+BEGIN
+  FOREACH owner IN ARRAY cenotaph_private.tidy(owners) LOOP
+    IF owner = '?' THEN
+      live := live || owner;
+    ELSIF cenotaph_private.announce(cenotaph_private.subject_of(owner))
+        AND cenotaph_private.current(cenotaph_private.subject_of(owner), cenotaph_private.generation_of(owner)) THEN
+      live := live || owner;
+    END IF;
+  END LOOP;
+  RETURN live;
+END $$;
+
+-- Whether a row shows: it has a live owner, or none at all. The second argument is what unseen() gave.
+CREATE OR REPLACE FUNCTION cenotaph_private.shows(owners text[], unseen jsonb) RETURNS boolean STABLE LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  owner text;
+  who text;
+  live bigint;
+BEGIN
+  IF unseen IS NULL AND NOT cenotaph_private.open() THEN
+    PERFORM cenotaph_private.cannot_judge();
+  END IF;
+  FOREACH owner IN ARRAY owners LOOP
+    who := cenotaph_private.subject_of(owner);
+    IF owner = '?' THEN
+      RETURN true;
+    ELSIF (unseen ? who) IS FALSE THEN
+      SELECT f.live INTO live FROM cenotaph_private.fence f WHERE f.subject = who COLLATE "C";
+      IF coalesce(live, 1) = cenotaph_private.generation_of(owner) THEN
+        RETURN true;
+      END IF;
+    ELSIF cenotaph_private.current(who, cenotaph_private.generation_of(owner)) THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN owners = '{}';
+END $$;
+
+-- The short way for nearly every write: there are owners, and none of them was ever erased. It never refuses.
+CREATE OR REPLACE FUNCTION cenotaph_private.plain(owners text[]) RETURNS boolean STRICT LANGUAGE plpgsql AS $$
+DECLARE
+  owner text;
+BEGIN
+  FOREACH owner IN ARRAY owners LOOP
+    IF (starts_with(owner, '1:') AND cenotaph_private.announce(substr(owner, 3))) IS NOT TRUE THEN
+      RETURN false;
+    ELSIF (cenotaph.leased() AND cenotaph.sees_all()) IS NOT TRUE THEN
+      RETURN false;
+    END IF;
+    PERFORM FROM cenotaph_private.fence f WHERE f.subject = substr(owner, 3) COLLATE "C";
+    IF FOUND THEN
+      RETURN false;
+    END IF;
+  END LOOP;
+  RETURN owners <> '{}';
+END $$;
+
+-- Whether the parent has a live owner that the child's stamp lacks.
+CREATE OR REPLACE FUNCTION cenotaph_private.disagree(stamp text[], parent text[]) RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN parent IS NOT NULL AND NOT parent <@ stamp AND NOT parent <@ (stamp || cenotaph_private.erased(parent));
+END $$;
+
+-- When the last of these owners was erased, for a row of this table. A fence moves at a reopening, so the record
+-- of each erasure comes first.
+CREATE OR REPLACE FUNCTION cenotaph_private.erased_at(owners text[], attached integer) RETURNS timestamptz
+STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT max(coalesce((SELECT e.at FROM cenotaph.erasure e
+      WHERE e.subject = f.subject AND e.generation > cenotaph_private.generation_of(owner) AND e.last_table_id >= attached
+      ORDER BY e.generation LIMIT 1), f.erased_at))
+    FROM unnest(owners) owner, LATERAL (SELECT * FROM cenotaph_private.fence f
+      WHERE f.subject = cenotaph_private.subject_of(owner) COLLATE "C" OFFSET 0) f
+    WHERE f.live <> cenotaph_private.generation_of(owner));
+END $$;
+
+-- Until speak() or the end of the transaction, the caller's statements change stamps with the team's triggers off,
+-- and are not judged. The triggers that hand a change on to other rows still run.
+CREATE OR REPLACE FUNCTION cenotaph_private.hush() RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  was text[] := ARRAY[current_setting('session_replication_role'), concat(current_setting('cenotaph.hushed_at', true))];
+BEGIN
+  PERFORM cenotaph_private.speak(ARRAY['replica', pg_trigger_depth()::text]);
+  RETURN was;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.speak(was text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('session_replication_role', was[1], true), set_config('cenotaph.hushed_at', was[2], true);
+END $$;
+
+-- For a trigger: whether its row comes from such a statement, or from a publisher that has judged it.
+CREATE OR REPLACE FUNCTION cenotaph_private.needs_no_judge() RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN current_setting('cenotaph.hushed_at', true) IS NOT DISTINCT FROM (pg_trigger_depth() - 1)::text
+    OR cenotaph_private.replicating();
+END $$;
+
+-- Declares a new id for the same person, and takes every stamp along. The app then updates its subject columns in
+-- the same transaction. It is for the roles that may update such a column.
+CREATE OR REPLACE FUNCTION cenotaph.rename(old text, new text) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  was text := coalesce(cenotaph_private.carried(old), 1) || ':' || old;
+  now text := coalesce(cenotaph_private.carried(new), 1) || ':' || new;
+  attached integer;
+BEGIN
+  IF was IS NULL OR now IS NULL THEN
+    RAISE 'cenotaph: rename needs two ids' USING ERRCODE = 'null_value_not_allowed';
+  ELSIF NOT EXISTS (SELECT FROM cenotaph.attached a, jsonb_array_elements(a.rule -> 'links') link
+      WHERE link -> 'owns' = 'true' AND has_column_privilege(cenotaph_private.caller(), a.relation, link ->> 'subject', 'UPDATE')) THEN
+    RAISE 'cenotaph: rename is for the roles that may update a subject column' USING ERRCODE = 'insufficient_privilege';
+  END IF;
+  PERFORM cenotaph_private.admit_all(ARRAY[was, now]);
+  IF current_setting('transaction_isolation') <> 'read committed' THEN
+    PERFORM cenotaph_private.refuse_move(was, NULL, 'A subject is renamed only at READ COMMITTED.');
+  END IF;
+  PERFORM set_config('cenotaph.renamed', (cenotaph_private.renamed() || jsonb_build_object(was, now))::text, true);
+  FOR attached IN SELECT id FROM cenotaph.attached ORDER BY id LOOP
+    EXECUTE format('SELECT cenotaph_rules.replace_owner_%s($1, $2)', attached) USING was, now;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.renamed() RETURNS jsonb STABLE
+RETURN coalesce(nullif(current_setting('cenotaph.renamed', true), ''), '{}')::jsonb;
+
+-- For the agent's role. It gives each row that disagrees with its parent that parent's owners, and counts them.
+CREATE OR REPLACE FUNCTION cenotaph.restamp(relation regclass) RETURNS bigint LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+  attached integer := (SELECT m.id FROM cenotaph.member m WHERE m.relation = restamp.relation);
+  changed bigint;
+BEGIN
+  IF attached IS NULL THEN
+    RAISE 'cenotaph: % is not attached', relation USING ERRCODE = 'wrong_object_type';
+  END IF;
+  EXECUTE format('SELECT cenotaph_rules.restamp_%s()', attached) INTO changed;
+  RETURN changed;
+END $$;

@@ -1,0 +1,34 @@
+-- Follows a referrer that comes, goes, or changes its key or its owners.
+CREATE OR REPLACE FUNCTION ${function}() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
+#variable_conflict use_variable
+DECLARE
+  referrer record;
+  gained text[];
+  marked boolean;
+  voice text[];
+BEGIN
+  IF (cenotaph.sweeping() AND TG_OP <> 'INSERT') OR cenotaph_private.replicating() THEN
+    RETURN NULL;
+  END IF;
+  FOR side IN (TG_OP = 'INSERT')::integer .. (TG_OP <> 'DELETE')::integer LOOP
+    IF side = 0 THEN
+      referrer := OLD;
+      gained := '{}';
+    ELSE
+      referrer := NEW;
+      gained := ${new_owners};
+    END IF;
+    -- The lock comes first, so that the next statement sees the referrers of whoever held it.
+    SELECT ${anonymized} INTO marked FROM ${table} t WHERE ${referred} FOR NO KEY UPDATE;
+    CONTINUE WHEN NOT FOUND;
+    IF marked THEN
+      CONTINUE WHEN gained = '{}' OR NOT cenotaph_private.refuse_anonymized(${id});
+    END IF;
+    -- It writes even an equal stamp, so that a claim from an older snapshot fails.
+    voice := cenotaph_private.hush();
+    UPDATE ${table} t SET ${stamp} = cenotaph_private.reclaim(t.${stamp}, ${look_up}, gained, ${id}) WHERE ${referred};
+    PERFORM cenotaph_private.speak(voice);
+  END LOOP;
+  RETURN NULL;
+END ${quote};

@@ -1,0 +1,75 @@
+-- Stamps and judges each inserted or updated row of one table.
+CREATE OR REPLACE FUNCTION ${judge}() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
+#variable_conflict use_variable
+DECLARE
+  was text[];
+  subject text;
+  context text;
+  -- A foreign key's action is part of someone else's write, and brings no data of its own.
+  by_key boolean;
+BEGIN
+  IF current_setting('session_replication_role') = 'replica' THEN
+    IF cenotaph_private.needs_no_judge() THEN
+      RETURN NEW;
+    END IF;
+  END IF;
+
+  -- The short way, for rows whose owners were never erased.
+  IF TG_OP = 'INSERT' THEN
+    IF ${may_be_plain} THEN
+      ${stamp_plainly}
+      IF cenotaph_private.plain(${stamped_plainly}) THEN
+        RETURN NEW;
+      END IF;
+      ${unstamp}
+    END IF;
+  ELSIF ${unchanged} THEN
+    IF ${unmarked} AND cenotaph_private.plain(${old_owners}) THEN
+      RETURN NEW;
+    END IF;
+  END IF;
+
+  IF NOT cenotaph_private.open() THEN
+    PERFORM cenotaph_private.audit_unverified(coalesce((${old_owners})[1], (${offered})[1]));
+    PERFORM cenotaph.closed();
+  END IF;
+
+  IF TG_OP = 'INSERT' THEN
+    -- An update that takes a row to another partition inserts it there, and runs no trigger after the update.
+    IF current_setting('cenotaph.moving', true) <> '' THEN
+      IF cenotaph_private.moved(to_jsonb(NEW)) THEN
+        IF current_setting('cenotaph.moving_owner', true) <> '' THEN
+          PERFORM cenotaph_private.refuse_move(nullif(current_setting('cenotaph.moving_owner'), '?'), ${id},
+            'A row that others join cannot change its owner and its partition in one update.');
+        END IF;
+        RETURN NEW;
+      END IF;
+    END IF;
+    ${insert_steps}
+    -- What a sweep's trigger inserts for nobody, or under a shared parent, may be a copy of what is being erased.
+    IF cenotaph.sweeping() AND ${may_be_a_copy} THEN
+      RETURN NULL;
+    END IF;
+    ${mark_new_row}
+    RETURN NEW;
+  END IF;
+
+  -- A sweep's own update is not judged. What its triggers may change is decided by the trigger zzz_cen_sweep.
+  IF cenotaph.sweeping() AND (pg_trigger_depth() = 1 OR ${unchanged}) THEN
+    RETURN NEW;
+  END IF;
+  -- The context's second line is the statement that fired this trigger.
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  by_key := pg_trigger_depth() > 1 AND split_part(context, chr(10), 2) LIKE '%UPDATE % WHERE $_%OPERATOR(%';
+  IF NOT by_key AND cenotaph_private.inherit(${old_owners}, 'never', ${id}) IS NULL THEN
+    RETURN NULL;
+  END IF;
+  ${update_steps}
+  ${keep_mark}
+  IF pg_partition_root(TG_RELID) IS NOT NULL THEN
+    PERFORM cenotaph_private.note_move(to_jsonb(NEW), CASE
+      WHEN ${is_a_parent} AND ${old_owners} <> ${new_owners} THEN coalesce((${old_owners})[1], '?') END);
+  END IF;
+  RETURN NEW;
+END ${quote};

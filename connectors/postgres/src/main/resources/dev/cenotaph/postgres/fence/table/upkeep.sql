@@ -1,0 +1,73 @@
+-- A delete, or a write of a joined row, has no column that would show it to be stale.
+CREATE OR REPLACE FUNCTION ${carried}() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
+BEGIN
+  IF NOT (current_setting('session_replication_role') = 'replica' AND cenotaph_private.needs_no_judge()) THEN
+    PERFORM cenotaph_private.admit_carried(${old_owners} || ${new_owners});
+  END IF;
+  RETURN NULL;
+END ${quote};
+
+-- Stops a trigger, rule or key of the team's, set off by a sweep, from doing what the sweep itself may not.
+-- An update of a kept row is left out, or a running total would block the erasure.
+CREATE OR REPLACE FUNCTION ${spare}() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS ${quote}
+#variable_conflict use_variable
+DECLARE
+  erased text[] := cenotaph_private.erased(${old_owners});
+  live boolean := NOT ${old_owners} <@ erased;
+  kept boolean := CASE WHEN erased = '{}' THEN false ELSE ${kept} END;
+BEGIN
+  IF current_setting('session_replication_role') = 'replica' AND cenotaph_private.needs_no_judge() THEN
+    RETURN NEW;
+  ELSIF TG_OP = 'DELETE' AND erased <> '{}' AND NOT (${anonymizes} OR live OR kept) THEN
+    RETURN OLD;
+  ELSIF TG_OP = 'UPDATE' AND kept THEN
+    RETURN NULL;
+  ELSIF TG_OP = 'UPDATE' AND (cenotaph_private.erased(${old_names}) <> '{}'
+      OR (${marked} AND (NOT live OR OLD.xmin = pg_current_xact_id()::xid))) THEN
+    PERFORM cenotaph_private.note_move(to_jsonb(NEW), NULL);
+    RETURN NEW;
+  END IF;
+  RAISE 'a trigger, rule or key would % a row of % that this erasure must leave as it is', lower(TG_OP), TG_RELID::regclass;
+END ${quote};
+
+-- For cenotaph.rename: puts one owner in the place of another, in every stamp.
+CREATE OR REPLACE FUNCTION ${replace_owner}(was text, now text) RETURNS void LANGUAGE plpgsql AS ${quote}
+#variable_conflict use_variable
+DECLARE
+  voice text[] := cenotaph_private.hush();
+BEGIN
+  ${replace_in_stamps}
+  PERFORM cenotaph_private.speak(voice);
+END ${quote};
+
+-- For cenotaph.restamp.
+CREATE OR REPLACE FUNCTION ${restamp}(OUT total bigint) LANGUAGE plpgsql AS ${quote}
+#variable_conflict use_variable
+DECLARE
+  voice text[] := cenotaph_private.hush();
+  changed bigint;
+BEGIN
+  total := 0;
+  ${follow_parents}
+  PERFORM cenotaph_private.speak(voice);
+END ${quote};
+
+-- For undated.sql: notes the reopened subjects that have rows of their first generation.
+CREATE OR REPLACE FUNCTION ${find_undated}() RETURNS void LANGUAGE plpgsql SET jit = off AS ${quote}
+BEGIN
+  INSERT INTO cenotaph.undated_subject SELECT w.subject, w.generation, ${id} FROM cenotaph_private.reopened w
+  WHERE ${has_first_rows} ON CONFLICT DO NOTHING;
+END ${quote};
+
+-- Gives those rows to the subject's present generation.
+CREATE OR REPLACE FUNCTION ${renew}(text, bigint) RETURNS void LANGUAGE plpgsql SET jit = off AS ${quote}
+#variable_conflict use_variable
+DECLARE
+  voice text[] := cenotaph_private.hush();
+BEGIN
+  ${renew_generations}
+  PERFORM ${replace_owner}('1:' || $1, $2 || ':' || $1);
+  PERFORM cenotaph_private.speak(voice);
+END ${quote};
