@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres.agent;
 
-import dev.cenotaph.authority.state.Catalog.Entry;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.BackupCatalog.Deletion;
 import dev.cenotaph.participant.BackupCatalog;

@@ -23,7 +23,7 @@ import java.util.List;
  * Counts rows on connections of its own. It gives no count while the fence is broken, because zero
  * would not stay zero.
  */
-final class PostgresVerifier implements Inspector {
+public final class PostgresVerifier implements Inspector {
   private interface Look<T> {
     T at(Sql sql, Schema schema, Targets targets) throws SQLException;
   }

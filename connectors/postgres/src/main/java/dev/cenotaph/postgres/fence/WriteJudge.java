@@ -76,19 +76,19 @@ final class WriteJudge {
 
   /** That an insert states nothing, and that no link of the table needs more than a look-up. */
   private String mayBePlain() {
-    return Quote.all(
-            table.links,
-            link ->
-                switch (link) {
-                  case Link.Subject subject when !subject.type().caseBlind() ->
-                      "%s IS NULL AND %s IS NULL".formatted(filledIn(link), link.stamp().in("NEW"));
-                  case Link.Parent parent when parent.reuse() != Reuse.CARRY ->
-                      filledIn(link) + " IS NULL";
-                  default -> "false";
-                })
+    return Quote.all(table.links, WriteJudge::statesNothing)
         + " AND NOT "
         + Scripts.marked(table, "NEW")
         + (table.parentLinks().stream().anyMatch(Link::many) ? " AND NOT cenotaph.sweeping()" : "");
+  }
+
+  private static String statesNothing(Link link) {
+    if (link instanceof Link.Subject subject && !subject.type().caseBlind()) {
+      return "%s IS NULL AND %s IS NULL".formatted(filledIn(link), link.stamp().in("NEW"));
+    }
+    return link instanceof Link.Parent parent && parent.reuse() != Reuse.CARRY
+        ? filledIn(link) + " IS NULL"
+        : "false";
   }
 
   /** The column that an insert usually leaves to the judge. */
@@ -124,12 +124,10 @@ final class WriteJudge {
             table.owningLinks(),
             "",
             link ->
-                switch (link) {
-                  case Link.Subject subject ->
-                      " || array_remove(ARRAY[coalesce(%s, 1) || ':' || %s], NULL)"
-                          .formatted(filledIn(link), subject.subject("NEW"));
-                  case Link.Join join -> " || " + Owners.peek(join, "NEW");
-                });
+                link instanceof Link.Subject subject
+                    ? " || array_remove(ARRAY[coalesce(%s, 1) || ':' || %s], NULL)"
+                        .formatted(filledIn(link), subject.subject("NEW"))
+                    : " || " + Owners.peek((Link.Join) link, "NEW"));
   }
 
   private String insertStep(Link link) {
@@ -139,12 +137,11 @@ final class WriteJudge {
 
   private String updateStep(Link link) {
     return step(
-            switch (link) {
-              case Link.Subject subject ->
-                  Scripts.template(subject.owns() ? "subject-update" : "reference-update", table);
-              case Link.Parent unused -> Scripts.template("parent-update", table);
-              case Link.Referrer unused ->
-                  Template.of("NEW.${stamp} := coalesce(OLD.${stamp}, ${back_fill});\n");
+            switch (link.choice().kind()) {
+              case SUBJECT ->
+                  Scripts.template(link.owns() ? "subject-update" : "reference-update", table);
+              case PARENT -> Scripts.template("parent-update", table);
+              case REFERRER -> Template.of("NEW.${stamp} := coalesce(OLD.${stamp}, ${back_fill});\n");
             },
             link)
         .sql();
@@ -156,17 +153,17 @@ final class WriteJudge {
         .with("stamp", link.stamp().sql())
         .with("old_owners", Owners.of(link, "OLD"))
         .with("moves", table.moves());
-    return switch (link) {
-      case Link.Subject subject ->
-          template
+    if (link instanceof Link.Subject subject) {
+      return template
               .with("column", subject.column().sql())
               .with("generation", subject.generation().sql())
               .with("unstated", link.owns() ? "1" : "(cenotaph.generation(subject) - 1) / 2 * 2 + 1")
               .with("admit_spelling", admitSpelling(subject));
-      case Link.Join join -> {
+    }
+    Link.Join join = (Link.Join) link;
         String reuse = link.owns() ? join.choice().reuse().name().toLowerCase(Locale.ROOT) : "never";
         List<Column> key = Stream.concat(join.columns().stream(), join.conditionColumns().stream()).toList();
-        yield template
+        return template
             .with("has_key", link instanceof Link.Referrer ? "true" : link.present("NEW"))
             .with("had_key", link.present("OLD"))
             .with("same_key", Scripts.same(key))
@@ -180,8 +177,6 @@ final class WriteJudge {
             .with("held", link.owns() ? "coalesce(was, '{}')" : "'{}'")
             .with("reuse", reuse)
             .with("reuse_in_updates", reuse.equals("never") ? reuse : "trust");
-      }
-    };
   }
 
   private String mayBeACopy() {

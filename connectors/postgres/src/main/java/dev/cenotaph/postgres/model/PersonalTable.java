@@ -3,7 +3,6 @@ package dev.cenotaph.postgres.model;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
-import dev.cenotaph.authority.replication.Retention.Keep;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;

@@ -2,7 +2,6 @@ package dev.cenotaph.postgres.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.cenotaph.bench.history.Event.Via;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
 import java.util.List;

@@ -35,7 +35,6 @@ public final class Template {
         Io.call(() -> Resources.toString(Resources.getResource(Template.class, name), UTF_8)));
   }
 
-  @CanIgnoreReturnValue
   public Template with(String slot, Object value) {
     values.put(slot, value.toString());
     return this;
