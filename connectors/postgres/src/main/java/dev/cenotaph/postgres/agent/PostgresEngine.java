@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Sweeps and progress on one connection, and fences and the lease on another. */
 public final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
@@ -152,8 +153,20 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
                     POSITIONS,
                     row -> positions.merge(targets.get(row.getInt(1)), row.getLong(2), Math::max)));
     drain.await(positions);
-    link.acrossTables(sql -> record.note(sql, Targets.of(targets)));
-    return sweeps.sweep(targets, limit);
+    link.acrossTables(
+        sql -> {
+          SweepMarkers.requireHeard(sql, Targets.of(targets));
+          return record.note(sql, Targets.of(targets));
+        });
+    long[] swept = sweeps.sweep(targets, limit);
+    Targets ended =
+        Targets.of(
+            IntStream.range(0, swept.length).filter(n -> swept[n] < limit).mapToObj(targets::get).toList());
+    return link.acrossTables(
+        sql -> {
+          SweepMarkers.write(sql, ended);
+          return swept;
+        });
   }
 
   @Override

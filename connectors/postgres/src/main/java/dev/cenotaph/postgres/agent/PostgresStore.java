@@ -33,10 +33,13 @@ import org.slf4j.LoggerFactory;
 public final class PostgresStore implements SharedStore {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresStore.class);
 
+
+  /** A reason may be followed by a slash and the id of a table. */
   private static final String REFUSALS =
       """
-      SELECT boot_id, id, subject, reason, expected, observed, at_ms FROM (
-        (TABLE cenotaph.refusal ORDER BY id LIMIT 4096) UNION ALL SELECT * FROM cenotaph_private.posted()) r""";
+      SELECT boot_id, id, subject, split_part(reason, '/', 1), expected, observed, at_ms, coalesce((
+          SELECT rule #>> '{listed,name}' FROM cenotaph.attached a WHERE a.id::text = split_part(reason, '/', 2)), '')
+      FROM ((TABLE cenotaph.refusal ORDER BY id LIMIT 4096) UNION ALL SELECT * FROM cenotaph_private.posted()) r""";
 
   private static final String FORGET =
       """
@@ -165,7 +168,7 @@ public final class PostgresStore implements SharedStore {
                                         Reason.valueOf(row.getString(4).toUpperCase(Locale.ROOT)))
                                     .setExpectedGeneration(row.getLong(5))
                                     .setObservedGeneration(row.getLong(6))
-                                    .setAtMs(row.getLong(7)))));
+                                    .setAtMs(row.getLong(7)).setTable(row.getString(8)))));
     return batches.values().stream().map(RefusalBatch.Builder::build).toList();
   }
 

@@ -21,6 +21,7 @@ public final class SharedScripts {
           "fenced-columns",
           "undated",
           "shared-rows",
+          "markers",
           "kept-rows",
           "repair",
           "event-triggers");
