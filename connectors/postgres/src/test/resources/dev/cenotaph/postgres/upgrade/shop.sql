@@ -1,0 +1,33 @@
+-- The schema and first rows of the databases that "record" makes.
+CREATE TABLE addresses (id int PRIMARY KEY);
+CREATE TABLE people (id text PRIMARY KEY, email text UNIQUE, address int REFERENCES addresses);
+CREATE TABLE mails (id int PRIMARY KEY, sent_to text, at date DEFAULT '2020-01-01');
+CREATE TABLE profiles (id int PRIMARY KEY, person text);
+CREATE TABLE orders (id int PRIMARY KEY, person text);
+CREATE TABLE lines (id int PRIMARY KEY, order_id int NOT NULL REFERENCES orders) PARTITION BY RANGE (id);
+CREATE TABLE lines_low PARTITION OF lines FOR VALUES FROM (0) TO (3);
+CREATE TABLE lines_high PARTITION OF lines FOR VALUES FROM (3) TO (MAXVALUE);
+CREATE TABLE tickets (id int PRIMARY KEY, about int REFERENCES orders ON DELETE SET NULL);
+CREATE TABLE accounts (id int PRIMARY KEY);
+CREATE TABLE holders (id int PRIMARY KEY, account int REFERENCES accounts, person text);
+CREATE TABLE bills (id int PRIMARY KEY, account int, payer text, at date DEFAULT '2020-01-01');
+CREATE TABLE transfers (id int PRIMARY KEY, sender text, receiver text);
+CREATE TABLE receipts (id int PRIMARY KEY, person text, payer text);
+CREATE TABLE checks (id int PRIMARY KEY, person text);
+CREATE TABLE visits (id int PRIMARY KEY, person text);
+
+INSERT INTO addresses VALUES (1), (2), (3), (5);
+INSERT INTO people VALUES ('ann', 'a@x', 1), ('bob', 'b@x', 2), ('cy', 'c@x', 2), ('dee', 'd@x', 3), ('eve', 'e@x', 5);
+INSERT INTO mails VALUES (1, 'a@x'), (2, 'c@x'), (3, 'd@x'), (6, 'e@x'), (7, NULL);
+INSERT INTO profiles VALUES (1, 'ann'), (2, 'dee'), (3, 'eve');
+INSERT INTO orders VALUES (1, 'ann'), (2, 'ann'), (3, 'bob'), (4, 'cy'), (5, 'eve');
+INSERT INTO lines VALUES (1, 2), (2, 3), (3, 3), (4, 4), (5, 5);
+INSERT INTO tickets VALUES (1, 1), (2, 3);
+INSERT INTO accounts VALUES (1), (2);
+INSERT INTO holders VALUES (1, 1, 'bob'), (2, 1, 'cy'), (3, 2, 'dee');
+INSERT INTO bills VALUES (1, 1, 'kept', '2020-01-01'), (2, 1, 'due', '1901-01-01'), (4, 2, 'kept', '2020-01-01'), (5, 2, 'due', '1901-01-01');
+INSERT INTO transfers VALUES (1, 'ann', 'bob'), (2, 'ann', 'cy'), (3, 'cy', 'dee');
+INSERT INTO receipts VALUES (1, 'ann', 'Ann'), (2, 'cy', 'Cy');
+INSERT INTO checks VALUES (1, 'ann'), (2, 'cy'), (3, 'dee');
+INSERT INTO visits VALUES (1, 'ann'), (2, 'dee');
+GRANT ALL ON ALL TABLES IN SCHEMA public TO app;
