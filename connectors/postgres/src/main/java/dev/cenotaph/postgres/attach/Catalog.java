@@ -32,13 +32,15 @@ final class Catalog {
    * @param opaque the columns whose types can hold a whole row or a document
    */
   record Relation(
+      long oid,
       String name,
       String bareName,
       boolean fenceable,
       List<String> columns,
       List<String> required,
       List<String> opaque,
-      List<String> key) {
+      List<String> key,
+      List<List<String>> uniqueKeys) {
     List<String> personColumns() {
       return named(OF_A_PERSON);
     }
@@ -76,7 +78,7 @@ final class Catalog {
       for (int i = 0; i < columns.size(); i++) {
         on.put(columns.get(i), toColumns.get(i));
       }
-      return new PostgresConfig.Via(to, on);
+      return PostgresConfig.Via.of(to, on);
     }
 
     String text() {
@@ -87,6 +89,7 @@ final class Catalog {
   private final Map<String, Relation> tables = new LinkedHashMap<>();
   private final ListMultimap<String, Join> keysFrom = ArrayListMultimap.create();
   private final ListMultimap<String, Join> keysTo = ArrayListMultimap.create();
+  private final ListMultimap<String, Join> keysWithin = ArrayListMultimap.create();
   private final Set<Join> oneToOne = new HashSet<>();
 
   Catalog(Sql sql) throws SQLException {
@@ -94,13 +97,17 @@ final class Catalog {
             Sql.resource("attach/catalog-tables.sql"),
             row ->
                 new Relation(
+                    row.getLong("oid"),
                     row.getString("name"),
                     row.getString("relname"),
                     row.getBoolean("fenceable"),
                     Sql.texts(row, "columns"),
                     Sql.texts(row, "required"),
                     Sql.texts(row, "opaque"),
-                    Sql.texts(row, "key")))
+                    Sql.texts(row, "key"),
+                    Stream.of(Json.parse(row.getString("unique_keys").getBytes(UTF_8), String[][].class))
+                        .map(List::of)
+                        .toList()))
         .forEach(table -> tables.put(table.name, table));
     List<Join> keys =
         sql.list(
@@ -118,7 +125,9 @@ final class Catalog {
               return key;
             });
     for (Join key : keys) {
-      if (has(key.from) && has(key.to) && !key.from.equals(key.to)) {
+      if (key.from.equals(key.to)) {
+        keysWithin.put(key.from, key);
+      } else if (has(key.from) && has(key.to)) {
         keysFrom.put(key.from, key);
         keysTo.put(key.to, key);
       }
@@ -145,6 +154,11 @@ final class Catalog {
   /** Its foreign keys to other tables. */
   List<Join> keysFrom(String table) {
     return keysFrom.get(table);
+  }
+
+  /** Its foreign keys to itself. */
+  List<Join> keysWithin(String table) {
+    return keysWithin.get(table);
   }
 
   /** Whether no two rows may refer to the same row by this key. */

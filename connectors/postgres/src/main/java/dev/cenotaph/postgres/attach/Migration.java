@@ -1,59 +1,165 @@
 package dev.cenotaph.postgres.attach;
 
-import dev.cenotaph.postgres.catalog.Schema;
-import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.model.PostgresConfig;
-import dev.cenotaph.postgres.model.Quote;
-import java.sql.SQLException;
-import java.util.List;
-import java.util.stream.Stream;
-
 /**
- * What attach needs to know of a team's statements that ran with the fence off.
- *
- * @param untouched the oids of the tables and partitions that were whole before, and whose rows
- *     they left alone. Those need not be dated again.
+ * An attach in one transaction, which takes the fence off and can run the team's statements first.
+ * It is the only way to change an attached table's links, since the stamps that were copied from
+ * that table must change in the same moment.
  */
-record Migration(Renames renames, List<String> untouched) {
-  private static final String WHOLE =
+final class Migration {
+  private static final String WRITTEN =
       """
-      SELECT coalesce(jsonb_object_agg(relation::oid, pg_relation_filenode(relation)), '{}')::text
-      FROM cenotaph.member WHERE relation NOT IN (SELECT relation FROM cenotaph_private.damaged)""";
+      WITH RECURSIVE tree (relation) AS (
+        SELECT ?::bigint::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relation)
+      SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(relation) + pg_stat_get_xact_tuples_updated(relation)), 0)::bigint FROM tree""";
+
+  private static final String FILES =
+      """
+      SELECT coalesce(string_agg(pg_relation_filenode(relation)::text, ' ' ORDER BY relation), '')
+      FROM cenotaph.member WHERE root = ?::bigint""";
 
   /**
-   * A change of type rewrites the table, and can change the values that generations are filed
-   * under.
+   * A row follows its parent, unless it is hidden or its key has passed to a stranger. Its erased
+   * owners stay for their sweeps.
    */
-  private static final String UNTOUCHED =
+  private static final String FOLLOWED =
       """
-      SELECT key FROM jsonb_each_text(?::jsonb) was
-      JOIN cenotaph.member m ON m.relation = key::oid JOIN cenotaph.attached a USING (id)
-      WHERE current_setting('track_counts')::boolean
-        AND pg_stat_get_xact_tuples_inserted(key::oid) + pg_stat_get_xact_tuples_updated(key::oid) = 0
-        AND (unstated <@ ARRAY[''::name] OR pg_relation_filenode(key::oid) IS NOT DISTINCT FROM value::oid)""";
+      (SELECT CASE WHEN NOT ${applies} THEN '{}'
+          WHEN now IS NULL OR erased = was AND was <> '{}' THEN was
+          WHEN NOT (${is_for_ever} OR was = '{}' OR was && now) THEN was
+          WHEN cenotaph_private.erased(now) = now THEN cenotaph_private.tidy(erased || now)
+          ELSE cenotaph_private.tidy(erased || cenotaph_private.minus(now, cenotaph_private.erased(now))) END
+        FROM (SELECT ${stamp}, cenotaph_private.erased(${stamp}), ${parent} OFFSET 0) s (was, erased, now))""";
 
-  /** For an attach with no statements before it, of a database in this format. */
-  static Migration none(Sql sql, int format) throws SQLException {
-    return new Migration(new Renames(sql, format), List.of());
+  private final Session session;
+  private final PostgresConfig config;
+  private final String statements;
+
+  private Migration(Session session, PostgresConfig config, String statements) {
+    this.session = session;
+    this.config = config;
+    this.statements = statements;
   }
 
-  /** It leaves the fence off, and the tables locked. */
-  static Migration run(Sql sql, PostgresConfig config, String statements) throws SQLException {
-    sql.script(
-        TableLocks.on(
-            Stream.concat(
-                Schema.presentNames(Schema.entries(sql)),
-                config.tables().stream().map(PostgresConfig.Listed::name))));
-    Renames renames = new Renames(sql, Attachment.FORMAT);
-    String whole = sql.texts(WHOLE).get(0);
-    sql.script(
+  static void run(Session session, PostgresConfig config, String statements) throws IOException {
+    List<String> tables =
+        session.transaction(
+            sql -> {
+              Requirements.format(sql);
+              Format.requireAttached(sql);
+              return Stream.concat(
+                      Preparing.withAttachedTables(sql, Schema.entries(sql)).stream(),
+                      config.tables().stream().map(PostgresConfig.Listed::name))
+                  .toList();
+            });
+    session.atomically(tables, new Migration(session, config, statements)::underLocks);
+    session.run(session.transaction(sql -> Preparation.validations(sql, Schema.read(sql))));
+  }
+
+  private boolean underLocks(Sql sql) throws SQLException, IOException {
+    Renames renames = new Renames(sql);
+    Census before = new Census(sql, renames.in(Schema.entries(sql), config), this::mayChange);
+    Map<Long, String> traces = new HashMap<>();
+    for (Schema.Entry entry : Schema.entries(sql)) {
+      traces.put(entry.oid(), trace(sql, entry.oid()));
+    }
+    sql.script(Switch.TAKE_IN + "SELECT cenotaph_private.unguard_all();\n" + Preparing.UNDO);
+    for (Schema.Entry entry : before.entries()) {
+      sql.script(loosen(entry));
+    }
+    if (!statements.isBlank()) {
+      sql.run("SELECT cenotaph_private.use_teams_path()");
+      // Inside a function, a COMMIT is an error, and cannot leave the tables unfenced.
+      sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(statements) + "; END"));
+      sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
+    }
+    List<Schema.Entry> earlier = renames.in(Schema.entries(sql), config);
+    Change change = Change.of(sql, config, Format.CURRENT, earlier, config.tables());
+    Set<PersonalTable> changed = new HashSet<>(change.relinked());
+    for (PersonalTable table : change.schema().tables) {
+      if (!trace(sql, table.oid).equals(traces.get(table.oid))) {
+        changed.add(table);
+      }
+    }
+    List<PersonalTable> outdated = change.withThoseBelow(changed);
+    sql.script(SharedScripts.functions());
+    List<Step> steps = new ArrayList<>(Planner.eventTriggers(change.schema()));
+    for (PersonalTable table : change.schema().tables) {
+      Preparation preparation = new Preparation(sql, change, table);
+      preparation.requireFitIds();
+      steps.addAll(preparation.stepsUnderLocks());
+      if (outdated.contains(table)) {
+        steps.addAll(stampAgain(table));
+      }
+    }
+    session.run(steps);
+    for (PersonalTable table : outdated) {
+      if (!change.accepts(table)) {
+        before.requireNoneLostOrShown(sql, table);
+      }
+      sql.script(Switch.verifyAgain(table, "true"));
+    }
+    sql.script(Switch.script(sql, change));
+    return true;
+  }
+
+  /** Whether the statements name the table, or the file gives it other links. */
+  private boolean mayChange(Schema.Entry entry) {
+    PostgresConfig.Listed was = entry.rule().listed();
+    String bare = entry.name().substring(entry.name().lastIndexOf('.') + 1).replace("\"", "");
+    return statements.toLowerCase(Locale.ROOT).contains(bare.toLowerCase(Locale.ROOT))
+        || config.tables().stream().noneMatch(was::equals);
+  }
+
+  /** It differs once rows have been written, or rewritten by a change of type. */
+  private static String trace(Sql sql, long oid) throws SQLException {
+    return sql.holds("SELECT current_setting('track_counts')::boolean")
+        ? sql.number(WRITTEN, oid) + " " + sql.texts(FILES, oid)
+        : UUID.randomUUID().toString();
+  }
+
+  /** Its constraints would stand in the way of new rows, of new types and of new stamps. */
+  private static String loosen(Schema.Entry entry) {
+    String block =
         """
-        SET LOCAL client_min_messages = warning; SET LOCAL cenotaph.changing = on;
-        SELECT cenotaph_private.unguard_all()""");
-    sql.run("SELECT cenotaph_private.use_teams_path()");
-    // Inside a function, a COMMIT is an error, and cannot leave the tables unfenced.
-    sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(statements) + "; END"));
-    sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
-    return new Migration(renames, sql.texts(UNTOUCHED, whole));
+        DECLARE
+          statement text;
+        BEGIN
+          FOR statement IN SELECT format('ALTER TABLE %%s DROP CONSTRAINT %%I', conrelid::regclass, conname) FROM pg_constraint
+              WHERE conrelid = %1$s::regclass AND contype = 'c' AND conname ~ '^cenotaph_owner_'
+              UNION ALL SELECT format('ALTER TABLE %%s ALTER %%I SET DEFAULT 1', attrelid::regclass, attname) FROM pg_attribute
+              WHERE attrelid = %1$s::regclass AND attname ~ '^cenotaph_generation' LOOP
+            EXECUTE statement;
+          END LOOP;
+        END"""
+            .formatted(Quote.text(entry.name()));
+    return "DO " + Quote.body(block);
+  }
+
+  private static List<Step> stampAgain(PersonalTable table) {
+    List<Step> steps = new ArrayList<>();
+    for (Link.Subject link : table.subjectLinks()) {
+      steps.add(
+          BackFill.rewriting(
+              "Following the ids in " + table.name,
+              table,
+              link.stamp().sql() + " = NULL",
+              link.present("t") + " AND " + link.stamp().in("t") + " IS NOT NULL"));
+    }
+    for (Link.Join link : table.joins()) {
+      String stamp =
+          Template.of(FOLLOWED)
+              .with("applies", link.applies("t"))
+              .with("is_for_ever", link.choice().reuse() == Reuse.NEVER)
+              .with("stamp", link.stamp().in("t"))
+              .with("parent", Owners.peek(link, "t"))
+              .sql();
+      steps.add(
+          BackFill.rewriting(
+              "Stamping the rows of " + table.name + " again",
+              table,
+              link.stamp().sql() + " = " + stamp,
+              link.stamp().in("t") + " <> " + stamp));
+    }
+    return steps;
   }
 }

@@ -67,12 +67,6 @@ final class RuleCheck {
       WHERE NOT relrowsecurity OR NOT (relforcerowsecurity OR rolsuper OR rolbypassrls) AND EXISTS (
         SELECT FROM unnest(polroles) bound WHERE CASE bound WHEN 0 THEN true ELSE pg_has_role(relowner, bound, 'USAGE') END)""";
 
-  private static final String IS_PRIMARY_KEY =
-      """
-      SELECT coalesce(array_agg(attname) <@ ?::name[], false) FROM pg_constraint
-      JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-      WHERE conrelid = ?::bigint AND contype = 'p'""";
-
   private record Index(String name, String condition, List<String> keys, List<String> columns) {}
 
   private record Check(String name, String test, List<String> columns) {}
@@ -99,8 +93,8 @@ final class RuleCheck {
       check.types();
       check.keep();
       check.ownPolicies();
-      if (table.anonymizes() || table.listedLinks().size() > 1) {
-        for (Link link : table.listedLinks()) {
+      for (Link link : table.links) {
+        if (table.anonymizes() || table.mayShare() || !link.owns()) {
           check.cutting(link);
         }
       }
@@ -111,7 +105,7 @@ final class RuleCheck {
   }
 
   private void types() {
-    for (Link.Direct link : table.directLinks()) {
+    for (Link.Subject link : table.subjectLinks()) {
       checkArgument(
           link.type().holdsIds(),
           "The subject of %s must be text, varchar, char, citext, uuid, an integer or numeric",
@@ -143,10 +137,6 @@ final class RuleCheck {
         "%s is kept from %s, which must be a date or a timestamp",
         table.name,
         keep.from());
-    checkArgument(
-        !table.lacksGenerations() || !table.identity().isEmpty(),
-        "%s needs a primary key or a generation column to be kept",
-        table.name);
     boolean positive;
     try {
       positive = sql.holds("SELECT ?::interval BETWEEN '1 ms' AND '1000 years'", keep.period());
@@ -161,10 +151,18 @@ final class RuleCheck {
   }
 
   private void cutting(Link link) throws SQLException {
-    if (link instanceof Link.Via via && via.cutBy().isEmpty() && !namesNoOwner(via)) {
-      refuse(Quote.list(via.columns(), Column::name) + " cannot be null");
+    if (link instanceof Link.Parent parent && parent.cutBy().isEmpty() && !namesNoOwner(parent)) {
+      refuse(parent.name() + " cannot be null");
     }
-    Set<Column> nulled = table.nulledWith(link);
+    if (link instanceof Link.Parent parent && isOnlyOwner(parent) && !table.anonymizes()) {
+      // The row stays only while its parent does.
+      nullable(Set.copyOf(link.cleared()));
+    } else {
+      nullable(table.nulledWith(link));
+    }
+  }
+
+  private void nullable(Set<Column> nulled) throws SQLException {
     List<String> names = nulled.stream().map(Column::name).toList();
     for (Column column : nulled) {
       if (column.notNull()) {
@@ -205,25 +203,15 @@ final class RuleCheck {
     }
   }
 
-  /**
-   * Whether the link's own columns may stay: they are the row's own key, or an anonymized row's.
-   */
-  private boolean namesNoOwner(Link.Via link) throws SQLException {
+  /** Whether the link's own columns may stay, since the row that they lead to stays too. */
+  private boolean namesNoOwner(Link.Parent link) {
     PersonalTable target = link.target();
-    boolean keyStays =
-        target.anonymizes()
-            && link.pairs().stream().noneMatch(pair -> target.nulled().contains(pair.other()));
-    boolean ownSerial =
-        link.columns().stream()
-                .allMatch(c -> Set.of("bigint", "uuid").contains(ValueType.of(c).name()))
-            && schema.foreignKeys.stream().noneMatch(key -> key.backs(link))
-            && link.pairs().stream()
-                .noneMatch(pair -> target.rule.listed().subject().contains(pair.other().name()))
-            && sql.holds(
-                IS_PRIMARY_KEY,
-                link.columns().stream().map(Column::name).toArray(String[]::new),
-                table.oid);
-    return keyStays || ownSerial || schema.foreignKeys.stream().anyMatch(key -> key.opposes(link));
+    return (isOnlyOwner(link) && !table.anonymizes())
+        || (target.anonymizes() && Collections.disjoint(target.nulled(), link.targetColumns()));
+  }
+
+  private boolean isOnlyOwner(Link link) {
+    return table.owningLinks().equals(List.of(link));
   }
 
   private boolean breaks(Check check, List<String> nulled) throws SQLException {
@@ -274,6 +262,10 @@ final class RuleCheck {
     throw new IllegalArgumentException(
         "%s %s, so an erasure must set columns to null, but %s"
             .formatted(
-                table.name, table.anonymizes() ? "is anonymized" : "has several owners", reason));
+                table.name,
+                table.anonymizes()
+                    ? "is anonymized"
+                    : table.mayShare() ? "has several owners" : "has a reference",
+                reason));
   }
 }

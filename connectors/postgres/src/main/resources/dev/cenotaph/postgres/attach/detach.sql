@@ -1,11 +1,16 @@
-SET LOCAL cenotaph.changing = on;
 SELECT cenotaph_private.unguard_all();
 DO $$
 DECLARE
+  tables oid[] := ARRAY(SELECT relation FROM cenotaph.attached UNION SELECT relation FROM cenotaph.preparing);
   item record;
 BEGIN
-  FOR item IN SELECT relation, attname FROM cenotaph.attached JOIN pg_attribute ON attrelid = relation
-      WHERE attname ~ '^cenotaph_(generation(_.*)?|since|row|loose(_[0-9]+)?)$' LOOP
+  FOR item IN SELECT conrelid::regclass AS relation, conname FROM pg_constraint
+      WHERE conrelid = ANY (tables) AND contype = 'c' AND conname ~ '^cenotaph_owner_' LOOP
+    EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', item.relation, item.conname);
+  END LOOP;
+  -- The fence's indexes go with these.
+  FOR item IN SELECT attrelid::regclass AS relation, attname FROM pg_attribute
+      WHERE attrelid = ANY (tables) AND attname ~ '^cenotaph_(generation(_.*)?|owner(_[0-9]+)?|anonymized)$' LOOP
     EXECUTE format('ALTER TABLE %s DROP COLUMN %I', item.relation, item.attname);
   END LOOP;
   FOR item IN SELECT relation FROM cenotaph.bound_view JOIN pg_class ON oid = relation LOOP

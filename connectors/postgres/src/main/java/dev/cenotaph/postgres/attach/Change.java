@@ -1,0 +1,147 @@
+package dev.cenotaph.postgres.attach;
+
+/**
+ * The rules that a file asks for, beside those that the database has.
+ *
+ * @param format that of the database, or 0 if it is not attached
+ */
+record Change(
+    PostgresConfig config,
+    int format,
+    List<Schema.Entry> earlier,
+    RuleChoice choice,
+    Schema schema,
+    List<Unclassified.Impersonal> impersonal) {
+  private static final int NAMES_IN_AN_ERROR = 20;
+
+  private static final String LAST_ID = "SELECT last_table_id FROM cenotaph.state";
+
+  private static final String IS_A_PART =
+      "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ?::bigint)";
+
+  /** For these of the file's tables. It refuses rules that the tables do not allow. */
+  static Change of(
+      Sql sql,
+      PostgresConfig config,
+      int format,
+      List<Schema.Entry> earlier,
+      List<PostgresConfig.Listed> tables)
+      throws SQLException {
+    RuleChoice choice =
+        new RuleChoice(sql, earlier, format < 2 ? earlier.size() : (int) sql.number(LAST_ID));
+    Change change =
+        new Change(config, format, earlier, choice, choice.schema(tables), impersonal(sql, config));
+    change.requireSameTables(sql);
+    change.requireClassified(sql);
+    LinkCheck.require(sql, change);
+    RuleCheck.require(sql, change.schema);
+    return change;
+  }
+
+  Schema.@Nullable Entry was(PersonalTable table) {
+    return choice.earlier(table.oid, table.name);
+  }
+
+  boolean accepts(PersonalTable table) {
+    return config.accept().contains(table.name);
+  }
+
+  /** The attached tables that lose a link, or gain an owning one. */
+  List<PersonalTable> relinked() {
+    return schema.tables.stream().filter(this::isRelinked).toList();
+  }
+
+  private boolean isRelinked(PersonalTable table) {
+    Schema.Entry was = was(table);
+    if (was == null) {
+      return false;
+    }
+    Map<String, Boolean> before =
+        was.rule().links().stream().collect(toMap(Rule.Choice::stamp, Rule.Choice::owns));
+    Map<String, Boolean> now =
+        table.rule.links().stream()
+            .filter(link -> link.owns() || before.containsKey(link.stamp()))
+            .collect(toMap(Rule.Choice::stamp, Rule.Choice::owns));
+    return !now.equals(before);
+  }
+
+  /** Those tables, and all that have their owners through them, parents first. */
+  List<PersonalTable> withThoseBelow(Collection<PersonalTable> tables) {
+    return withThoseBelow(schema, tables);
+  }
+
+  static List<PersonalTable> withThoseBelow(Schema schema, Collection<PersonalTable> tables) {
+    List<PersonalTable> found = new ArrayList<>();
+    for (PersonalTable table : schema.tables) {
+      if (tables.contains(table)
+          || table.joins().stream().anyMatch(link -> found.contains(link.target()))) {
+        found.add(table);
+      }
+    }
+    return found;
+  }
+
+  /** An app's statement uses Cenotaph's own tables after it has locked its own, so those come first. */
+  List<String> lockedTables(Sql sql) throws SQLException {
+    return Stream.concat(
+            schema.tables.stream().map(table -> table.name),
+            Preparing.withAttachedTables(sql, earlier).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Leaving a table out of the file must not quietly take it out of the promise. */
+  private void requireSameTables(Sql sql) throws SQLException {
+    for (Schema.Entry was : earlier) {
+      checkArgument(
+          was.isGone()
+              || schema.tables.stream().anyMatch(table -> table.oid == was.oid())
+              || sql.holds(IS_A_PART, was.oid()),
+          "%s is attached, so it must stay listed",
+          was.name());
+    }
+  }
+
+  /** A table may be declared before it is created, so that no erasure has to wait for that. */
+  private static List<Unclassified.Impersonal> impersonal(Sql sql, PostgresConfig config)
+      throws SQLException {
+    List<Long> personal = personal(sql, config);
+    List<Unclassified.Impersonal> tables = new ArrayList<>();
+    for (String name : config.impersonal()) {
+      String exact = name.endsWith(".*") ? name.substring(0, name.length() - 1) + "\"*\"" : name;
+      List<String> parts =
+          sql.one("SELECT parse_ident(?) AS parts", row -> Sql.texts(row, "parts"), exact);
+      checkArgument(parts.size() == 2, "Write the impersonal %s as SCHEMA.TABLE or SCHEMA.*", name);
+      checkArgument(
+          !personal.contains(oid(sql, exact)), "%s is listed as both personal and impersonal", name);
+      tables.add(new Unclassified.Impersonal(parts.get(0), parts.get(1)));
+    }
+    return tables.stream().distinct().toList();
+  }
+
+  private static List<Long> personal(Sql sql, PostgresConfig config) throws SQLException {
+    List<Long> oids = new ArrayList<>();
+    for (PostgresConfig.Listed table : config.tables()) {
+      oids.add(oid(sql, table.name()));
+    }
+    return oids;
+  }
+
+  /** It is 0 if there is no such table. */
+  static long oid(Sql sql, String table) throws SQLException {
+    return sql.number("SELECT to_regclass(?)::oid::bigint", table);
+  }
+
+  private void requireClassified(Sql sql) throws SQLException {
+    List<String> left =
+        Unclassified.tables(sql, personal(sql, config), impersonal).stream()
+            .map(Unclassified::label)
+            .toList();
+    int more = left.size() - NAMES_IN_AN_ERROR;
+    checkArgument(
+        left.isEmpty(),
+        "Every table must be in \"tables\" or \"impersonal\", and these are in neither: %s%s",
+        String.join(", ", left.subList(0, Math.min(left.size(), NAMES_IN_AN_ERROR))),
+        more > 0 ? " and " + more + " more" : "");
+  }
+}

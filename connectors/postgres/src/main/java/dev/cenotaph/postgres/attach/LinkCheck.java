@@ -1,0 +1,80 @@
+package dev.cenotaph.postgres.attach;
+
+/** Refuses a file that leaves it to a guess whose a row or a column is. */
+final class LinkCheck {
+  private static final String DEFAULTED =
+      """
+      WITH RECURSIVE tree (relation) AS (
+        SELECT ?::bigint::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relation)
+      SELECT conname FROM tree JOIN pg_constraint ON conrelid = relation AND contype = 'f' AND conparentid = 0
+      JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+      WHERE attname = ANY (?::name[]) AND 'd' IN (confdeltype, confupdtype) AND atthasdef""";
+
+  private LinkCheck() {}
+
+  static void require(Sql sql, Change change) throws SQLException {
+    for (PersonalTable table : change.schema().tables) {
+      checkArgument(
+          !Boolean.FALSE.equals(table.rule.listed().generationColumn()),
+          "%s has \"generation_column\": false, but every personal table gets columns. Take that out,"
+              + " and have any trigger that copies its whole rows name their columns",
+          table.name);
+      if (!change.accepts(table)) {
+        requireDeclared(change, table);
+      }
+      requireOwnedColumns(table);
+      Object linking =
+          table.links.stream()
+              .flatMap(link -> link.columns().stream().map(Column::name))
+              .toArray(String[]::new);
+      List<String> keys = sql.texts(DEFAULTED, table.oid, linking);
+      checkArgument(
+          keys.isEmpty(),
+          "The foreign key %s of %s sets a link to a default value, which would give its rows to"
+              + " another owner. Give the key another action",
+          String.join(", ", keys),
+          table.name);
+    }
+  }
+
+  /** A column that refers to a subject's id makes that subject an owner, or only mentions them. */
+  private static void requireDeclared(Change change, PersonalTable table) {
+    Set<String> declared = new HashSet<>();
+    table.links.forEach(link -> link.columns().forEach(column -> declared.add(column.name())));
+    for (ForeignKey key : change.schema().foreignKeys) {
+      for (Link.Subject id : key.parent().subjectLinks()) {
+        int at = key.parentColumns().indexOf(id.name());
+        checkArgument(
+            key.child() != table || at < 0 || !id.owns() || declared.contains(key.childColumns().get(at)),
+            "%s refers to a subject by %s. List that column in \"subject\" if the subject owns the"
+                + " row, or in \"reference\" if the row only mentions them",
+            table.name,
+            key.childColumns().get(Math.max(at, 0)));
+      }
+    }
+  }
+
+  private static void requireOwnedColumns(PersonalTable table) {
+    Map<String, List<String>> owned = table.rule.listed().owned();
+    String names = Quote.list(table.owningLinks(), Link::name);
+    checkArgument(
+        owned != null || table.anonymizes() || !table.mayShare(),
+        "A row of %s can have several owners by %s, and stays while any is live. If a link only"
+            + " mentions a subject, make it a reference. Otherwise say in \"owned\" which columns go"
+            + " with each link's owner, as in {\"%s\": [\"COLUMN\"]}, or write \"owned\": {} if none does",
+        table.name,
+        names,
+        table.links.get(0).name());
+    if (owned == null) {
+      return;
+    }
+    for (String name : owned.keySet()) {
+      checkArgument(
+          table.links.stream().anyMatch(link -> link.name().equals(name)),
+          "The \"owned\" of %s names %s, and its links are %s",
+          table.name,
+          name,
+          Quote.list(table.links, Link::name));
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.cenotaph.postgres.attach;
+
+/** Decides which kind of link each subject, via and reference of the file is. */
+final class LinkKinds {
+  private static final Set<String> SERIAL_TYPES = Set.of("bigint", "uuid");
+
+  /** A link that has yet to be given its columns. */
+  record Found(
+      Rule.Kind kind,
+      @Nullable String subject,
+      PostgresConfig.@Nullable Via via,
+      boolean owns,
+      Reuse reuse) {
+    static Found subject(String column, boolean owns) {
+      return new Found(Rule.Kind.SUBJECT, column, null, owns, Reuse.TRUST);
+    }
+
+    /** Whether that link's stamps were made from the same columns, in the same way. */
+    boolean continues(Rule.Choice earlier) {
+      return kind == earlier.kind()
+          && Objects.equals(subject, earlier.subject())
+          && (via == null || isSameJoin(via, earlier.via()));
+    }
+  }
+
+  private final Sql sql;
+  private final Catalog catalog;
+  private final Map<String, PostgresConfig.Listed> listed;
+  private final Function<String, List<Rule.Choice>> earlier;
+  private final Map<String, List<Found>> found = new HashMap<>();
+  private final Set<String> begun = new HashSet<>();
+
+  /** Tables are named as the server prints them. */
+  LinkKinds(
+      Sql sql,
+      Catalog catalog,
+      Map<String, PostgresConfig.Listed> listed,
+      Function<String, List<Rule.Choice>> earlier) {
+    this.sql = sql;
+    this.catalog = catalog;
+    this.listed = listed;
+    this.earlier = earlier;
+  }
+
+  static boolean isSameJoin(PostgresConfig.Via one, PostgresConfig.@Nullable Via other) {
+    return other != null
+        && one.table().equals(other.table())
+        && one.on().equals(other.on())
+        && one.where().toString().equals(other.where().toString());
+  }
+
+  List<Found> of(String name) throws SQLException {
+    List<Found> known = found.get(name);
+    if (known != null) {
+      return known;
+    }
+    checkArgument(begun.add(name), "The via of %s leads back to it", name);
+    PostgresConfig.Listed table = requireNonNull(listed.get(name));
+    Set<Found> links = new LinkedHashSet<>();
+    table.subject().forEach(column -> links.add(Found.subject(column, true)));
+    for (PostgresConfig.Via via : table.via()) {
+      checkArgument(
+          listed.containsKey(via.table()),
+          "%s is owned via %s, which is not in \"tables\"",
+          name,
+          via.table());
+      links.add(join(name, via));
+    }
+    table.reference().forEach(column -> links.add(Found.subject(column, false)));
+    requireDistinct(name, List.copyOf(links));
+    found.put(name, List.copyOf(links));
+    return List.copyOf(links);
+  }
+
+  private static void requireDistinct(String name, List<Found> links) {
+    for (int i = 0; i < links.size(); i++) {
+      for (Found other : links.subList(0, i)) {
+        Found link = links.get(i);
+        checkArgument(
+            link.via == null
+                ? !Objects.equals(link.subject, other.subject)
+                : !isSameJoin(link.via, other.via),
+            "%s has the same link twice, with different options",
+            name);
+      }
+    }
+  }
+
+  private Found join(String name, PostgresConfig.Via via) throws SQLException {
+    Catalog.Relation target = catalog.table(via.table());
+    Map<Column, Column> pairs = pairs(catalog.table(name), target, via);
+    List<Found> owners = of(via.table()).stream().filter(Found::owns).toList();
+    checkArgument(
+        !owners.isEmpty(), "%s is joined to %s, whose rows have no owners", name, via.table());
+    String own = String.join(", ", via.on().keySet());
+    boolean isReferrer =
+        earlier.apply(name).stream()
+            .filter(link -> isSameJoin(via, link.via()))
+            .map(link -> link.kind() == Rule.Kind.REFERRER)
+            .findAny()
+            .orElseGet(() -> isReferredTo(name, via));
+    if (isById(via, pairs, owners)) {
+      return Found.subject(own, !via.reference());
+    } else if (isReferrer) {
+      checkArgument(
+          !via.reference() && via.where().isEmpty() && via.reused() == null,
+          "%s is referred to by %s, so that via takes no \"reference\", \"where\" or \"reused\"",
+          name,
+          via.table());
+      return new Found(Rule.Kind.REFERRER, null, via, true, Reuse.NEVER);
+    }
+    checkArgument(
+        target.uniqueKeys().stream().anyMatch(via.on().values()::containsAll)
+            && pairs.entrySet().stream()
+                .noneMatch(pair -> isBlind(pair.getKey()) && !isBlind(pair.getValue())),
+        "%s is joined on %s, which can match several rows of %s, and no foreign key leads back from"
+            + " there. Add a unique index or that foreign key, go through the table that has the"
+            + " key, or give the table a subject column",
+        name,
+        own,
+        via.table());
+    checkArgument(
+        !via.strangers(),
+        "%s has its parent in %s, and \"strangers\" is only for rows that others refer to",
+        name,
+        via.table());
+    return new Found(Rule.Kind.PARENT, null, via, !via.reference(), reuse(via, pairs, owners));
+  }
+
+  private static boolean isBlind(Column column) {
+    return ValueType.of(column).caseBlind();
+  }
+
+  /** Whether the row's own column holds the id of the joined row's only owner. */
+  private static boolean isById(
+      PostgresConfig.Via via, Map<Column, Column> pairs, List<Found> owners) {
+    return via.where().isEmpty()
+        && pairs.size() == 1
+        && owners.size() == 1
+        && pairs.entrySet().stream()
+            .allMatch(
+                pair ->
+                    pair.getValue().name().equals(owners.get(0).subject)
+                        && ValueType.of(pair.getKey()).equals(ValueType.of(pair.getValue()))
+                        && !isBlind(pair.getKey()));
+  }
+
+  private boolean isReferredTo(String name, PostgresConfig.Via via) {
+    return catalog.keysTo(name).stream().anyMatch(key -> isSameJoin(via, key.reversed().via()))
+        && catalog.keysFrom(name).stream().noneMatch(key -> isSameJoin(via, key.via()));
+  }
+
+  private Reuse reuse(PostgresConfig.Via via, Map<Column, Column> pairs, List<Found> owners) {
+    Reuse stated = via.reused();
+    List<String> key = catalog.table(via.table()).key();
+    if (stated != null) {
+      return stated;
+    } else if (owners.stream().map(Found::subject).anyMatch(via.on()::containsValue)) {
+      return Reuse.TRUST;
+    }
+    boolean isSerial =
+        !key.isEmpty()
+            && via.on().values().containsAll(key)
+            && pairs.values().stream()
+                .filter(column -> key.contains(column.name()))
+                .allMatch(column -> SERIAL_TYPES.contains(ValueType.of(column).name()));
+    return isSerial ? Reuse.NEVER : Reuse.CARRY;
+  }
+
+  /** The target's columns, by the table's own. */
+  private Map<Column, Column> pairs(
+      Catalog.Relation table, Catalog.Relation target, PostgresConfig.Via via) throws SQLException {
+    Map<Column, Column> pairs = new LinkedHashMap<>();
+    for (Map.Entry<String, String> pair : via.on().entrySet()) {
+      pairs.put(column(table, pair.getKey()), column(target, pair.getValue()));
+    }
+    return pairs;
+  }
+
+  private Column column(Catalog.Relation table, String name) throws SQLException {
+    Column column = Schema.storedColumns(sql, table.oid()).get(name);
+    checkArgument(column != null, "%s has no column %s", table.name(), name);
+    return column;
+  }
+}

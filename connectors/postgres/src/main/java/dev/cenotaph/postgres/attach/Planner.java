@@ -1,0 +1,156 @@
+package dev.cenotaph.postgres.attach;
+
+/** Works out the steps from the state that a database is in to what its file describes. */
+final class Planner {
+  /** About 4 MB, which is stamped again within a second. */
+  private static final int MOST_PAGES_UNDER_LOCK = 500;
+
+  private static final String NEEDS_LOCKS =
+      "The file changes the links of %s, so its rows and those below it must be stamped again in one"
+          + " transaction. They are too many for that to be brief. Choose a quiet time, and attach with"
+          + " --hold-locks";
+
+  private static final String NEEDS_EVENT_TRIGGERS =
+      "\"keep\" needs event triggers, which stop a DROP from destroying kept rows. Have an"
+          + " administrator run SELECT cenotaph.watch_ddl(), and attach again";
+
+  private final Sql sql;
+  private final PostgresConfig config;
+  private final int format;
+
+  Planner(Sql sql, PostgresConfig config) throws SQLException, IOException {
+    this.sql = sql;
+    this.config = config;
+    format = Requirements.format(sql);
+  }
+
+  /** It may read whole tables, and keeps no app waiting. */
+  Plan plan() throws SQLException, IOException {
+    return format > 0 && format < Format.CURRENT ? upgrade() : attach();
+  }
+
+  private Plan attach() throws SQLException, IOException {
+    List<Schema.Entry> earlier =
+        format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql), config);
+    Change change = Change.of(sql, config, format, earlier, config.tables());
+    if (Preparing.isForOtherRules(sql, change.schema())) {
+      return undo(change, Switch.again(sql, Preparing.UNDO));
+    }
+    List<PersonalTable> relinked = change.relinked();
+    if (!relinked.isEmpty()) {
+      long pages = 0;
+      for (PersonalTable table : change.withThoseBelow(relinked)) {
+        pages += Pages.count(sql, table);
+      }
+      String names = Quote.list(relinked, table -> table.name);
+      checkArgument(pages <= MOST_PAGES_UNDER_LOCK, NEEDS_LOCKS, names);
+      Step all =
+          new Step(
+              "Changing the links of " + names + ", with every table locked",
+              Switch.script(sql, change),
+              session -> Migration.run(session, config, ""));
+      return new Plan(List.of(all), List.of(), true);
+    }
+    List<Step> steps = new ArrayList<>();
+    if (format == 0) {
+      steps.add(Step.plain("Creating Cenotaph's own tables", Switch.install()));
+    }
+    steps.addAll(eventTriggers(change.schema()));
+    for (PersonalTable table : change.schema().tables) {
+      Preparation preparation = new Preparation(sql, change, table);
+      preparation.requireFitRows();
+      steps.addAll(preparation.steps());
+    }
+    if (steps.size() > eventTriggers(change.schema()).size()) {
+      steps.add(outlastSnapshots());
+    }
+    steps.add(
+        Step.locked(
+            "Putting the rules in force",
+            change.lockedTables(sql),
+            (earlier.isEmpty() ? "" : SharedScripts.functions() + Switch.TAKE_IN)
+                + Switch.script(sql, change)));
+    steps.addAll(Preparation.validations(sql, change.schema()));
+    return new Plan(steps, List.of(), true);
+  }
+
+  /** A table that the older release did not have is attached afterwards. */
+  private Plan upgrade() throws SQLException, IOException {
+    List<Schema.Entry> earlier = Upgrade.entries(sql, format);
+    List<PostgresConfig.Listed> known = new ArrayList<>();
+    for (PostgresConfig.Listed table : config.tables()) {
+      long oid = Change.oid(sql, table.name());
+      if (oid == 0 || earlier.stream().anyMatch(was -> was.oid() == oid || was.isGone())) {
+        known.add(table);
+      }
+    }
+    Upgrade.requirePossible(sql, format);
+    Change change = Change.of(sql, config, format, earlier, known);
+    Schema schema = change.schema();
+    if (Preparing.isForOtherRules(sql, schema)) {
+      return undo(change, Upgrade.undo() + Preparing.UNDO);
+    }
+    Upgrade upgrade = new Upgrade(sql, format, schema, config.accept());
+    upgrade.requireNoDoubt(sql);
+    List<Step> steps = new ArrayList<>(eventTriggers(schema));
+    Set<NewIndex> indexes = new LinkedHashSet<>();
+    for (PersonalTable table : schema.tables) {
+      Preparation preparation = new Preparation(sql, change, table);
+      preparation.requireFitIds();
+      steps.addAll(preparation.columns());
+      indexes.addAll(Preparation.indexes(schema, table));
+    }
+    upgrade.lookUpIndexes(sql).forEach(index -> steps.add(index.step()));
+    steps.addAll(upgrade.stamping());
+    // The unique ones make each new stamp a change of key, which waits for more, so they come last.
+    indexes.stream().filter(index -> !index.unique()).forEach(index -> steps.add(index.step()));
+    steps.add(new Step("Stamping the rows that apps have written since", "", upgrade::catchUp));
+    indexes.stream().filter(NewIndex::unique).forEach(index -> steps.add(index.step()));
+    steps.add(outlastSnapshots());
+    List<String> tables = change.lockedTables(sql);
+    String script =
+        upgrade.leave() + Switch.fromFormat(format) + upgrade.carryOver() + Switch.script(sql, change);
+    steps.add(
+        new Step(
+            "Replacing the fence",
+            Step.locked("", tables, script).sql(),
+            session ->
+                session.locked(
+                    tables,
+                    upgrade::catchUp,
+                    locked -> {
+                      upgrade.finish(locked);
+                      return Session.script(script).run(locked);
+                    })));
+    steps.addAll(Preparation.validations(sql, schema));
+    return new Plan(steps, upgrade.notes(), known.size() == config.tables().size());
+  }
+
+  private Plan undo(Change change, String script) throws SQLException {
+    String title = "Taking back an unfinished attach of other rules";
+    return new Plan(List.of(Step.locked(title, change.lockedTables(sql), script)), List.of(), false);
+  }
+
+  /** The function that creates them is there only once Cenotaph's own tables are. */
+  static List<Step> eventTriggers(Schema schema) {
+    if (schema.tables.stream().allMatch(table -> table.keep() == null)) {
+      return List.of();
+    }
+    String query = "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph_drop')";
+    return List.of(
+        new Step(
+            "Looking for the event triggers",
+            query + ";",
+            session ->
+                checkArgument(
+                    session.<Boolean>transaction(sql -> sql.holds(query)), NEEDS_EVENT_TRIGGERS)));
+  }
+
+  /** They would take the rows for nobody's, and show them after an erasure. */
+  private static Step outlastSnapshots() {
+    return new Step(
+        "Waiting for the transactions that see rows without their stamps",
+        "",
+        Session::outlastSnapshots);
+  }
+}

@@ -1,0 +1,173 @@
+package dev.cenotaph.postgres.attach;
+
+/** The steps that make one table ready for its rule, less those that have been taken. */
+final class Preparation {
+  private static final String IS_PROVEN =
+      "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::bigint AND conname = ? AND convalidated)";
+
+  private final Sql sql;
+  private final Change change;
+  private final PersonalTable table;
+  private final FenceScript fence;
+  private final List<String> missing = new ArrayList<>();
+  private final BackFill backFill;
+
+  Preparation(Sql sql, Change change, PersonalTable table) throws SQLException {
+    this.sql = sql;
+    this.change = change;
+    this.table = table;
+    fence = new FenceScript(change.schema(), table);
+    backFill = new BackFill(change, table);
+    Map<String, Column> stored = Schema.storedColumns(sql, table.oid);
+    for (Column column : fenceColumns(table)) {
+      Column own = stored.get(column.name());
+      checkArgument(
+          own == null || own.type().equals(column.type()), "%s has its own %s", table.name, column.name());
+      if (own == null) {
+        missing.add(column.name());
+      }
+    }
+    if (!missing.isEmpty() && !change.accepts(table)) {
+      RowCopies.requireNone(sql, change.schema(), table);
+    }
+  }
+
+  /** In the order in which they are added. */
+  static List<Column> fenceColumns(PersonalTable table) {
+    return Stream.of(
+            table.subjectLinks().stream().map(Link.Subject::generation),
+            table.links.stream().map(Link::stamp),
+            Stream.of(Rule.ANONYMIZED).filter(column -> table.marksRows()))
+        .flatMap(columns -> columns)
+        .toList();
+  }
+
+  static List<NewIndex> indexes(Schema schema, PersonalTable table) {
+    return new FenceScript(schema, table)
+        .indexes().stream()
+            .map(index -> new NewIndex(index.table(), index.unique(), index.definition()))
+            .toList();
+  }
+
+  /** Reads the table, so that an attach which would stop at one of its rows changes nothing. */
+  void requireFitRows() throws SQLException {
+    requireFitIds();
+    if (!unproven(sql, change.schema(), table).isEmpty()) {
+      backFill.requireNoOrphansAhead(sql, missing);
+    }
+  }
+
+  void requireFitIds() throws SQLException {
+    Schema.Entry was = change.was(table);
+    boolean proven = unproven(sql, change.schema(), table).isEmpty();
+    for (Link.Subject link : table.subjectLinks()) {
+      if (was != null && was.rule().retyped(link.column())) {
+        Spellings.requireStillFenced(sql, link);
+      }
+      if (!proven && link.type().isText()) {
+        Optional<String> row =
+            Pages.anyRow(sql, table.name + " t WHERE " + ReservedIds.unfit(link.column().in("t")));
+        checkArgument(row.isEmpty(), "%s %s. One is %s", table.name, ReservedIds.PROBLEM, row.orElse(""));
+      }
+    }
+  }
+
+  List<Step> columns() {
+    return missing.isEmpty()
+        ? List.of()
+        : List.of(
+            Step.locked(
+                "Adding columns to " + table.name,
+                List.of(table.name),
+                Preparing.note(table, missing) + fence.columns()));
+  }
+
+  /** While apps write. */
+  List<Step> steps() throws SQLException {
+    return steps(!missing.isEmpty() || change.was(table) == null || Preparing.has(sql, table));
+  }
+
+  /** With the fence off and no writer, so no trigger is needed. */
+  List<Step> stepsUnderLocks() throws SQLException {
+    return steps(false);
+  }
+
+  private List<Step> steps(boolean needsTriggers) throws SQLException {
+    List<Step> steps = new ArrayList<>(columns());
+    List<NewIndex> indexes = new ArrayList<>(indexes(change.schema(), table));
+    boolean fills = !table.joins().isEmpty() && !unproven(sql, change.schema(), table).isEmpty();
+    for (Link.Join link : table.joins()) {
+      if (fills && link instanceof Link.Referrer) {
+        NewIndex.ifMissing(sql, link.target(), link.targetColumns()).ifPresent(indexes::add);
+      }
+    }
+    for (NewIndex index : indexes) {
+      if (!index.exists(sql)) {
+        steps.add(index.step());
+      }
+    }
+    if (needsTriggers) {
+      steps.add(
+          Step.locked(
+              "Stamping new writes to " + table.name,
+              Stream.concat(table.joins().stream().map(link -> link.target().name), Stream.of(table.name))
+                  .toList(),
+              Preparing.note(table, missing) + fence.stamping() + SharedScripts.privileges()));
+    }
+    if (fills) {
+      steps.add(backFill.step());
+    }
+    steps.addAll(anonymizeFurther());
+    return steps;
+  }
+
+  /** No sweep finds an anonymized row again, so it loses the rule's new columns here. */
+  private List<Step> anonymizeFurther() {
+    Schema.Entry was = change.was(table);
+    List<String> before = was == null ? null : was.rule().listed().anonymize();
+    List<Column> more =
+        table.anonymized().stream()
+            .filter(column -> before != null && !before.contains(column.name()))
+            .toList();
+    if (more.isEmpty()) {
+      return List.of();
+    }
+    return List.of(
+        // Sweeps stop while it is noted, so none anonymizes a row behind this by the earlier rule.
+        Step.plain("Holding back sweeps of " + table.name, Preparing.note(table, missing)),
+        BackFill.rewriting(
+            "Clearing more columns in the anonymized rows of " + table.name,
+            table,
+            Quote.list(more, column -> column.sql() + " = NULL"),
+            "%s AND num_nonnulls(%s) > 0"
+                .formatted(Rule.ANONYMIZED.in("t"), Quote.list(more, column -> column.in("t")))));
+  }
+
+  /** The server reads each table, and stops no write meanwhile. */
+  static List<Step> validations(Sql sql, Schema schema) throws SQLException {
+    List<Step> steps = new ArrayList<>();
+    for (PersonalTable table : schema.tables) {
+      List<String> checks = unproven(sql, schema, table);
+      if (!checks.isEmpty()) {
+        steps.add(
+            Step.plain(
+                "Proving that every row of " + table.name + " can be erased",
+                "ALTER TABLE %s %s;"
+                    .formatted(
+                        table.name, Quote.list(checks, name -> "VALIDATE CONSTRAINT " + Quote.name(name)))));
+      }
+    }
+    return steps;
+  }
+
+  private static List<String> unproven(Sql sql, Schema schema, PersonalTable table)
+      throws SQLException {
+    List<String> names = new ArrayList<>();
+    for (FenceScript.Check check : new FenceScript(schema, table).checks()) {
+      if (!sql.holds(IS_PROVEN, table.oid, check.name())) {
+        names.add(check.name());
+      }
+    }
+    return names;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.cenotaph.postgres.attach;
+
+/**
+ * The record of the tables that an attach has begun to change. By it, an attach that is run again
+ * knows whether it can go on from there, and which rows have been given their generations.
+ */
+final class Preparing {
+  static final String TABLE = Sql.resource("attach/preparing.sql");
+  static final String UNDO = Sql.resource("attach/unprepare.sql");
+
+  private static final String ALL =
+      "SELECT relation::text, outline FROM cenotaph.preparing JOIN pg_class c ON c.oid = relation";
+
+  private Preparing() {}
+
+  static String note(PersonalTable table, List<String> added) {
+    return TABLE
+        + "INSERT INTO cenotaph.preparing VALUES (%s, %s, %s) ON CONFLICT DO NOTHING;\n"
+            .formatted(Quote.text(table.name), Quote.text(outline(table)), Switch.array(added));
+  }
+
+  static boolean has(Sql sql, PersonalTable table) throws SQLException {
+    return outlines(sql).containsKey(table.name);
+  }
+
+  static boolean isForOtherRules(Sql sql, Schema schema) throws SQLException {
+    return !schema.tables.stream()
+        .collect(toMap(table -> table.name, Preparing::outline))
+        .entrySet()
+        .containsAll(outlines(sql).entrySet());
+  }
+
+  static List<String> withAttachedTables(Sql sql, List<Schema.Entry> attached) throws SQLException {
+    return Stream.concat(Schema.presentNames(attached), outlines(sql).keySet().stream()).toList();
+  }
+
+  private static Map<String, String> outlines(Sql sql) throws SQLException {
+    Map<String, String> outlines = new TreeMap<>();
+    if (sql.holds("SELECT to_regclass('cenotaph.preparing') IS NOT NULL")) {
+      sql.list(ALL, row -> Map.entry(row.getString(1), row.getString(2)))
+          .forEach(table -> outlines.put(table.getKey(), table.getValue()));
+    }
+    return outlines;
+  }
+
+  /** All that decides what its new columns hold. */
+  private static String outline(PersonalTable table) {
+    return table.id
+        + (table.marksRows() ? " marked: " : ": ")
+        + Quote.list(
+            table.links,
+            link ->
+                String.join(
+                    " ",
+                    link.stamp().name(),
+                    link.owns() ? "owns by" : "mentions by",
+                    link instanceof Link.Join join
+                        ? join.target().name + join.via().on() + join.via().where()
+                        : link.name()));
+  }
+}

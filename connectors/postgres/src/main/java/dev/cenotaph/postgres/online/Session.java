@@ -1,0 +1,239 @@
+package dev.cenotaph.postgres.online;
+
+/** The connection on which steps run. */
+public final class Session implements Closeable {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(2);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final int TRIES_FOR_THE_TURN = 100;
+
+  /** A lock timeout, a deadlock, and a row that has moved to another partition. */
+  private static final Set<String> CONFLICTS = Set.of("55P03", "40P01", "40001");
+
+  /** The last setting ends a long statement whose client has been killed. */
+  private static final String SETTINGS =
+      """
+      SET search_path = pg_catalog, pg_temp; SET client_min_messages = warning;
+      SET cenotaph.changing = on; SET client_connection_check_interval = '1s'""";
+
+  private static final String HOLDERS =
+      """
+      SELECT DISTINCT virtualtransaction, coalesce('process ' || pid, 'a prepared transaction') FROM pg_locks
+      WHERE relation = to_regclass(?) AND granted AND pid IS DISTINCT FROM pg_backend_pid()
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND mode <> 'ShareUpdateExclusiveLock'""";
+
+  private static final String SNAPSHOTS =
+      """
+      SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL
+        AND pid <> pg_backend_pid() AND age(backend_xmin) >= age(?::xid8::xid) ORDER BY 1""";
+
+  private final Sql connection;
+  private final Consumer<String> progress;
+  private final Stopwatch sinceReport = Stopwatch.createStarted();
+  private boolean atomic;
+
+  private Session(Sql connection, Consumer<String> progress) {
+    this.connection = connection;
+    this.progress = progress;
+  }
+
+  /** It tells {@code progress} what it is doing, a line at a time. */
+  public static Session open(PostgresConfig config, Consumer<String> progress) throws IOException {
+    Session session = new Session(Sql.connect(config, "attach", 0), progress);
+    session.connection.stepwise(script(SETTINGS));
+    return session;
+  }
+
+  public static Sql.Work<Boolean> script(String statements) {
+    return sql -> {
+      sql.script(statements);
+      return true;
+    };
+  }
+
+  /** Keeps every other attach and detach out, until this session is closed. */
+  public void takeTurn() throws IOException {
+    for (int tries = 0; tries < TRIES_FOR_THE_TURN; tries++) {
+      if (transaction(sql -> sql.holds("SELECT pg_try_advisory_lock(hashtextextended('cenotaph attach', 0))"))) {
+        return;
+      }
+      pause();
+    }
+    throw new IOException("Another attach or detach of this database is running");
+  }
+
+  public void run(List<Step> steps) throws IOException {
+    for (int i = 0; i < steps.size(); i++) {
+      progress.accept("[" + (i + 1) + "/" + steps.size() + "] " + steps.get(i).title());
+      sinceReport.reset().start();
+      steps.get(i).action().run(this);
+    }
+  }
+
+  public void say(String line) {
+    progress.accept(line);
+  }
+
+  /** News of a long step, which is dropped if it comes too soon after the last. */
+  public void report(String news) {
+    if (sinceReport.elapsed().compareTo(BETWEEN_REPORTS) >= 0) {
+      progress.accept("  " + news);
+      sinceReport.reset().start();
+    }
+  }
+
+  public <T> T transaction(Sql.Work<T> work) throws IOException {
+    return atomic ? connection.stepwise(work) : connection.transaction(work);
+  }
+
+  /** Whether all steps are part of one transaction, which has the tables locked. */
+  boolean isAtomic() {
+    return atomic;
+  }
+
+  /** Runs all the steps of this work in one transaction. Apps wait for the whole of it. */
+  public void atomically(List<String> tables, Sql.Work<?> work) throws IOException {
+    locked(
+        tables,
+        sql -> {
+          sql.script("SET LOCAL lock_timeout = '2s'");
+          atomic = true;
+          try {
+            return work.run(sql);
+          } finally {
+            atomic = false;
+          }
+        });
+  }
+
+  /** For one statement, or several that are one transaction, whose waits hold up no app. */
+  public void patiently(String statements) throws IOException {
+    connection.stepwise(script(atomic ? "" : "SET lock_timeout = 0"));
+    connection.stepwise(script(statements));
+    connection.stepwise(script(atomic ? "" : "SET lock_timeout = '2s'"));
+  }
+
+  /** One try at a transaction. It is empty if that met another's lock, and has been undone. */
+  public <T> Optional<T> givingWay(Sql.Work<T> work) throws IOException {
+    try {
+      return Optional.of(
+          transaction(
+              sql -> {
+                sql.script(atomic ? "" : "SET LOCAL lock_timeout = '50ms'");
+                return work.run(sql);
+              }));
+    } catch (IOException e) {
+      requireConflict(e);
+      pause();
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Runs short work with these tables locked. Apps take tables in any order, so one that does not
+   * come soon is the first in the next try.
+   */
+  public void locked(List<String> tables, Sql.Work<?> work) throws IOException {
+    locked(tables, session -> {}, work);
+  }
+
+  /** The same, with something to do before each try. */
+  public void locked(List<String> tables, Step.Action before, Sql.Work<?> work) throws IOException {
+    List<String> order = new ArrayList<>(tables.stream().distinct().toList());
+    Stopwatch trying = Stopwatch.createUnstarted();
+    for (int tries = 0; ; tries++) {
+      before.run(this);
+      String lock =
+          Template.read("online/lock-tables.sql")
+              .with("names", "ARRAY[" + Quote.list(order, Quote::text) + "]::text[]")
+              .with("later_wait_ms", 25 << (tries % 5))
+              .sql();
+      trying.start();
+      try {
+        transaction(
+            sql -> {
+              sql.script("DO " + Quote.body(lock));
+              return work.run(sql);
+            });
+        return;
+      } catch (IOException e) {
+        String busy = busyTable(e);
+        if (order.remove(busy)) {
+          order.add(0, busy);
+        }
+        outlastHolders(busy, trying);
+      }
+      trying.stop();
+    }
+  }
+
+  /** Asking again while those who stopped the last try are still there would only stall apps. */
+  private void outlastHolders(String table, Stopwatch trying) throws IOException {
+    Map<String, String> holders = holders(table);
+    do {
+      String state =
+          (table.isEmpty() ? "a table" : table)
+              + " is in use"
+              + (holders.isEmpty() ? "" : " by " + String.join(", ", holders.values()));
+      if (trying.elapsed().compareTo(PATIENCE) > 0) {
+        throw new IOException(
+            "Gave up after a minute, because " + state + ". Run the command again to go on");
+      }
+      report("waiting, because " + state);
+      pause();
+      holders.keySet().retainAll(holders(table).keySet());
+    } while (!holders.isEmpty());
+  }
+
+  private Map<String, String> holders(String table) throws IOException {
+    Map<String, String> holders = new TreeMap<>();
+    if (!table.isEmpty()) {
+      transaction(sql -> sql.list(HOLDERS, row -> Map.entry(row.getString(1), row.getString(2)), table))
+          .forEach(holder -> holders.put(holder.getKey(), holder.getValue()));
+    }
+    return holders;
+  }
+
+  /** Returns once no transaction can see the rows as they were before now. */
+  public void outlastSnapshots() throws IOException {
+    String now = transaction(sql -> sql.texts("SELECT pg_current_xact_id()::text").get(0));
+    while (!atomic) {
+      List<String> older = transaction(sql -> sql.texts(SNAPSHOTS, now));
+      if (older.isEmpty()) {
+        return;
+      }
+      report("waiting for the transaction of process " + String.join(", ", older));
+      pause();
+    }
+  }
+
+  /** The table that a try could not lock, or an empty text if it met another lock later. */
+  private String busyTable(IOException failure) throws IOException {
+    ServerErrorMessage error = requireConflict(failure).getServerErrorMessage();
+    return error == null ? "" : requireNonNullElse(error.getTable(), "");
+  }
+
+  private PSQLException requireConflict(IOException failure) throws IOException {
+    if (!atomic
+        && failure.getCause() instanceof PSQLException cause
+        && CONFLICTS.contains(String.valueOf(cause.getSQLState()))) {
+      return cause;
+    }
+    throw failure;
+  }
+
+  private static void pause() throws IOException {
+    try {
+      Thread.sleep(PAUSE.toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    connection.close();
+  }
+}
