@@ -1,5 +1,18 @@
 package dev.cenotaph.postgres.attach;
 
+import dev.cenotaph.postgres.catalog.Format;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.online.Session;
+import dev.cenotaph.postgres.online.Step;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /** What the commands {@code plan}, {@code attach} and {@code detach} do. */
 public final class Attachment {
   private final PostgresConfig config;

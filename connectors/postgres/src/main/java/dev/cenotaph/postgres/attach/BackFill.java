@@ -1,5 +1,20 @@
 package dev.cenotaph.postgres.attach;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.online.Pages;
+import dev.cenotaph.postgres.online.Step;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+
 /** Stamps the rows that a table had before its triggers. An orphan is a row whose key leads nowhere. */
 final class BackFill {
   private static final String ORPHANS =

@@ -1,11 +1,13 @@
 package dev.cenotaph.postgres.attach;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.protocol.Json;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -51,6 +53,24 @@ final class Catalog {
 
     List<String> named(Pattern pattern) {
       return columns.stream().filter(column -> pattern.matcher(fold(column)).find()).toList();
+    }
+
+    /**
+     * The columns that may hold the id of a row of any table, each with the column that says which.
+     * Rails calls them NAME_id and NAME_type, and Django object_id and content_type_id.
+     */
+    Map<String, String> polymorphicColumns() {
+      Map<String, String> found = new LinkedHashMap<>();
+      for (String id : columns) {
+        String stem = fold(id).replaceAll("(id|pk)$", "");
+        String django = stem.replaceAll("object$", "") + "contenttype";
+        List<String> kinds = List.of(stem + "type", stem + "typeid", django, django + "id");
+        columns.stream()
+            .filter(kind -> !stem.isEmpty() && !stem.equals(fold(id)) && kinds.contains(fold(kind)))
+            .findFirst()
+            .ifPresent(kind -> found.put(id, kind));
+      }
+      return found;
     }
 
     /** Whether another table's column is named as one that refers to this column would be. */

@@ -1,5 +1,25 @@
 package dev.cenotaph.postgres.attach;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Rule;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /**
  * Counts rows before a change of links, so that attach can refuse one which would leave a row to
  * nobody, or show a hidden one. An app's back-fill of a new column cannot reach a hidden row.

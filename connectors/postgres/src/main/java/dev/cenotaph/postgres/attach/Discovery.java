@@ -3,10 +3,12 @@ package dev.cenotaph.postgres.attach;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import dev.cenotaph.postgres.Catalog.Join;
-import dev.cenotaph.postgres.Catalog.Relation;
-import dev.cenotaph.postgres.PostgresConfig.Listed;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.cenotaph.postgres.attach.Catalog.Join;
+import dev.cenotaph.postgres.attach.Catalog.Relation;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.PostgresConfig.Listed;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -27,10 +29,23 @@ import java.util.regex.Pattern;
 /**
  * Drafts a database's file from its catalogue, and reads no rows. A table is drafted as impersonal
  * only if foreign keys show it to be reference data and nothing about it suggests a person. Any
- * other table that leads to no subject is left for the team to decide.
+ * other table that leads to no subject is left for the team to decide. So is one that leads to
+ * subjects in several ways, since some of those may only mention them.
  */
 public final class Discovery {
   private static final Pattern EMAIL = Pattern.compile("^e?mail(address)?$");
+
+  private static final String SEVERAL_LINKS =
+      "leads to subjects in several ways: %s. List each that owns the row in \"subject\" or \"via\"."
+          + " One that only mentions a subject goes in \"reference\", or is a via with \"reference\":"
+          + " true. Leave a join out only if it always leads to the row's own owner";
+
+  private static final String POLYMORPHIC =
+      "has %1$s, which may be the id of a row of whichever table %2$s names. For each personal table"
+          + " that it can name, add a via with \"on\": {\"%1$s\": KEY} and \"where\": {\"%2$s\": VALUE}";
+
+  private static final String WITHIN =
+      "refers to its own rows by %s. One that refers to another subject's row will block that erasure";
 
   private final Catalog catalog;
   private final List<Listed> roots;
@@ -38,6 +53,10 @@ public final class Discovery {
   /** Each comes after those that it has its owners through, so the joins have no cycle. */
   private final Map<String, Listed> personal = new LinkedHashMap<>();
 
+  /** The joins by which each of those was found. */
+  private final ListMultimap<String, Join> foundBy = ArrayListMultimap.create();
+
+  private final Map<String, String> undecided = new TreeMap<>();
   private final List<String> notes = new ArrayList<>();
 
   private Discovery(Catalog catalog, List<Listed> roots) {
@@ -89,14 +108,13 @@ public final class Discovery {
     while (grew) {
       grew = addOwned(this::keysToOwners) || addOwned(this::joinsByName);
     }
-    List.copyOf(personal.values()).forEach(this::noteOtherKeys);
+    catalog.tables().forEach(this::askAboutLinks);
     addDetails();
 
     Set<String> reference = referenceData();
-    Map<String, String> undecided = new TreeMap<>();
     List<String> impersonal = new ArrayList<>();
     for (Relation table : catalog.tables()) {
-      if (!personal.containsKey(table.name())) {
+      if (!personal.containsKey(table.name()) && !undecided.containsKey(table.name())) {
         doubt(table, reference)
             .ifPresentOrElse(
                 why -> undecided.put(table.name(), why), () -> impersonal.add(table.name()));
@@ -113,6 +131,7 @@ public final class Discovery {
     if (!printable.equals(url)) {
       notes.add("The url's password is left out");
     }
+    personal.keySet().removeAll(undecided.keySet());
     return new Draft(printable, List.copyOf(personal.values()), impersonal, undecided, notes);
   }
 
@@ -141,6 +160,7 @@ public final class Discovery {
     }
     found.values().removeIf(List::isEmpty);
     found.forEach((table, joins) -> personal.put(table.name(), owned(table, joins)));
+    found.forEach((table, joins) -> foundBy.putAll(table.name(), joins));
     return !found.isEmpty();
   }
 
@@ -153,8 +173,7 @@ public final class Discovery {
   private List<Join> joinsByName(Relation table) {
     List<Join> joins = new ArrayList<>();
     for (String column : table.columns()) {
-      if (catalog.keysFrom(table.name()).stream()
-          .noneMatch(key -> key.columns().contains(column))) {
+      if (!hasKey(table, column) && !table.polymorphicColumns().containsKey(column)) {
         personal.values().stream()
             .flatMap(owner -> meantBy(table, column, owner).stream())
             .findFirst()
@@ -190,29 +209,14 @@ public final class Discovery {
         .findFirst();
   }
 
+  private boolean hasKey(Relation table, String column) {
+    return catalog.keysFrom(table.name()).stream().anyMatch(key -> key.columns().contains(column));
+  }
+
+  /** If it has several links, this only lets the search go on to the tables below it. */
   private Listed owned(Relation table, List<Join> joins) {
-    Set<String> subjects = new LinkedHashSet<>();
-    joins.forEach(join -> subjects.addAll(subjectsIn(join)));
-    List<Join> vias = List.of();
-    if (subjects.isEmpty()) {
-      // A row that must have one parent is that parent's, whatever else it refers to.
-      Optional<Join> required =
-          joins.stream().filter(join -> table.required().containsAll(join.columns())).findFirst();
-      vias = joins.stream().filter(join -> join.to().equals(required.orElse(join).to())).toList();
-    }
-    List<String> links = new ArrayList<>(subjects);
-    vias.forEach(join -> links.addAll(join.columns()));
-    if (subjects.size() + vias.size() > 1) {
-      links.retainAll(table.required());
-      note(
-          table,
-          "has several owners, and erasing one sets its column to null"
-              + (links.isEmpty() ? "" : "; allow that in " + String.join(", ", links)));
-    } else if (!table.required().containsAll(links) && !table.key().containsAll(links)) {
-      note(
-          table, "may have no " + String.join(", ", links) + ", and no erasure reaches such a row");
-    }
-    return listed(table.name(), List.copyOf(subjects), vias);
+    List<String> subjects = joins.stream().flatMap(join -> subjectsIn(join).stream()).distinct().toList();
+    return listed(table.name(), subjects, subjects.isEmpty() ? joins : List.of());
   }
 
   /** The join's own columns that hold subjects' ids, because those that they match do. */
@@ -223,17 +227,51 @@ public final class Discovery {
         .toList();
   }
 
-  private void noteOtherKeys(Listed table) {
-    Relation relation = catalog.table(table.name());
-    for (Join key : keysToOwners(relation)) {
-      if (!table.via().contains(key.via())
-          && subjectsIn(key).stream().noneMatch(table.subject()::contains)) {
-        note(
-            relation,
-            "also refers by %s. If that row can be another subject's, add it as a via, or it will block that erasure"
-                .formatted(key.text()));
+  /** A root stays in the draft, and attach refuses it while it refers to a subject undeclared. */
+  private void askAboutLinks(Relation table) {
+    Listed drafted = personal.get(table.name());
+    Set<String> links = drafted == null ? Set.of() : links(table, drafted);
+    List<String> questions = new ArrayList<>();
+    if (links.size() > 1) {
+      questions.add(SEVERAL_LINKS.formatted(String.join("; ", links)));
+    }
+    table
+        .polymorphicColumns()
+        .forEach(
+            (id, kind) -> {
+              if (!hasKey(table, id)) {
+                questions.add(POLYMORPHIC.formatted(id, kind));
+              }
+            });
+    if (roots.stream().anyMatch(root -> root.name().equals(table.name()))) {
+      questions.forEach(question -> note(table, question));
+    } else if (!questions.isEmpty()) {
+      undecided.put(table.name(), String.join(". It also ", questions));
+    } else if (drafted != null) {
+      List<String> columns = new ArrayList<>(drafted.subject());
+      drafted.via().forEach(via -> columns.addAll(via.on().keySet()));
+      if (!table.required().containsAll(columns)) {
+        note(table, "may have no " + String.join(", ", columns) + ", and no erasure reaches such a row");
       }
     }
+  }
+
+  /** Each way in which a table leads to subjects, as a subject column or as a join. */
+  private Set<String> links(Relation table, Listed drafted) {
+    Set<String> links = new LinkedHashSet<>(drafted.subject());
+    List<Join> joins = new ArrayList<>(foundBy.get(table.name()));
+    joins.addAll(keysToOwners(table));
+    for (Join join : joins) {
+      List<String> subjects = subjectsIn(join);
+      links.addAll(subjects.isEmpty() ? List.of(join.text()) : subjects);
+    }
+    for (Join key : catalog.keysWithin(table.name())) {
+      links.addAll(subjectsIn(key));
+      if (subjectsIn(key).isEmpty()) {
+        note(table, WITHIN.formatted(String.join(", ", key.columns())));
+      }
+    }
+    return links;
   }
 
   /** Adds the tables, such as addresses, that personal rows refer to for their own details. */
@@ -254,10 +292,11 @@ public final class Discovery {
           keys.stream().map(Join::from).filter(from -> !owners.contains(from)).distinct().toList();
       note(
           table,
-          "is taken to belong to whoever refers to it, and goes with the last of them"
+          "is taken to belong to whoever refers to it, and goes with the last of them. Say in"
+              + " \"owned\" which of its columns go with each, or write \"owned\": {}"
               + (others.isEmpty()
                   ? ""
-                  : ". A row that is also used by %s will keep the erasure partial"
+                  : ". A row that is also used by %s needs \"strangers\": true, or keeps an erasure partial"
                       .formatted(String.join(" or ", others))));
     }
   }
@@ -323,7 +362,7 @@ public final class Discovery {
 
   private static Listed listed(String name, List<String> subjects, List<Join> vias) {
     return new Listed(
-        name, subjects, vias.stream().map(Join::via).distinct().toList(), null, null, null);
+        name, subjects, vias.stream().map(Join::via).distinct().toList(), List.of(), null, null, null, false, null);
   }
 
   private void note(Relation table, String text) {

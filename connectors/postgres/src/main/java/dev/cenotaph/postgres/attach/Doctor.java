@@ -1,8 +1,9 @@
 package dev.cenotaph.postgres.attach;
 
-import dev.cenotaph.postgres.catalog.CatalogCache;
 import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.SecondConnection;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Subscriptions;
 import dev.cenotaph.postgres.catalog.UndatedRows;
@@ -22,12 +23,6 @@ import java.util.List;
 public final class Doctor {
   private static final String WARNINGS = Sql.resource("attach/warnings.sql");
 
-  /** An agent's file may be older than the last attach, and name tables that are gone. */
-  private static final String UNATTACHED =
-      """
-      SELECT name FROM unnest(?::text[]) name
-      WHERE to_regclass(name) IS NOT NULL AND to_regclass(name) NOT IN (SELECT relation FROM cenotaph.member)""";
-
   /**
    * One thing to put right.
    *
@@ -40,7 +35,6 @@ public final class Doctor {
   }
 
   private final PostgresConfig config;
-  private final CatalogCache<List<StoreFault>> fence = new CatalogCache<>();
 
   public Doctor(PostgresConfig config) {
     this.config = config;
@@ -52,10 +46,10 @@ public final class Doctor {
       List<Finding> findings =
           connection.transaction(
               sql -> {
-                Attachment.requireAttached(sql);
+                Format.requireAttached(sql);
                 sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
                 List<Finding> found = new ArrayList<>();
-                for (StoreFault fault : storeFaults(sql)) {
+                for (StoreFault fault : Faults.ofTheStore(sql, config)) {
                   String problem = fault.getDetail().substring(fault.getName().length() + 1);
                   found.add(new Finding(true, fault.getName(), problem));
                 }
@@ -77,35 +71,13 @@ public final class Doctor {
                 return found;
               });
       try {
-        connection.transaction(Doctor::tryLink);
+        connection.transaction(SecondConnection::tryIt);
       } catch (IOException e) {
-        findings.add(0, new Finding(true, "cenotaph_link", linkProblem(e)));
+        findings.add(0, new Finding(true, "cenotaph_link", SecondConnection.problem(e)));
       }
       findings.removeIf(finding -> !finding.broken && config.accept().contains(finding.object));
       return findings;
     }
-  }
-
-  void requireIntact(Sql sql) throws SQLException, IOException {
-    List<StoreFault> faults = fence.get(sql, Faults::ofTheFence);
-    if (!faults.isEmpty()) {
-      throw new IOException("The fence is broken: " + faults.get(0).getDetail());
-    }
-  }
-
-  /** The broken findings that the catalogue shows, as the node reports them. */
-  List<StoreFault> storeFaults(Sql sql) throws SQLException {
-    List<StoreFault> faults = new ArrayList<>(Faults.all(sql));
-    Object listed =
-        config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new);
-    for (String table : sql.texts(UNATTACHED, listed)) {
-      if (faults.stream().noneMatch(fault -> fault.getName().equals(table))) {
-        String problem =
-            "is listed, but not attached; attach again, or restart the agent with the attached file";
-        faults.add(Faults.of(StoreFault.Kind.UNCLASSIFIED_TABLE, table, problem, false));
-      }
-    }
-    return faults;
   }
 
   /** Erasures follow the attached rules, and their certificates say so. */
@@ -130,17 +102,6 @@ public final class Doctor {
     }
   }
 
-  static List<String> tryLink(Sql sql) throws SQLException {
-    return sql.texts("SELECT cenotaph_link.ask('SELECT 1')");
-  }
-
-  static String linkProblem(Exception cause) {
-    return "cannot record refusals. The server must listen on 127.0.0.1, and pg_hba.conf must let"
-        + " the role cenotaph_DATABASEOID in from there by password. If it asks for none, an agent that"
-        + " is no superuser needs EXECUTE on dblink_connect_u. "
-        + cause.getMessage();
-  }
-
   /** Columns that refer to a subject's id, and that no rule takes for an owner or sets to null. */
   private static List<Finding> unlistedOwners(Schema schema) {
     List<Finding> findings = new ArrayList<>();
@@ -154,7 +115,7 @@ public final class Doctor {
         int at = key.parentColumns().indexOf(subject);
         if (at >= 0 && !key.parent().anonymizes() && !named.contains(key.childColumns().get(at))) {
           String problem =
-              "refers to a subject by %s, which the file does not list, so such a row blocks that subject's erasure; add it to \"subject\"";
+              "refers to a subject by %s, which the file does not list, so such a row blocks that subject's erasure; add it to \"subject\" or \"reference\"";
           findings.add(
               new Finding(false, key.childName(), problem.formatted(key.childColumns().get(at))));
         }

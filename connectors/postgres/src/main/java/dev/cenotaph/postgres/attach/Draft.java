@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.attach;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ImmutableMap;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.Json;
@@ -31,7 +32,7 @@ public record Draft(
     Map<String, Object> entry = new LinkedHashMap<>();
     entry.put("name", table.name());
     putOneOrMany(entry, "subject", table.subject());
-    putOneOrMany(entry, "via", table.via());
+    putOneOrMany(entry, "via", table.via().stream().map(via -> ImmutableMap.of("table", via.table(), "on", via.on())).toList());
     return entry;
   }
 

@@ -1,5 +1,27 @@
 package dev.cenotaph.postgres.attach;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Reuse;
+import dev.cenotaph.postgres.model.Rule;
+import dev.cenotaph.postgres.model.ValueType;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** Decides which kind of link each subject, via and reference of the file is. */
 final class LinkKinds {
   private static final Set<String> SERIAL_TYPES = Set.of("bigint", "uuid");

@@ -1,5 +1,31 @@
 package dev.cenotaph.postgres.attach;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.Format;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.fence.SharedScripts;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Reuse;
+import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.online.Session;
+import dev.cenotaph.postgres.online.Step;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /**
  * An attach in one transaction, which takes the fence off and can run the team's statements first.
  * It is the only way to change an attached table's links, since the stamps that were copied from
@@ -30,6 +56,9 @@ final class Migration {
           ELSE cenotaph_private.tidy(erased || cenotaph_private.minus(now, cenotaph_private.erased(now))) END
         FROM (SELECT ${stamp}, cenotaph_private.erased(${stamp}), ${parent} OFFSET 0) s (was, erased, now))""";
 
+  /** It differs once a table's rows have been written, or rewritten by a change of type. */
+  private record Trace(long rows, String files) {}
+
   private final Session session;
   private final PostgresConfig config;
   private final String statements;
@@ -58,7 +87,7 @@ final class Migration {
   private boolean underLocks(Sql sql) throws SQLException, IOException {
     Renames renames = new Renames(sql);
     Census before = new Census(sql, renames.in(Schema.entries(sql), config), this::mayChange);
-    Map<Long, String> traces = new HashMap<>();
+    Map<Long, Trace> traces = new HashMap<>();
     for (Schema.Entry entry : Schema.entries(sql)) {
       traces.put(entry.oid(), trace(sql, entry.oid()));
     }
@@ -76,8 +105,13 @@ final class Migration {
     Change change = Change.of(sql, config, Format.CURRENT, earlier, config.tables());
     Set<PersonalTable> changed = new HashSet<>(change.relinked());
     for (PersonalTable table : change.schema().tables) {
-      if (!trace(sql, table.oid).equals(traces.get(table.oid))) {
+      Trace was = traces.get(table.oid);
+      Trace now = trace(sql, table.oid);
+      if (was != null && !now.equals(was)) {
         changed.add(table);
+        // The statements cannot have stated a reopened subject's generation.
+        boolean written = now.rows != was.rows && !table.subjectLinks().isEmpty();
+        sql.script(written ? Switch.date(table, "true") : "");
       }
     }
     List<PersonalTable> outdated = change.withThoseBelow(changed);
@@ -110,11 +144,11 @@ final class Migration {
         || config.tables().stream().noneMatch(was::equals);
   }
 
-  /** It differs once rows have been written, or rewritten by a change of type. */
-  private static String trace(Sql sql, long oid) throws SQLException {
-    return sql.holds("SELECT current_setting('track_counts')::boolean")
-        ? sql.number(WRITTEN, oid) + " " + sql.texts(FILES, oid)
-        : UUID.randomUUID().toString();
+  private static Trace trace(Sql sql, long oid) throws SQLException {
+    checkArgument(
+        sql.holds("SELECT current_setting('track_counts')::boolean"),
+        "This needs the server's track_counts on, to tell which tables have been written");
+    return new Trace(sql.number(WRITTEN, oid), sql.texts(FILES, oid).get(0));
   }
 
   /** Its constraints would stand in the way of new rows, of new types and of new stamps. */

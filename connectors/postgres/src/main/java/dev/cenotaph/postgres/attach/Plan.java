@@ -1,5 +1,8 @@
 package dev.cenotaph.postgres.attach;
 
+import dev.cenotaph.postgres.online.Step;
+import java.util.List;
+
 /**
  * What an attach will do.
  *

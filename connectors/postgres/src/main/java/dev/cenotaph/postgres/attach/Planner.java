@@ -1,5 +1,26 @@
 package dev.cenotaph.postgres.attach;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.Format;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.fence.SharedScripts;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.online.NewIndex;
+import dev.cenotaph.postgres.online.Pages;
+import dev.cenotaph.postgres.online.Session;
+import dev.cenotaph.postgres.online.Step;
+import dev.cenotaph.postgres.upgrade.Upgrade;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Works out the steps from the state that a database is in to what its file describes. */
 final class Planner {
   /** About 4 MB, which is stamped again within a second. */

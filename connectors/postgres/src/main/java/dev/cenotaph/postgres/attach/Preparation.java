@@ -1,5 +1,28 @@
 package dev.cenotaph.postgres.attach;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.ReservedIds;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.fence.FenceScript;
+import dev.cenotaph.postgres.fence.SharedScripts;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Rule;
+import dev.cenotaph.postgres.online.NewIndex;
+import dev.cenotaph.postgres.online.Pages;
+import dev.cenotaph.postgres.online.Step;
+import dev.cenotaph.postgres.sweep.Spellings;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /** The steps that make one table ready for its rule, less those that have been taken. */
 final class Preparation {
   private static final String IS_PROVEN =

@@ -1,5 +1,18 @@
 package dev.cenotaph.postgres.attach;
 
+import static java.util.stream.Collectors.toMap;
+
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /**
  * The record of the tables that an attach has begun to change. By it, an attach that is run again
  * knows whether it can go on from there, and which rows have been given their generations.

@@ -1,5 +1,24 @@
 package dev.cenotaph.postgres.attach;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Maps;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Rule;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
 /**
  * The fence's columns that have been renamed since the last attach. Attach compares the file with
  * the earlier rules under the present names, so a renamed column keeps its stamps.

@@ -1,5 +1,10 @@
 package dev.cenotaph.postgres.attach;
 
+import dev.cenotaph.postgres.catalog.Format;
+import dev.cenotaph.postgres.catalog.Sql;
+import java.io.IOException;
+import java.sql.SQLException;
+
 /** What an attach needs of the server, and of the role that runs it. */
 final class Requirements {
   private static final String MAY_HUSH =

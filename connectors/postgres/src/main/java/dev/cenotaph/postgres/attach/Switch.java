@@ -1,5 +1,23 @@
 package dev.cenotaph.postgres.attach;
 
+import com.google.common.collect.Lists;
+import dev.cenotaph.postgres.catalog.Descriptions;
+import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.Format;
+import dev.cenotaph.postgres.catalog.Repairs;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.StoredIds;
+import dev.cenotaph.postgres.fence.FenceScript;
+import dev.cenotaph.postgres.fence.SharedScripts;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.online.NewIndex;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The SQL that puts the rules in force, for a transaction that has every table locked. */
 final class Switch {
   /** For a fence that stands. No agent may have seen the fault that the attach mends. */

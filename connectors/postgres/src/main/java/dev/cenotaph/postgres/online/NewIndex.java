@@ -1,5 +1,17 @@
 package dev.cenotaph.postgres.online;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * An index that is built while apps write.
  *

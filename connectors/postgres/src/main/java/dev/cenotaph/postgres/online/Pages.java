@@ -1,5 +1,14 @@
 package dev.cenotaph.postgres.online;
 
+import com.google.common.base.Stopwatch;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.PersonalTable;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
 /** Goes through a table a few pages at a time, and commits each batch by itself. */
 public final class Pages {
   /** An app that wants a row of a batch waits about this long. */

@@ -1,5 +1,26 @@
 package dev.cenotaph.postgres.online;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Stopwatch;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Template;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
 /** The connection on which steps run. */
 public final class Session implements Closeable {
   private static final Duration PATIENCE = Duration.ofMinutes(1);

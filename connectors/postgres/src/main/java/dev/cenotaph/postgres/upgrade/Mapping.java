@@ -1,5 +1,27 @@
 package dev.cenotaph.postgres.upgrade;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.joining;
+
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.ForeignKey;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Reuse;
+import dev.cenotaph.postgres.model.Rule;
+import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.model.ValueType;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** How one table's old claims become its new columns. All its SQL is about the row {@code t}. */
 final class Mapping {
   /**

@@ -1,5 +1,16 @@
 package dev.cenotaph.postgres.upgrade;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Reuse;
+import java.sql.SQLException;
+import java.util.List;
+
 /** Refuses an upgrade that would have to guess, before anything is changed. */
 final class Obstacles {
   static final String DAMAGED =

@@ -1,5 +1,14 @@
 package dev.cenotaph.postgres.upgrade;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Quote;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
 /**
  * The queries by which the old fence decides whose the row {@code t} is. They are cut out of the
  * functions that it installed, so each format is read exactly as its own release read it.

@@ -1,5 +1,27 @@
 package dev.cenotaph.postgres.upgrade;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Maps;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.online.NewIndex;
+import dev.cenotaph.postgres.online.Session;
+import dev.cenotaph.postgres.online.Step;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** The steps that take a database from format 1, 2 or 3 to the point where the fence is replaced. */
 public final class Upgrade {
   private static final String TAKE_OWNERS =

@@ -1,21 +1,17 @@
 -- What costs time, or may surprise the team. What could make an answer wrong is in faults.sql or leaks.sql.
 WITH member AS (
   SELECT m.root, c.* FROM cenotaph.member m JOIN pg_class c ON c.oid = m.relation),
--- The columns by which rows are looked up: subjects, and both sides of each join.
+-- The columns by which rows are looked up: subjects, children when their parent moves, and referrers.
 searched (root, columns) AS (
-  SELECT relation, ARRAY[jsonb_array_elements_text(rule #> '{listed,subject}')] FROM cenotaph.attached
-  UNION
-  SELECT relation, ARRAY[attname::text COLLATE "default"] FROM cenotaph.attached JOIN pg_attribute ON attrelid = relation
-  WHERE attname ~ '^cenotaph_loose'
-  UNION
-  SELECT side.* FROM cenotaph.attached, jsonb_array_elements(rule #> '{listed,via}') via,
-  LATERAL (SELECT array_agg(key) AS own, array_agg(value) AS other FROM jsonb_each_text(via -> 'on')) pair,
-  LATERAL (VALUES (relation, own), (to_regclass(via ->> 'table'), other)) side)
+  SELECT DISTINCT CASE link ->> 'kind' WHEN 'REFERRER' THEN to_regclass(link #>> '{via,table}') ELSE relation END,
+    CASE link ->> 'kind' WHEN 'SUBJECT' THEN ARRAY[link ->> 'subject'] WHEN 'PARENT' THEN own ELSE other END
+  FROM cenotaph.attached, jsonb_array_elements(rule -> 'links') link, LATERAL (
+    SELECT array_agg(key) AS own, array_agg(value) AS other FROM jsonb_each_text(nullif(link #> '{via,on}', 'null'))) pair)
 SELECT oid::regclass::text, format('has no index on a column that leads to its owner, so all of it is '
   'read for each look-up; CREATE INDEX CONCURRENTLY ON %s (%I)', oid::regclass, columns[1])
 FROM member m JOIN searched USING (root) WHERE relkind = 'r' AND NOT EXISTS (
   SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[0]
-  WHERE indrelid = m.oid AND attname = ANY (columns) AND indisvalid AND (indpred IS NULL OR attname ~ '^cenotaph_loose'))
+  WHERE indrelid = m.oid AND attname = ANY (columns) AND indisvalid AND indpred IS NULL)
 UNION ALL
 SELECT DISTINCT k.conrelid::regclass::text, format('has no index for the foreign key %I, so it is '
   'read in full for each row swept from %s', k.conname, k.confrelid::regclass)
@@ -43,7 +39,7 @@ UNION ALL
 -- Only a leakproof condition may be tested before a policy, and an index comes first.
 SELECT indexrelid::regclass::text, 'is of little or no use to roles that row-level security binds, '
   'because its expression or operators are not leakproof; check the plans of their queries'
-FROM member m JOIN pg_index ON indrelid = m.oid WHERE NOT m.relispartition AND (indkey[0] = 0 OR EXISTS (
+FROM member m JOIN pg_index ON indrelid = m.oid WHERE NOT m.relispartition AND indexrelid::regclass::text !~ '\.cenotaph_' AND (indkey[0] = 0 OR EXISTS (
   SELECT FROM pg_opclass c JOIN pg_am a ON a.oid = opcmethod
   JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype
   JOIN pg_operator o ON o.oid = amopopr JOIN pg_proc p ON p.oid = oprcode

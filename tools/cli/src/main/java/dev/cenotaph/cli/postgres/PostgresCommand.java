@@ -2,12 +2,12 @@ package dev.cenotaph.cli.postgres;
 
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.http.NodeProcess;
-import dev.cenotaph.postgres.Attachment;
-import dev.cenotaph.postgres.Discovery;
-import dev.cenotaph.postgres.Doctor;
-import dev.cenotaph.postgres.Draft;
-import dev.cenotaph.postgres.PostgresConfig;
-import dev.cenotaph.postgres.PostgresStore;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.attach.Discovery;
+import dev.cenotaph.postgres.attach.Doctor;
+import dev.cenotaph.postgres.attach.Draft;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.agent.PostgresStore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -70,7 +70,7 @@ public final class PostgresCommand {
   }
 
   @Command(
-      description = "Print the SQL that attach would run. Changes nothing.",
+      description = "Print the steps that attach would take, with their SQL. Changes nothing.",
       footer = {"%nExamples:", "  cenotaph postgres plan bank.json"})
   void plan(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     out().println(new Attachment(PostgresConfig.read(file)).plan());
@@ -80,6 +80,7 @@ public final class PostgresCommand {
       description =
           "Fence the tables, or repair or upgrade their fence. They need the agent from then on.",
       footer = {
+        "%nApps go on working meanwhile. If it is cut short, run it again.",
         "%nExamples:",
         "  cenotaph postgres attach bank.json",
         "  cenotaph postgres attach bank.json --after change-key-type.sql"
@@ -91,13 +92,18 @@ public final class PostgresCommand {
               paramLabel = "SQL_FILE",
               description =
                   "Run these statements first, in the same transaction, with the fence off.")
-          Optional<Path> migration)
+          Optional<Path> migration,
+      @Option(
+              names = "--hold-locks",
+              description = "Do it all in one transaction, which changing a large table's links needs.")
+          boolean holdLocks)
       throws IOException {
     PostgresConfig config = PostgresConfig.read(file);
-    if (migration.isPresent()) {
-      new Attachment(config).attachAfter(Files.readString(migration.get()));
+    Attachment attachment = new Attachment(config, spec.commandLine().getErr()::println);
+    if (migration.isPresent() || holdLocks) {
+      attachment.attachAfter(migration.isPresent() ? Files.readString(migration.get()) : "");
     } else {
-      new Attachment(config).attach();
+      attachment.attach();
     }
     out().println("Attached. The tables are closed while no agent runs.");
     if (report(config).stream().anyMatch(Doctor.Finding::broken)) {
@@ -118,16 +124,16 @@ public final class PostgresCommand {
   }
 
   @Command(
-      description = "Remove the fence and the generation column.",
+      description = "Remove the fence and its columns.",
       footer = {"%nExamples:", "  cenotaph postgres detach bank.json"})
   void detach(
       @Parameters(paramLabel = "FILE") Path file,
       @Option(
               names = "--force",
-              description = "Even while it serves, or if that loses refusals or owners.")
+              description = "Even while it serves, or if that loses refusals or shows kept rows.")
           boolean force)
       throws IOException {
-    Attachment attachment = new Attachment(PostgresConfig.read(file));
+    Attachment attachment = new Attachment(PostgresConfig.read(file), spec.commandLine().getErr()::println);
     List<String> objections = attachment.objectionsToDetaching();
     if (!force && !objections.isEmpty()) {
       throw new Failure(
