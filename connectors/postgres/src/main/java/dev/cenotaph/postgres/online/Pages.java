@@ -22,7 +22,7 @@ public final class Pages {
       WITH RECURSIVE tree (relation) AS (
         SELECT ?::bigint::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relation)
       SELECT oid::bigint, oid::regclass::text, pg_relation_size(oid) / current_setting('block_size')::bigint
-      FROM pg_class WHERE oid IN (TABLE tree) AND relkind = 'r' ORDER BY oid""";
+      FROM pg_class WHERE oid IN (TABLE tree) AND relkind = 'r' ORDER BY 1""";
 
   /** A table or partition that holds rows itself. */
   record Part(long oid, String name, long pages) {}

@@ -1,9 +1,12 @@
-package dev.cenotaph.postgres;
+package dev.cenotaph.postgres.attach;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
