@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.model;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Optional;
 import java.util.Set;
 
@@ -52,6 +53,7 @@ public record ValueType(String name, String schema, String blindCollation) {
     return NUMBERS.contains(name) || OTHER_IDS.contains(name) || isCitext();
   }
 
+  @JsonIgnore
   public boolean isTime() {
     return TIMES.contains(name);
   }
@@ -60,10 +62,12 @@ public record ValueType(String name, String schema, String blindCollation) {
     return isCitext() || !blindCollation.isEmpty();
   }
 
+  @JsonIgnore
   public boolean isCitext() {
     return !schema.equals(CATALOG);
   }
 
+  @JsonIgnore
   public boolean isText() {
     return name.equals("text") || name.equals("bpchar") || isCitext();
   }
