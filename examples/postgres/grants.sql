@@ -4,3 +4,4 @@ GRANT CREATE ON SCHEMA public TO ledger;
 CREATE EXTENSION dblink;
 CREATE ROLE cenotaph LOGIN BYPASSRLS CREATEROLE IN ROLE ledger;
 GRANT CREATE ON DATABASE bank TO cenotaph;
+GRANT SET ON PARAMETER session_replication_role TO cenotaph;

@@ -28,14 +28,7 @@ public final class Subscriber extends AttachedBank implements AutoCloseable {
 
   /** Subscribes to a new publication of what is named, as after {@code FOR}. */
   public void subscribe(String published) throws Exception {
-    publisher.server.sql("CREATE PUBLICATION p FOR " + published);
-    boolean canChoose =
-        server.sql("SELECT current_setting('server_version_num')::int >= 160000").contains("t");
-    server.sql(
-        "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p%s"
-            .formatted(
-                publisher.server.url("postgres").substring("jdbc:".length()),
-                canChoose ? " WITH (run_as_owner = true)" : ""));
+    server.subscribeTo(publisher.server, published);
   }
 
   /** Subscribes as the manual says, and waits for the first copy. */

@@ -137,6 +137,18 @@ public final class TestServer implements AutoCloseable {
     return column;
   }
 
+  /** Creates the subscription s, to a new publication p of what is named, as after {@code FOR}. */
+  public void subscribeTo(TestServer publisher, String published) throws SQLException {
+    publisher.sql("CREATE PUBLICATION p FOR " + published);
+    boolean canChoose =
+        sql("SELECT current_setting('server_version_num')::int >= 160000").contains("t");
+    sql(
+        "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p%s"
+            .formatted(
+                publisher.url("postgres").substring("jdbc:".length()),
+                canChoose ? " WITH (run_as_owner = true)" : ""));
+  }
+
   public void newDatabase() throws IOException {
     run("dropdb", "--force", "--if-exists", "bank");
     run("createdb", "bank");

@@ -2,12 +2,18 @@ package dev.cenotaph.system;
 
 import static dev.cenotaph.system.TestCluster.soon;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import dev.cenotaph.cli.Cenotaph;
 import dev.cenotaph.launcher.Topology;
-import dev.cenotaph.postgres.Attachment;
+import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.Bank;
-import dev.cenotaph.postgres.PostgresConfig;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.TestServer;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
@@ -15,60 +21,104 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A real PostgreSQL server with the bank attached, a cluster, and the agent's process. */
+/** A cluster whose stores are real PostgreSQL servers, each with the bank attached and an agent. */
 final class PostgresStage implements AutoCloseable {
   static final String NODE = "bank-0";
+  private static final String BANK = "bank";
 
   final TestServer server;
   final TestCluster cluster;
+  private final Map<String, TestServer> servers = new LinkedHashMap<>();
+  private final Map<String, Process> agents = new HashMap<>();
   private final Closer closer = Closer.create();
   private final Path dir;
-  private Process agent;
 
-  PostgresStage(Path dir) throws Exception {
+  /** The methods that name no store are about the first, which is called bank. */
+  PostgresStage(Path dir, String... otherStores) throws Exception {
     this.dir = dir;
-    server = TestServer.start();
-    closer.register(server::close);
     try {
-      PostgresConfig config = Bank.create(server);
-      Json.MAPPER.writeValue(dir.resolve("bank.json").toFile(), config);
-      new Attachment(config).attach();
+      for (String store : Lists.asList(BANK, otherStores)) {
+        TestServer started = TestServer.start("wal_retrieve_retry_interval = 100");
+        closer.register(started::close);
+        servers.put(store, started);
+        attach(store, Bank.create(started));
+      }
+      server = server(BANK);
       Path topology =
           Files.writeString(
               dir.resolve("topology.json"),
-              """
-              {"stores": [{"name": "bank", "kind": "external"}],
-               "leases": {"bank": {"seconds": 2, "use": "always"}}}""");
+              "{\"stores\": [%s], \"leases\": {%s}}"
+                  .formatted(
+                      forEachStore("{\"name\": \"STORE\", \"kind\": \"external\"}"),
+                      forEachStore("\"STORE\": {\"seconds\": 2, \"use\": \"always\"}")));
       cluster = TestCluster.up(dir.resolve("cluster"), Topology.read(topology));
       closer.register(cluster::close);
-      agent = launch();
-      closer.register(this::killAgent);
-      awaitOpen();
+      closer.register(() -> agents.keySet().forEach(this::killAgent));
+      for (String store : servers.keySet()) {
+        startAgent(store);
+        awaitOpen(store);
+      }
     } catch (Exception e) {
       closer.close();
       throw e;
     }
   }
 
+  TestServer server(String store) {
+    return requireNonNull(servers.get(store));
+  }
+
+  /** Attaches again, with a file that vouches for this object. */
+  void accept(String object) throws IOException {
+    PostgresConfig was = PostgresConfig.read(file(BANK));
+    attach(BANK, new PostgresConfig(was.url(), was.tables(), was.impersonal(), List.of(object), true));
+    awaitOpen();
+  }
+
   void startAgent() throws IOException {
-    agent = launch();
+    startAgent(BANK);
   }
 
   void killAgent() {
-    agent.destroyForcibly().onExit().join();
+    killAgent(BANK);
   }
 
   void awaitOpen() {
-    soon().ignoreExceptions().until(this::isOpen);
-    soon().until(() -> cluster.send(NODE, "", "GET", "/readyz", "").status() == 200);
+    awaitOpen(BANK);
   }
 
   boolean isOpen() throws Exception {
-    return server.sql("SELECT cenotaph.leased()").equals(List.of("t"));
+    return isOpen(BANK);
   }
 
-  private Process launch() throws IOException {
-    return new ProcessBuilder(
+  private void attach(String store, PostgresConfig config) throws IOException {
+    Json.MAPPER.writeValue(file(store).toFile(), config);
+    new Attachment(config).attach();
+  }
+
+  private Path file(String store) {
+    return dir.resolve(store + ".json");
+  }
+
+  private String forEachStore(String json) {
+    return servers.keySet().stream().map(store -> json.replace("STORE", store)).collect(joining(", "));
+  }
+
+  private void killAgent(String store) {
+    requireNonNull(agents.get(store)).destroyForcibly().onExit().join();
+  }
+
+  private void awaitOpen(String store) {
+    soon().ignoreExceptions().until(() -> isOpen(store));
+    soon().until(() -> cluster.send(store + "-0", "", "GET", "/readyz", "").status() == 200);
+  }
+
+  private boolean isOpen(String store) throws Exception {
+    return server(store).sql("SELECT cenotaph.leased()").equals(List.of("t"));
+  }
+
+  private void startAgent(String store) throws IOException {
+    Process agent = new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-XX:TieredStopAtLevel=1",
             "-Xmx256m",
@@ -77,11 +127,12 @@ final class PostgresStage implements AutoCloseable {
             Cenotaph.class.getName(),
             "postgres",
             "agent",
-            dir.resolve("bank.json").toString(),
-            cluster.layout.folder(NODE).config().toString())
+            file(store).toString(),
+            cluster.layout.folder(store + "-0").config().toString())
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve("agent.log").toFile()))
         .start();
+    agents.put(store, agent);
   }
 
   @Override

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.PostgresFence;
-import dev.cenotaph.postgres.Attachment;
+import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.Bank;
-import dev.cenotaph.postgres.PostgresConfig;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Map;
@@ -73,10 +73,7 @@ class PostgresTest {
   private static void patrolAndPurge(PostgresStage stage, String id) throws Exception {
     TestCluster cluster = stage.cluster;
     stage.server.sql(
-        """
-        BEGIN; SET LOCAL cenotaph.changing = on;
-        ALTER TABLE notes DISABLE TRIGGER zzz_cenotaph; INSERT INTO notes VALUES ('ann', 'x');
-        ALTER TABLE notes ENABLE ALWAYS TRIGGER zzz_cenotaph; COMMIT""");
+        "BEGIN; SELECT cenotaph_private.hush(); INSERT INTO notes VALUES ('ann', 'x', 1); COMMIT");
     cluster.operate("POST", "/v1/subjects/ann/recheck", Map.of());
     soon().until(() -> cluster.count(PostgresStage.NODE, "ann") == 0);
     cluster.awaitComplete(id);
