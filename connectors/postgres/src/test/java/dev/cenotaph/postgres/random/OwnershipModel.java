@@ -200,16 +200,11 @@ final class OwnershipModel {
     if (row.justCleared || owesAnErasure) {
       doubts.add(ERASED);
     }
-    if (row.key(link) == null) {
+    if (row.values.get(link.column()) == null) {
       unpredictable |= row.justCleared;
-      requireGenerations(link.kind() == Kind.SUBJECT && !row.table.moves ? old : Set.of());
-      if (!carriesEveryone && live(old).stream().anyMatch(owner -> owner.generation() > 1)) {
-        doubts.add(ERASED);
-      }
-      if (row.table.moves && !owesAnErasure) {
-        row.stamp(link, Set.of());
-      }
-    } else if (link.toParent() && !joined(row, link).isEmpty() && leadsTo(row, link).equals(old)) {
+      requireGenerations(link.kind() == Kind.SUBJECT ? old : Set.of());
+      row.stamp(link, row.table.moves ? dead(old) : old);
+    } else if (link.toParent() && !joined(row, link).isEmpty() && hasTheSameOwners(row, link)) {
       if (link.kind() != Kind.PARENT && !carriesEveryone) {
         doubts.add(ERASED);
       }
@@ -222,6 +217,12 @@ final class OwnershipModel {
       }
       row.stamp(link, next);
     }
+  }
+
+  private boolean hasTheSameOwners(Row row, Link link) {
+    Set<Owner> old = row.owners(link);
+    Set<Owner> next = leadsTo(row, link);
+    return next.equals(old) || (!live(old).isEmpty() && live(next).equals(live(old)));
   }
 
   /** The owners that a newly written key gives. */
@@ -251,7 +252,7 @@ final class OwnershipModel {
 
   private void requireGenerations(Set<Owner> owners) {
     objectIf(
-        !carriesEveryone && live(owners).stream().anyMatch(owner -> owner.generation() > 1),
+        !carriesEveryone && !live(owners).isEmpty() && live(owners).stream().allMatch(owner -> owner.generation() > 1),
         ERASED);
   }
 
