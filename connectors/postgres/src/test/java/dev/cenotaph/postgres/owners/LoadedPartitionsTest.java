@@ -128,6 +128,30 @@ class LoadedPartitionsTest extends AttachedBank {
     assertThat(server.sql("SELECT address FROM orders WHERE address IS NOT NULL")).isEmpty();
   }
 
+  @Test
+  void soDoesOneOverTwoTables() throws Exception {
+    String rule = "{\"name\": \"public.%s\", \"subject\": \"who\", \"anonymize\": [\"address\"]}";
+    add(
+        """
+        CREATE TABLE east (id int PRIMARY KEY, who text, address text); CREATE TABLE west (LIKE east INCLUDING ALL);
+        INSERT INTO east VALUES (1, 'cy', 'Elm'); INSERT INTO west VALUES (2, 'cy', 'Oak')""",
+        rule.formatted("east") + "," + rule.formatted("west"));
+    erase("cy");
+    server.sql(
+        """
+        CREATE TABLE sales (LIKE east INCLUDING ALL) PARTITION BY LIST (id);
+        ALTER TABLE sales ATTACH PARTITION east FOR VALUES IN (1); ALTER TABLE sales ATTACH PARTITION west DEFAULT""");
+    List<PostgresConfig.Listed> tables =
+        listing(rule.formatted("sales")).tables().stream()
+            .filter(table -> !table.name().matches("public.(east|west)"))
+            .toList();
+    new Attachment(new PostgresConfig(config.url(), tables, config.impersonal(), null, true)).attach();
+
+    for (int id : List.of(1, 2)) {
+      assertFails("CE001", connect("postgres"), "UPDATE sales SET address = 'Elm' WHERE id = " + id);
+    }
+  }
+
   private void reopenAnnWithAKeptCheck() throws Exception {
     add(
         """

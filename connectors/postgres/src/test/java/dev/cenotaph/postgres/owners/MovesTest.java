@@ -158,6 +158,16 @@ class MovesTest extends AttachedBank {
     assertLeeHas(4);
   }
 
+  @Test
+  void noneLeavesTheChildrenOfARenamedTableBehind() throws Exception {
+    server.sql("ALTER TABLE entries RENAME TO lines");
+
+    boolean moved = catchThrowable(() -> sql(app, MOVE)) == null;
+    server.sql("ALTER TABLE lines RENAME TO entries");
+
+    assertThat(export(moved ? "lee" : "pat")).hasSize(3);
+  }
+
   private void assertLeeHas(long rows) throws Exception {
     assertThat(List.of(erase("pat"), erase("lee"), count("kim"))).containsExactly(0L, rows, 3L);
   }

@@ -255,6 +255,30 @@ class ReusedKeysTest extends AttachedBank {
         .anyMatch(each -> each.contains("owner"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTableThatHasLostItsStampsGivesNoKeptRowToTheNextHolder(boolean takesTheKey) throws Exception {
+    addLetters(TRUST + KEEP);
+    erase("pat");
+    sql(app, takesTheKey ? KIM_TAKES_IT : "SELECT");
+
+    server.sql("ALTER TABLE letters DROP cenotaph_owner CASCADE");
+    assertFails("CE002", app, BODIES);
+
+    assertThatException().isThrownBy(() -> add("", "")).withMessageContaining("public.letters");
+    assertFails("CE002", app, BODIES);
+  }
+
+  @Test
+  void aSnapshotThatStillSeesTheFormerHolderIsToldToRetry() throws Exception {
+    addLetters(TRUST);
+    Connection early = connect("app");
+    sql(early, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    sql(app, PAT_LEAVES + KIM_TAKES_IT);
+
+    assertFails("40001", early, WRITE);
+  }
+
   private void addLetters(String rule) throws Exception {
     add(
         """
