@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.catalog;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Logical subscriptions that apply rows to fenced tables. */
@@ -28,6 +29,40 @@ public final class Subscriptions {
       "has yet to finish its first copy of %s, so erased rows may be yet to come; if that"
           + " does not pass, enable the subscription and look for its errors in the server's log";
 
+  private static final String LACKING_MARKERS =
+      """
+      SELECT subname, min(relation::text) FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
+      JOIN cenotaph.member ON relation = srrelid WHERE NOT EXISTS (
+        SELECT FROM pg_subscription_rel r WHERE r.srsubid = s.oid AND r.srrelid = 'cenotaph.swept'::regclass)
+      GROUP BY 1""";
+
+  private static final String LACKS_MARKERS =
+      "feeds %s, and brings no word of its publisher's sweeps; make the publisher a store, add the"
+          + " table cenotaph.swept to the publication, and refresh the subscription";
+
+  private static final String FEEDING_THE_FENCE =
+      """
+      SELECT subname, min(srrelid::regclass::text) FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
+      JOIN pg_class c ON c.oid = srrelid AND c.oid <> 'cenotaph.swept'::regclass
+      WHERE relnamespace::regnamespace::text IN ('cenotaph', 'cenotaph_private', 'cenotaph_link') GROUP BY 1""";
+
+  private static final String FEEDS_THE_FENCE =
+      "feeds %s, which only this database's agent may write; publish your own tables and"
+          + " cenotaph.swept alone, and refresh the subscription";
+
+  /** A move or a rename arrives as changed rows of the publisher's tables, and reaches no others. */
+  private static final String JOINING_A_FED_TABLE =
+      """
+      WITH fed AS (SELECT id, relation FROM cenotaph.member WHERE id IN (
+        SELECT id FROM pg_subscription_rel JOIN cenotaph.member ON relation = srrelid))
+      SELECT a.relation::text, min(fed.relation::text)
+      FROM cenotaph.attached a, jsonb_array_elements(a.rule -> 'links') link, fed
+      WHERE fed.relation::text = link #>> '{via,table}' AND a.id NOT IN (SELECT id FROM fed) GROUP BY 1""";
+
+  private static final String JOINS_A_FED_TABLE =
+      "joins %s, which a subscription feeds, so its rows would not follow a change of their owners;"
+          + " give it a subject column, or write it on the publisher";
+
   /** A first copy may have begun and ended since the last look. */
   private static final String BROUGHT_IN =
       """
@@ -42,11 +77,20 @@ public final class Subscriptions {
   private Subscriptions() {}
 
   static List<StoreFault> faults(Sql sql) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>();
+    faults.addAll(faults(sql, COPYING, STILL_COPYING, true));
+    faults.addAll(faults(sql, LACKING_MARKERS, LACKS_MARKERS, false));
+    faults.addAll(faults(sql, FEEDING_THE_FENCE, FEEDS_THE_FENCE, false));
+    faults.addAll(faults(sql, JOINING_A_FED_TABLE, JOINS_A_FED_TABLE, true));
+    return faults;
+  }
+
+  /** The query gives the object at fault, and a table for the text to name. */
+  private static List<StoreFault> faults(Sql sql, String query, String text, boolean mayHoldErasedRows)
+      throws SQLException {
     return sql.list(
-        COPYING,
-        row ->
-            Faults.of(
-                StoreFault.Kind.COPY, row.getString(1), STILL_COPYING.formatted(row.getString(2)), true));
+        query,
+        row -> Faults.of(StoreFault.Kind.COPY, row.getString(1), text.formatted(row.getString(2)), mayHoldErasedRows));
   }
 
   /** For the agent. Has every erasure verified again after a first copy. */

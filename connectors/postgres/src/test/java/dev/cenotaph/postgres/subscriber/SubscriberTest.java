@@ -211,13 +211,25 @@ class SubscriberTest extends AttachedBank {
   void itSweepsTheTablesThatAreItsOwn() throws Exception {
     copy.subscribe();
     copy.add(
-        "CREATE TABLE scores (email text); INSERT INTO scores VALUES ('cy@old')",
-        """
-        {"name": "public.scores", "via": {"table": "public.people", "on": {"email": "email"}}}""");
+        "CREATE TABLE scores (who text); INSERT INTO scores VALUES ('cy')",
+        "{\"name\": \"public.scores\", \"subject\": \"who\"}");
 
     eraseInBoth("cy");
 
     assertThat(copy.server.sql("TABLE scores")).isEmpty();
+    assertThat(copy.faultDetails()).isEmpty();
+  }
+
+  @Test
+  void oneOfThemThatJoinsASubscribedTableIsAFault() throws Exception {
+    copy.subscribe();
+
+    copy.add(
+        "CREATE TABLE scores (cart int)",
+        """
+        {"name": "public.scores", "via": {"table": "public.carts", "on": {"cart": "id"}}}""");
+
+    assertThat(copy.faultDetails()).singleElement().asString().contains("scores", "carts");
   }
 
   @Test
