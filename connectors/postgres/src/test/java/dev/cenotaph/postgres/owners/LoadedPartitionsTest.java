@@ -1,5 +1,7 @@
 package dev.cenotaph.postgres.owners;
 
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.attach.Attachment;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.owners;
 
+import static org.assertj.core.api.Assertions.assertThatException;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
