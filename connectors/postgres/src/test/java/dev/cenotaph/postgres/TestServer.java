@@ -67,7 +67,7 @@ public final class TestServer implements AutoCloseable {
         "--wal-segsize=1");
     server.configure(
         "listen_addresses = '127.0.0.1'\nunix_socket_directories = ''\nshared_buffers = 32MB\n"
-            + "wal_level = logical\nmax_replication_slots = 30\nfsync = off\nmin_wal_size = 4MB\nmax_prepared_transactions = 2\nport = "
+            + "wal_level = logical\nmax_replication_slots = 30\nmin_wal_size = 4MB\nmax_prepared_transactions = 2\nport = "
             + server.port);
     server.configure(String.join("\n", settings));
     // As on a stock server, the fence's own link needs its password.

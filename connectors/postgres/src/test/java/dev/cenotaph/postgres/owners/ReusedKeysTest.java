@@ -66,7 +66,7 @@ class ReusedKeysTest extends AttachedBank {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "TRUNCATE letters;", "LOCK letters;", "DELETE FROM letters;"})
+  @ValueSource(strings = {"", "TRUNCATE letters;", "DO $$ BEGIN LOCK letters; END $$;", "DELETE FROM letters;"})
   void aRowUnderAKeyThatIsNobodysIsRefusedUnlessItsWriterSaysSo(String before) throws Exception {
     addLetters(TRUST);
     sql(app, PAT_LEAVES);
