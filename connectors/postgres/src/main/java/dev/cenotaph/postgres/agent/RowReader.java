@@ -78,10 +78,11 @@ final class RowReader {
           if (after.isEmpty() && limit == 1) {
             // Such a call usually only probes the store, so nothing is held until it goes on.
             Targets.allOf(subject).query(sql, everyRow(sql) + " LIMIT 1", add);
-            return page.build(List.of("", page.full() ? page.rows.getRows(0).getKey() : ""));
+            return page.build(List.of("", page.full() ? page.rows.getRows(0).getKey() : "", subject));
           }
           HeldRows.Place from;
           if (after.isEmpty() || after.get(0).isEmpty()) {
+            checkArgument(after.isEmpty() || after.equals(List.of("", after.get(1), subject)), "Malformed cursor");
             String given = after.isEmpty() ? "" : after.get(1);
             from = held.hold(sql, subject, everyRow(sql) + " WHERE key <> ?", List.of(given));
           } else {

@@ -88,10 +88,21 @@ final class Preparation {
         Spellings.requireStillFenced(sql, link);
       }
       if (!proven && link.type().isText()) {
-        Optional<String> row =
-            Pages.anyRow(sql, table.name + " t WHERE " + ReservedIds.unfit(link.column().in("t")));
+        Optional<String> row = unfitRow(link);
         checkArgument(row.isEmpty(), "%s %s. One is %s", table.name, ReservedIds.PROBLEM, row.orElse(""));
       }
+    }
+  }
+
+  private Optional<String> unfitRow(Link.Subject link) throws SQLException {
+    try {
+      return Pages.anyRow(sql, table.name + " t WHERE " + ReservedIds.unfit(link, "t"));
+    } catch (SQLException e) {
+      checkArgument(
+          !"22021".equals(e.getSQLState()),
+          "%s has an id whose bytes are not UTF-8, which no request can name. Give it another id",
+          table.name);
+      throw e;
     }
   }
 

@@ -205,7 +205,9 @@ BEGIN
     PERFORM set_config(note, '', true);
     RETURN now;
   END IF;
-  RETURN coalesce(cenotaph_private.carried(subject), 1);
+  -- An earlier write that stated a generation speaks for the triggers that follow it, but not for the app's next update.
+  RETURN coalesce(CASE WHEN pg_trigger_depth() > 1 THEN cenotaph_private.carried(subject)
+    ELSE (nullif(current_setting('cenotaph.declared', true), '')::jsonb ->> subject)::bigint END, 1);
 END $$;
 
 -- Refuses a write to a live owner's row, if its transaction has carried another generation of that subject.

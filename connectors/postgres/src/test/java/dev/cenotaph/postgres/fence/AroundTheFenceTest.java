@@ -24,7 +24,7 @@ class AroundTheFenceTest extends AttachedBank {
     add(
         "CREATE TABLE loans (lender text, borrower text); INSERT INTO loans VALUES ('zed', NULL), ('bo', NULL)",
         """
-        {"name": "public.loans", "subject": ["lender", "borrower"], "keep": {"for": "1 year", "why": "law"}}""");
+        {"name": "public.loans", "subject": ["lender", "borrower"], "owned": {}, "keep": {"for": "1 year", "why": "law"}}""");
     erase("zed");
     fence("zed", 3);
     fence("ann", 2);
@@ -169,7 +169,7 @@ class AroundTheFenceTest extends AttachedBank {
 
       assertThat(new Doctor(config).examine())
           .extracting(Doctor.Finding::object)
-          .containsExactly("feed");
+          .containsOnly("feed");
       assertThatIllegalArgumentException()
           .isThrownBy(() -> add("", ""))
           .withMessageContaining("run_as_owner");

@@ -51,7 +51,17 @@ class ClosedWritesTest extends AttachedBank {
   }
 
   @Test
-  void itNamesNoBystanderAndItsConditionsSeeNoRow() throws Exception {
+  void itNamesEachSubjectWhoseRowsItMet() throws Exception {
+    store.engine().revoke();
+
+    assertFails("CE002", app, "UPDATE notes SET body = 'x' WHERE customer IN ('ann', 'bo')");
+
+    assertThat(refusals()).containsExactlyInAnyOrder(BO, "ann UNVERIFIED 1 1");
+  }
+
+  @Test
+  void aScanOfManySubjectsNamesNoneAndItsConditionsSeeNoRow() throws Exception {
+    sql(app, "INSERT INTO notes SELECT 'u' || n FROM generate_series(1, 40) n");
     store.engine().revoke();
 
     assertRefused(UNKNOWN, "UPDATE notes SET body = 'x' WHERE upper(customer) = 'BO'");

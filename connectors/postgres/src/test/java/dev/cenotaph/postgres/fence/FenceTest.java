@@ -206,7 +206,7 @@ class FenceTest extends AttachedBank {
     fence("ann", 3);
     assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x')");
     assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x', 5)");
-    assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x', NULL)");
+    assertFails("CE001", app, "INSERT INTO notes VALUES ('ann', 'x', 0)");
     sql(app, "INSERT INTO notes VALUES ('ann', 'back', cenotaph.generation('ann'))");
 
     assertThat(sweep("ann", 100)).isEqualTo(62);

@@ -38,6 +38,8 @@ class IndirectWritesTest extends AttachedBank {
     sql(app, "INSERT INTO people VALUES ('pat', 'pat@x', 3)");
 
     assertFails("CE001", app, "INSERT INTO letters VALUES ('pat@x', 'old')");
+    assertFails("40001", older, "INSERT INTO letters VALUES ('pat@x', 'old')");
+    sql(older, "ROLLBACK");
     assertFails("CE001", older, "INSERT INTO letters VALUES ('pat@x', 'old')");
     sql(
         app,

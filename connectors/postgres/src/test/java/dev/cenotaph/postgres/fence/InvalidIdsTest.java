@@ -98,7 +98,7 @@ class InvalidIdsTest extends AttachedBank {
         .withMessageContaining("public.notes");
 
     assertFails(
-        "23514", attachNotes("sql_ascii", "'cy'"), "INSERT INTO notes VALUES (" + bytes + ")");
+        "22021", attachNotes("sql_ascii", "'cy'"), "INSERT INTO notes VALUES (" + bytes + ")");
   }
 
   /** Makes the store a database of this name and encoding, with notes of bo and this subject. */
@@ -148,7 +148,11 @@ class InvalidIdsTest extends AttachedBank {
   void noRoleCanStoreAnEscapedName(String name) throws Exception {
     for (Connection client : List.of(app, connect("postgres"))) {
       assertFails("23514", client, "INSERT INTO notes VALUES ('" + name + "')");
-      assertFails("23514", client, "UPDATE notes SET customer = '" + name + "'");
+      assertFails(
+          "23514",
+          client,
+          "SELECT cenotaph.rename('bo', '%1$s'); UPDATE notes SET customer = '%1$s' WHERE customer = 'bo'"
+              .formatted(name));
     }
     sql(app, "INSERT INTO notes VALUES ('invalid:unknown'), ('a+b')");
     assertThat(erase("invalid:unknown")).isOne();
@@ -163,7 +167,7 @@ class InvalidIdsTest extends AttachedBank {
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> add("", gifts))
-        .withMessageContainingAll("public.gifts", "reserved id");
+        .withMessageContainingAll("public.gifts", "no request can name");
 
     add("UPDATE gifts SET receiver = 'cy'", gifts);
     assertFails("23514", app, "INSERT INTO gifts VALUES ('bo', 'invalid:a+b')");

@@ -73,15 +73,4 @@ class OpenBugsTest extends AttachedBank {
     expectedToFail("known-16", () -> assertThat(events).hasSize(2));
     assertThat(events).containsExactly("bo UNVERIFIED 1 1");
   }
-
-  @Test
-  void theEventOfAWriteToAClosedDatabaseNamesItsSubject() throws Exception {
-    sql(app, "INSERT INTO notes VALUES ('bo', 'new')");
-    store.engine().revoke();
-    assertFails("CE002", app, "UPDATE notes SET body = 'x' WHERE upper(customer) = 'BO'");
-    List<String> events = refusals();
-
-    expectedToFail("known-16", () -> assertThat(events).containsExactly("bo UNVERIFIED 1 1"));
-    assertThat(events).singleElement().asString().startsWith("(unknown)");
-  }
 }

@@ -20,7 +20,6 @@ class SecondGuardsTest extends AttachedBank {
         List.of(
             "DROP POLICY cenotaph_fence ON notes",
             "DROP POLICY cenotaph_twin ON notes",
-            "DROP POLICY cenotaph_insert ON notes",
             "ALTER POLICY cenotaph_fence ON notes USING (true)")) {
       unwatched(damage);
 

@@ -64,7 +64,9 @@ class BooksTest extends AttachedBank {
         "UPDATE bills SET id = 7, cents = 101 WHERE id = 1; UPDATE bills SET payer = 'Guest' WHERE id = 3");
     assertFails("CE001", app, "UPDATE bills SET payer = 'Ann' WHERE id = 7");
     assertFails("CE001", connect("postgres"), "UPDATE bills SET customer = 'bo' WHERE id = 7");
-    assertThat(refusals()).containsExactly("ann ERASED 2 1", "ann ERASED 2 1");
+    assertFails("CE001", app, "UPDATE bills SET customer = 'ann', payer = 'Ann' WHERE id = 7");
+    assertThat(refusals())
+        .containsExactly("(unknown) ERASED 1 0", "(unknown) ERASED 1 0", "ann ERASED 2 1");
   }
 
   @Test
@@ -170,11 +172,11 @@ class BooksTest extends AttachedBank {
         """
         CREATE DOMAIN given AS text NOT NULL;
         CREATE TABLE t (who text, other text NOT NULL, a given, b text CHECK (b IS NOT NULL),
-          c text UNIQUE NULLS NOT DISTINCT, d text, e int, f text REFERENCES accounts, CHECK (d IS NOT NULL OR e > 5));
+          c text UNIQUE NULLS NOT DISTINCT, d text, e int, f text REFERENCES accounts (name), CHECK (d IS NOT NULL OR e > 5));
         INSERT INTO t VALUES ('cy', 'di', 'a', 'b', 'c', 'd', 1)""");
     Map<String, String> causes =
         Map.of(
-            "'subject': ['who', 'other']", "other is NOT NULL",
+            "'subject': ['who', 'other'], 'owned': {}", "other is NOT NULL",
             "'subject': 'who', 'anonymize': ['a']", "a is NOT NULL",
             "'subject': 'who', 'anonymize': ['b']", "t_b_check",
             "'subject': 'who', 'anonymize': ['c']", "only once",

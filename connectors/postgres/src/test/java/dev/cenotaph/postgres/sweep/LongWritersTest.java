@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.sweep;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -55,7 +56,6 @@ class LongWritersTest extends AttachedBank {
       strings = {
         "INSERT INTO notes VALUES ('ann', 'x')",
         "INSERT INTO items VALUES (10)",
-        "DELETE FROM notes WHERE customer = 'ann'",
         "UPDATE people SET name = 'cy' WHERE id = 1",
         "UPDATE bills SET person = 2 WHERE id = 10",
         "INSERT INTO notes SELECT CASE n WHEN 99 THEN 'ann' ELSE 'u' || n END FROM generate_series(1, 99) n"
@@ -154,6 +154,18 @@ class LongWritersTest extends AttachedBank {
   }
 
   @Test
+  void aRowThatAnOpenTransactionIsDeletingStillCounts() throws Exception {
+    sql(app, "BEGIN; DELETE FROM notes WHERE customer = 'ann'");
+    fence("ann", 2);
+    catchIOException(() -> sweep("ann", 100));
+    assertThat(left("ann")).isPositive();
+    sql(app, "ROLLBACK");
+
+    sweep("ann", 100);
+    assertThat(left("ann")).isZero();
+  }
+
+  @Test
   void whatAPreparedOneListedOutlastsACrash() throws Exception {
     sql(
         app,
@@ -164,7 +176,7 @@ class LongWritersTest extends AttachedBank {
       assertThat(
               server.sql(
                   """
-          SELECT cenotaph_private.has_listed(objid::integer, ARRAY[cenotaph.listing('u90')])::text FROM pg_locks
+          SELECT cenotaph_private.has_listed(objid::integer, 'u90')::text FROM pg_locks
           WHERE locktype = 'advisory' AND classid = 'cenotaph.listed'::regclass"""))
           .containsExactly("true");
     } finally {
