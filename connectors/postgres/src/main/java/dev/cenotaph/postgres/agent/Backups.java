@@ -1,8 +1,8 @@
 package dev.cenotaph.postgres.agent;
 
 import dev.cenotaph.core.Io;
-import dev.cenotaph.participant.BackupCatalog.Deletion;
 import dev.cenotaph.participant.BackupCatalog;
+import dev.cenotaph.participant.BackupCatalog.Deletion;
 import java.io.IOException;
 import java.util.List;
 

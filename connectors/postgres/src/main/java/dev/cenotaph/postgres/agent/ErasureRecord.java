@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * erasure, and a restore must not start that time anew. An agent that stands by keeps one too.
  *
  * <p>The first record is the file's id. Each of the others is a JSON array of rows of {@code
- * cenotaph.erasure}. Releases up to 0.3.0 also wrote rows of keys, which have no time and are passed
- * over.
+ * cenotaph.erasure}. Releases up to 0.3.0 also wrote rows of keys, which have no time and are
+ * passed over.
  */
 final class ErasureRecord implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ErasureRecord.class);
@@ -101,7 +101,10 @@ final class ErasureRecord implements Closeable {
           from.next(had < from.start() || had > from.end() ? from.start() : had, from.end());
       for (; entry != null; entry = from.next(entry.end(), from.end())) {
         if (entry.damaged()) {
-          LOG.error("{} in {} is damaged, so some rows may be kept for longer than their rule says", FILE, disk);
+          LOG.error(
+              "{} in {} is damaged, so some rows may be kept for longer than their rule says",
+              FILE,
+              disk);
         }
         boolean rows = !entry.damaged() && text(entry).startsWith("[");
         sql.run(RECALL, rows ? text(entry) : "[]", id, entry.end());
@@ -150,7 +153,8 @@ final class ErasureRecord implements Closeable {
         if (newest <= copied && given == 0) {
           return;
         }
-        append(sql, to, "(n > %s AND n <= %s OR n = 0 AND %s)".formatted(copied, newest, given > 0));
+        append(
+            sql, to, "(n > %s AND n <= %s OR n = 0 AND %s)".formatted(copied, newest, given > 0));
       } else if (sql.holds(KEEPS_ROWS)) {
         begin(sql);
       } else {
@@ -172,8 +176,7 @@ final class ErasureRecord implements Closeable {
     open(new RecordFile(disk.open(FILE), FORMAT, 1));
   }
 
-  private static void append(Sql sql, RecordFile to, String condition)
-      throws SQLException {
+  private static void append(Sql sql, RecordFile to, String condition) throws SQLException {
     long end = to.end();
     Batch batch = new Batch(to);
     try {

@@ -122,7 +122,8 @@ final class HeapScan implements RowScan {
                 new Row(
                     row.getString(1), row.getLong(2), ByteString.copyFromUtf8(row.getString(3))),
             places);
-    if (!root.subjectLinks().isEmpty() && rows.stream().anyMatch(row -> Ids.flaw(row.subject()) != null)) {
+    if (!root.subjectLinks().isEmpty()
+        && rows.stream().anyMatch(row -> Ids.flaw(row.subject()) != null)) {
       unnameable.foundIn(root.name);
     }
     return rows.stream()

@@ -25,7 +25,6 @@ final class KnownRules {
   private static final String NEWEST =
       "SELECT digest, attached_at_ms FROM cenotaph.description ORDER BY 2 DESC LIMIT 1";
 
-
   record Attached(String digest, long atMs) {}
 
   private final Disk disk;

@@ -12,9 +12,9 @@ import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
- * The {@link Drain}'s wait for all subjects at once. A writer locks its table before its rows are judged, and keeps
- * the lock to its end. So one that did not hold the lock when a fence had been published meets that
- * fence, and a sweep need wait only for those that did. Writers never wait.
+ * The {@link Drain}'s wait for all subjects at once. A writer locks its table before its rows are
+ * judged, and keeps the lock to its end. So one that did not hold the lock when a fence had been
+ * published meets that fence, and a sweep need wait only for those that did. Writers never wait.
  */
 final class OpenWriters {
   static final Duration POLL = Duration.ofMillis(5);
@@ -32,8 +32,8 @@ final class OpenWriters {
   }
 
   /**
-   * Waits until no transaction can commit a row to a personal table that was judged without the fence.
-   * Returns the last position of which that is true, or nothing if a writer takes long.
+   * Waits until no transaction can commit a row to a personal table that was judged without the
+   * fence. Returns the last position of which that is true, or nothing if a writer takes long.
    */
   OptionalLong await(Sql sql, long position) throws SQLException {
     if (settled() >= position) {

@@ -32,9 +32,9 @@ import java.util.stream.IntStream;
 /** Sweeps and progress on one connection, and fences and the lease on another. */
 public final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
   /**
-   * A fence's position is its place in the log, unless a recovery has reordered the log. Progress is
-   * saved by these positions, so the fences that are here keep theirs and the others
-   * follow them. The log has them all, so both end at the same position once it is installed.
+   * A fence's position is its place in the log, unless a recovery has reordered the log. Progress
+   * is saved by these positions, so the fences that are here keep theirs and the others follow
+   * them. The log has them all, so both end at the same position once it is installed.
    */
   private static final String ADD_FENCES =
       """
@@ -161,7 +161,10 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
     long[] swept = sweeps.sweep(targets, limit);
     Targets ended =
         Targets.of(
-            IntStream.range(0, swept.length).filter(n -> swept[n] < limit).mapToObj(targets::get).toList());
+            IntStream.range(0, swept.length)
+                .filter(n -> swept[n] < limit)
+                .mapToObj(targets::get)
+                .toList());
     return link.acrossTables(
         sql -> {
           SweepMarkers.write(sql, ended);

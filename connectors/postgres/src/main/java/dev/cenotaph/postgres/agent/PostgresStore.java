@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class PostgresStore implements SharedStore {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresStore.class);
 
-
   /** A reason may be followed by a slash and the id of a table. */
   private static final String REFUSALS =
       """
@@ -95,7 +94,8 @@ public final class PostgresStore implements SharedStore {
   }
 
   /** The disk is the agent's own, which no restore of the database takes back. */
-  public static PostgresStore open(PostgresConfig config, String node, Disk disk) throws IOException {
+  public static PostgresStore open(PostgresConfig config, String node, Disk disk)
+      throws IOException {
     Closer parts = Closer.create();
     try {
       return new PostgresStore(config, node, disk, parts);
@@ -168,7 +168,8 @@ public final class PostgresStore implements SharedStore {
                                         Reason.valueOf(row.getString(4).toUpperCase(Locale.ROOT)))
                                     .setExpectedGeneration(row.getLong(5))
                                     .setObservedGeneration(row.getLong(6))
-                                    .setAtMs(row.getLong(7)).setTable(row.getString(8)))));
+                                    .setAtMs(row.getLong(7))
+                                    .setTable(row.getString(8)))));
     return batches.values().stream().map(RefusalBatch.Builder::build).toList();
   }
 

@@ -36,7 +36,8 @@ public final class PostgresVerifier implements Inspector {
   private final CatalogCache<List<StoreFault>> fenceFaults = new CatalogCache<>();
   private final Surveyor surveyor;
 
-  PostgresVerifier(Database database, PostgresConfig config, Unnameable unnameable, KnownRules rules)
+  PostgresVerifier(
+      Database database, PostgresConfig config, Unnameable unnameable, KnownRules rules)
       throws IOException {
     checks = database.patientLink("verifier");
     questions = database.link("previews");

@@ -78,8 +78,7 @@ final class Rewrite implements Purger {
             throttle.rest();
             sql.script("VACUUM (FULL) " + table.name());
           }
-          sql.script(
-              "VACUUM (FULL) pg_statistic, pg_statistic_ext_data");
+          sql.script("VACUUM (FULL) pg_statistic, pg_statistic_ext_data");
           overwriteLog(sql, throttle);
           return true;
         });

@@ -78,15 +78,19 @@ final class RowReader {
           if (after.isEmpty() && limit == 1) {
             // Such a call usually only probes the store, so nothing is held until it goes on.
             Targets.allOf(subject).query(sql, everyRow(sql) + " LIMIT 1", add);
-            return page.build(List.of("", page.full() ? page.rows.getRows(0).getKey() : "", subject));
+            return page.build(
+                List.of("", page.full() ? page.rows.getRows(0).getKey() : "", subject));
           }
           HeldRows.Place from;
           if (after.isEmpty() || after.get(0).isEmpty()) {
-            checkArgument(after.isEmpty() || after.equals(List.of("", after.get(1), subject)), "Malformed cursor");
+            checkArgument(
+                after.isEmpty() || after.equals(List.of("", after.get(1), subject)),
+                "Malformed cursor");
             String given = after.isEmpty() ? "" : after.get(1);
             from = held.hold(sql, subject, everyRow(sql) + " WHERE key <> ?", List.of(given));
           } else {
-            checkArgument(after.size() == 2 && after.get(1).matches("\\d{1,18}"), "Malformed cursor");
+            checkArgument(
+                after.size() == 2 && after.get(1).matches("\\d{1,18}"), "Malformed cursor");
             from = new HeldRows.Place(after.get(0), Long.parseLong(after.get(1)));
           }
           return page.build(List.of(from.name(), "" + held.read(sql, subject, from, add)));
@@ -103,19 +107,22 @@ final class RowReader {
               Table.all(sql, schema).stream()
                   .filter(each -> each.name().equals(parts.get(0)))
                   .findAny()
-                  .orElseThrow(() -> new IllegalArgumentException("No fenced table is named " + parts.get(0)));
+                  .orElseThrow(
+                      () ->
+                          new IllegalArgumentException("No fenced table is named " + parts.get(0)));
           List<KeyPart> columns = keyOf(sql, table);
           checkArgument(parts.size() == columns.size() + 1, "That is no key of %s", table.name());
           String hasKey =
-              Quote.all(columns, part -> "t.%s OPERATOR(%s.=) ?::%s".formatted(part.name, part.schema, part.type));
+              Quote.all(
+                  columns,
+                  part -> "t.%s OPERATOR(%s.=) ?::%s".formatted(part.name, part.schema, part.type));
           List<Row> rows = new ArrayList<>();
           OwnedRows.followIndexes(sql, table.root());
-          Targets.allOf(subject)
-              .stream(
-                  sql,
-                  query(schema, table, columns, hasKey),
-                  found -> rows.add(row(subject, found)),
-                  List.copyOf(parts.subList(1, parts.size())));
+          Targets.allOf(subject).stream(
+              sql,
+              query(schema, table, columns, hasKey),
+              found -> rows.add(row(subject, found)),
+              List.copyOf(parts.subList(1, parts.size())));
           return rows.stream().findFirst();
         });
   }
@@ -134,7 +141,8 @@ final class RowReader {
 
   private static String everyRow(Sql sql) throws SQLException {
     Schema schema = Schema.read(sql);
-    List<String> queries = new ArrayList<>(List.of("(SELECT '' AS key, 0::bigint, '' WHERE false)"));
+    List<String> queries =
+        new ArrayList<>(List.of("(SELECT '' AS key, 0::bigint, '' WHERE false)"));
     List<Table> tables = Table.all(sql, schema);
     for (Table table : Multimaps.index(tables, each -> each.root().id).values()) {
       queries.add(query(schema, table, keyOf(sql, table), "true"));

@@ -74,9 +74,7 @@ final class SubjectDrain {
       waits.values().forEach(SubjectDrain::takeBackPresumption);
     }
     while (true) {
-      Map<Target, Wait> ready =
-          Map.copyOf(
-              Maps.filterValues(waits, wait -> !wait.listed));
+      Map<Target, Wait> ready = Map.copyOf(Maps.filterValues(waits, wait -> !wait.listed));
       if (!ready.isEmpty()) {
         link.acrossTables(sql -> beginRound(sql, ready));
       } else if (waits.values().stream().allMatch(wait -> wait.writers.isEmpty())) {

@@ -33,7 +33,9 @@ final class Surveyor {
         AND c.oid NOT IN (SELECT relation FROM cenotaph.member) ORDER BY 1""";
 
   private static final String NOTE_TAKEN_IN =
-      "WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING 1) " + Repairs.NOTE + " AND EXISTS (TABLE taken)";
+      "WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING 1) "
+          + Repairs.NOTE
+          + " AND EXISTS (TABLE taken)";
 
   /**
    * What ended writers have left. See cenotaph.listed in judge.sql. It takes a range, since a plan

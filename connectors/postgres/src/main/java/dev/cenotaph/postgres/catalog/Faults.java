@@ -4,8 +4,8 @@ import static java.util.Comparator.comparing;
 
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.PostgresConfig;
-import dev.cenotaph.protocol.v1.StoreFault.Kind;
 import dev.cenotaph.protocol.v1.StoreFault;
+import dev.cenotaph.protocol.v1.StoreFault.Kind;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,7 +65,8 @@ public final class Faults {
   /** The same, with the tables that the file lists and that are not attached. */
   public static List<StoreFault> ofTheStore(Sql sql, PostgresConfig config) throws SQLException {
     List<StoreFault> faults = new ArrayList<>(all(sql));
-    Object listed = config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new);
+    Object listed =
+        config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new);
     for (String table : sql.texts(UNATTACHED, listed)) {
       if (faults.stream().noneMatch(fault -> fault.getName().equals(table))) {
         String problem =

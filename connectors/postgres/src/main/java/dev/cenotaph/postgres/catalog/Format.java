@@ -36,7 +36,9 @@ public final class Format {
     int format = of(sql);
     if (!isUpToDate(sql)) {
       throw new IOException(
-          (format % CURRENT == 0 ? "The database is not attached" : "An older release attached the database")
+          (format % CURRENT == 0
+                  ? "The database is not attached"
+                  : "An older release attached the database")
               + "; run \"cenotaph postgres attach\"");
     }
   }
@@ -45,7 +47,8 @@ public final class Format {
   public static boolean isUpToDate(Sql sql) throws SQLException {
     return hasState(sql)
         && sql.number(STORED) >= CURRENT
-        && sql.holds("SELECT (to_jsonb(s) -> 'attaching' = 'true') IS NOT TRUE FROM cenotaph.state s");
+        && sql.holds(
+            "SELECT (to_jsonb(s) -> 'attaching' = 'true') IS NOT TRUE FROM cenotaph.state s");
   }
 
   private static boolean hasState(Sql sql) throws SQLException {

@@ -53,7 +53,8 @@ public final class ReservedIds {
   }
 
   /** A table that has rows with this stored id. */
-  public static Optional<String> tableWith(Sql sql, Schema schema, String stored) throws SQLException {
+  public static Optional<String> tableWith(Sql sql, Schema schema, String stored)
+      throws SQLException {
     String id = Quote.text(stored);
     for (PersonalTable table : schema.tables) {
       if (hasRow(

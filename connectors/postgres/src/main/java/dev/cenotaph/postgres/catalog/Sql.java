@@ -53,7 +53,8 @@ public final class Sql implements Closeable {
   }
 
   /** {@code patienceS} is how long an answer may take, or 0 for any time. */
-  public static Sql connect(PostgresConfig config, String purpose, int patienceS) throws IOException {
+  public static Sql connect(PostgresConfig config, String purpose, int patienceS)
+      throws IOException {
     Properties options = new Properties();
     options.setProperty("ApplicationName", "cenotaph " + purpose);
     options.setProperty("tcpKeepAlive", "true");
@@ -194,7 +195,8 @@ public final class Sql implements Closeable {
   }
 
   /** Fetches a few rows at a time, until {@code wantsMore} says no. */
-  public void stream(String query, Reader<Boolean> wantsMore, Object... values) throws SQLException {
+  public void stream(String query, Reader<Boolean> wantsMore, Object... values)
+      throws SQLException {
     try (PreparedStatement prepared = prepare(query, values)) {
       prepared.setFetchSize(ROWS_PER_FETCH);
       try (ResultSet rows = prepared.executeQuery()) {

@@ -50,7 +50,9 @@ public final class Subscriptions {
       "feeds %s, which only this database's agent may write; publish your own tables and"
           + " cenotaph.swept alone, and refresh the subscription";
 
-  /** A move or a rename arrives as changed rows of the publisher's tables, and reaches no others. */
+  /**
+   * A move or a rename arrives as changed rows of the publisher's tables, and reaches no others.
+   */
   private static final String JOINING_A_FED_TABLE =
       """
       WITH fed AS (SELECT id, relation FROM cenotaph.member WHERE id IN (
@@ -86,11 +88,16 @@ public final class Subscriptions {
   }
 
   /** The query gives the object at fault, and a table for the text to name. */
-  private static List<StoreFault> faults(Sql sql, String query, String text, boolean mayHoldErasedRows)
-      throws SQLException {
+  private static List<StoreFault> faults(
+      Sql sql, String query, String text, boolean mayHoldErasedRows) throws SQLException {
     return sql.list(
         query,
-        row -> Faults.of(StoreFault.Kind.COPY, row.getString(1), text.formatted(row.getString(2)), mayHoldErasedRows));
+        row ->
+            Faults.of(
+                StoreFault.Kind.COPY,
+                row.getString(1),
+                text.formatted(row.getString(2)),
+                mayHoldErasedRows));
   }
 
   /** For the agent. Has every erasure verified again after a first copy. */

@@ -24,8 +24,8 @@ public record Unclassified(String name, boolean offshoot) {
             row -> new Impersonal(row.getString(1), row.getString(2))));
   }
 
-  public static List<Unclassified> tables(Sql sql, List<Long> personalOids, List<Impersonal> impersonal)
-      throws SQLException {
+  public static List<Unclassified> tables(
+      Sql sql, List<Long> personalOids, List<Impersonal> impersonal) throws SQLException {
     return sql.list(
         QUERY,
         row -> new Unclassified(row.getString(1), row.getBoolean(2)),

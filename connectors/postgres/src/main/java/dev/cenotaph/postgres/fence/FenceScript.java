@@ -85,7 +85,9 @@ public final class FenceScript {
    */
   public String columns() {
     List<String> added = new ArrayList<>();
-    table.subjectLinks().forEach(link -> added.add(link.generation().sql() + " bigint NOT NULL DEFAULT 1"));
+    table
+        .subjectLinks()
+        .forEach(link -> added.add(link.generation().sql() + " bigint NOT NULL DEFAULT 1"));
     table.links.forEach(link -> added.add(link.stamp().sql() + " text[] COLLATE pg_catalog.\"C\""));
     if (table.marksRows()) {
       added.add(Rule.ANONYMIZED.sql() + " boolean NOT NULL DEFAULT false");
@@ -98,7 +100,9 @@ public final class FenceScript {
     return Quote.join(
         table.subjectLinks(),
         "",
-        link -> "ALTER TABLE %s ALTER %s DROP DEFAULT;\n".formatted(table.name, link.generation().sql()));
+        link ->
+            "ALTER TABLE %s ALTER %s DROP DEFAULT;\n"
+                .formatted(table.name, link.generation().sql()));
   }
 
   /**
@@ -112,7 +116,8 @@ public final class FenceScript {
       String definition =
           link.many()
               ? "USING gin (%s) WITH (fastupdate = off)".formatted(stamp)
-              : (link instanceof Link.Subject ? "(%1$s) WHERE %1$s IS NOT NULL" : "(%s)").formatted(stamp);
+              : (link instanceof Link.Subject ? "(%1$s) WHERE %1$s IS NOT NULL" : "(%s)")
+                  .formatted(stamp);
       indexes.add(new Index(table, "owner_" + digest(definition), false, definition));
     }
     for (Link.Parent link : table.parentLinks()) {
@@ -137,7 +142,8 @@ public final class FenceScript {
         checks.add(
             new Check(
                 name + "_only_if_cleared",
-                "%1$s IS NULL OR (%2$s IS NULL AND cardinality(%1$s) = 1)".formatted(stamp, column)));
+                "%1$s IS NULL OR (%2$s IS NULL AND cardinality(%1$s) = 1)"
+                    .formatted(stamp, column)));
         if (subject.type().isText()) {
           checks.add(new Check(name + "_can_be_named", "NOT " + ReservedIds.unfit(column)));
         }
@@ -163,7 +169,9 @@ public final class FenceScript {
         .distinct()
         .forEach(target -> script.append(Followers.view(schema, target)));
     script.append(stampingFunctions()).append(create(table, stampingTriggers()));
-    table.joins().forEach(link -> script.append(create(link.target(), Followers.targetTriggers(link))));
+    table
+        .joins()
+        .forEach(link -> script.append(create(link.target(), Followers.targetTriggers(link))));
     return script + dropDefaults();
   }
 
@@ -184,7 +192,8 @@ public final class FenceScript {
 
   private static String script(Map<String, String> triggers) {
     return Scripts.format(
-        Quote.join(triggers.entrySet(), "", each -> Scripts.trigger(each.getKey(), each.getValue())));
+        Quote.join(
+            triggers.entrySet(), "", each -> Scripts.trigger(each.getKey(), each.getValue())));
   }
 
   private String attached() {

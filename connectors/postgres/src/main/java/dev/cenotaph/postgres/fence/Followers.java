@@ -45,7 +45,9 @@ final class Followers {
         ? ""
         : settle(table)
             + Quote.join(
-                table.joins(), "", link -> link instanceof Link.Parent ? handOn(link) : claim(link));
+                table.joins(),
+                "",
+                link -> link instanceof Link.Parent ? handOn(link) : claim(link));
   }
 
   /** The table's own trigger, by name, which settles its pending rows at the commit. */
@@ -59,7 +61,9 @@ final class Followers {
                     AFTER INSERT OR UPDATE ON ${member} DEFERRABLE INITIALLY DEFERRED FOR EACH ROW
                     WHEN (${pending} AND cenotaph_private.unsettle('${setting}')) EXECUTE FUNCTION ${settle}()""")
                 .with("member", Scripts.MEMBER)
-                .with("pending", Quote.any(table.joins(), link -> "'?' = ANY (" + link.stamp().in("NEW") + ")"))
+                .with(
+                    "pending",
+                    Quote.any(table.joins(), link -> "'?' = ANY (" + link.stamp().in("NEW") + ")"))
                 .with("setting", settled(table))
                 .with("settle", table.object("settle"))
                 .sql());
@@ -133,7 +137,8 @@ final class Followers {
         .with("setting", settled(table))
         .with(
             "settle_targets",
-            Quote.join(targets, "\n  ", target -> "PERFORM " + target.object("settle_rows") + "();"))
+            Quote.join(
+                targets, "\n  ", target -> "PERFORM " + target.object("settle_rows") + "();"))
         .with("settle_links", Quote.join(table.joins(), "\n  ", Followers::settle))
         .sql();
   }
@@ -153,8 +158,10 @@ final class Followers {
         .with("pending", Owners.stamped(link, "t", "'?'::text"))
         .with("stamp", link.stamp().sql())
         .with("look_up", Owners.lookUp(link, "t"))
-        .with("strangers", !link.owns() || (link instanceof Link.Referrer && link.via().strangers()))
-        .with("reuse", link.owns() ? link.choice().reuse().name().toLowerCase(Locale.ROOT) : "never")
+        .with(
+            "strangers", !link.owns() || (link instanceof Link.Referrer && link.via().strangers()))
+        .with(
+            "reuse", link.owns() ? link.choice().reuse().name().toLowerCase(Locale.ROOT) : "never")
         .with("subject", subjectInKey(link).map(id -> id.in("t") + "::text").orElse("NULL"))
         .with("name", Quote.text(link.table().name))
         .sql();

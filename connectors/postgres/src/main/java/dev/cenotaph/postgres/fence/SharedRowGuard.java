@@ -76,7 +76,10 @@ public final class SharedRowGuard {
             .with("uncleared", UNCLEARED)
             .with(
                 "owing",
-                owing(table, "t", owners -> "NOT %1$s <@ cenotaph_private.erased(%1$s)".formatted(owners)))
+                owing(
+                    table,
+                    "t",
+                    owners -> "NOT %1$s <@ cenotaph_private.erased(%1$s)".formatted(owners)))
             .with("owners", Owners.of(table, "t"))
             .with("kept", kept(schema, table, "t"))
             .sql();
@@ -91,7 +94,9 @@ public final class SharedRowGuard {
             .with("uncleared", UNCLEARED)
             .with("unseen", UNSEEN)
             .with("touched", "(NOT %s AND %s.xmax <> 0)".formatted(OWN_SNAPSHOT, row))
-            .with("owing", owing(table, row, owners -> "cenotaph_private.shows(" + owners + ", NULL)"))
+            .with(
+                "owing",
+                owing(table, row, owners -> "cenotaph_private.shows(" + owners + ", NULL)"))
             .with("kept", kept(schema, table, row))
             .with("validating", Scripts.VALIDATING)
             .sql();

@@ -92,7 +92,9 @@ final class Upkeep {
               total := total + changed;""")
         .with("parent", Owners.lookUp(link, "t"))
         .with("disagrees", Owners.disagrees(link, "t"))
-        .with("marked", "(" + Scripts.marked(link.table(), "t") + " AND " + link.stamp().in("t") + " = '{}')")
+        .with(
+            "marked",
+            "(" + Scripts.marked(link.table(), "t") + " AND " + link.stamp().in("t") + " = '{}')")
         .sql();
   }
 

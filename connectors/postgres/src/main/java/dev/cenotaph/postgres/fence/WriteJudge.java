@@ -44,7 +44,9 @@ final class WriteJudge {
             .with("may_be_a_copy", mayBeACopy())
             .with("mark_new_row", markNewRow())
             .with("keep_mark", keepMark())
-            .with("is_a_parent", schema.linksTo(table).stream().anyMatch(Link.Parent.class::isInstance))
+            .with(
+                "is_a_parent",
+                schema.linksTo(table).stream().anyMatch(Link.Parent.class::isInstance))
             .sql();
   }
 
@@ -63,7 +65,8 @@ final class WriteJudge {
                     link)
                 .with(
                     "names",
-                    Quote.list(List.of(link.column(), link.generation()), c -> Quote.text(c.name())))
+                    Quote.list(
+                        List.of(link.column(), link.generation()), c -> Quote.text(c.name())))
                 .sql());
       }
     }
@@ -100,13 +103,13 @@ final class WriteJudge {
     if (!(link instanceof Link.Join join)) {
       return filledIn(link) + " := 1;";
     }
-    return Template.of(
-            "IF ${has_key} THEN ${stamp} := ${owners}; ELSE ${stamp} := '{}'; END IF;")
+    return Template.of("IF ${has_key} THEN ${stamp} := ${owners}; ELSE ${stamp} := '{}'; END IF;")
         .with("has_key", link.present("NEW"))
         .with("stamp", filledIn(link))
         .with(
             "owners",
-            (link.many() ? "cenotaph_private.tidy(%s)" : "%s").formatted(Owners.lookUp(join, "NEW")))
+            (link.many() ? "cenotaph_private.tidy(%s)" : "%s")
+                .formatted(Owners.lookUp(join, "NEW")))
         .sql();
   }
 
@@ -131,7 +134,9 @@ final class WriteJudge {
   }
 
   private String insertStep(Link link) {
-    return step(Scripts.template(link instanceof Link.Join ? "join-insert" : "subject-insert", table), link)
+    return step(
+            Scripts.template(link instanceof Link.Join ? "join-insert" : "subject-insert", table),
+            link)
         .sql();
   }
 
@@ -141,7 +146,8 @@ final class WriteJudge {
               case SUBJECT ->
                   Scripts.template(link.owns() ? "subject-update" : "reference-update", table);
               case PARENT -> Scripts.template("parent-update", table);
-              case REFERRER -> Template.of("NEW.${stamp} := coalesce(OLD.${stamp}, ${back_fill});\n");
+              case REFERRER ->
+                  Template.of("NEW.${stamp} := coalesce(OLD.${stamp}, ${back_fill});\n");
             },
             link)
         .sql();
@@ -155,28 +161,29 @@ final class WriteJudge {
         .with("moves", table.moves());
     if (link instanceof Link.Subject subject) {
       return template
-              .with("column", subject.column().sql())
-              .with("generation", subject.generation().sql())
-              .with("unstated", link.owns() ? "1" : "(cenotaph.generation(subject) - 1) / 2 * 2 + 1")
-              .with("admit_spelling", admitSpelling(subject));
+          .with("column", subject.column().sql())
+          .with("generation", subject.generation().sql())
+          .with("unstated", link.owns() ? "1" : "(cenotaph.generation(subject) - 1) / 2 * 2 + 1")
+          .with("admit_spelling", admitSpelling(subject));
     }
     Link.Join join = (Link.Join) link;
-        String reuse = link.owns() ? join.choice().reuse().name().toLowerCase(Locale.ROOT) : "never";
-        List<Column> key = Stream.concat(join.columns().stream(), join.conditionColumns().stream()).toList();
-        return template
-            .with("has_key", link instanceof Link.Referrer ? "true" : link.present("NEW"))
-            .with("had_key", link.present("OLD"))
-            .with("same_key", Scripts.same(key))
-            .with(
-                "leads_elsewhere",
-                "(%s AND NOT %s)"
-                    .formatted(Quote.all(key, c -> c.in("NEW") + " IS NOT NULL"), join.applies("NEW")))
-            .with("look_up", Owners.lookUp(join, "NEW"))
-            .with("back_fill", Owners.backFill(join, "OLD"))
-            .with("stated", link.owns() ? link.stamp().in("NEW") : "NULL")
-            .with("held", link.owns() ? "coalesce(was, '{}')" : "'{}'")
-            .with("reuse", reuse)
-            .with("reuse_in_updates", reuse.equals("never") ? reuse : "trust");
+    String reuse = link.owns() ? join.choice().reuse().name().toLowerCase(Locale.ROOT) : "never";
+    List<Column> key =
+        Stream.concat(join.columns().stream(), join.conditionColumns().stream()).toList();
+    return template
+        .with("has_key", link instanceof Link.Referrer ? "true" : link.present("NEW"))
+        .with("had_key", link.present("OLD"))
+        .with("same_key", Scripts.same(key))
+        .with(
+            "leads_elsewhere",
+            "(%s AND NOT %s)"
+                .formatted(Quote.all(key, c -> c.in("NEW") + " IS NOT NULL"), join.applies("NEW")))
+        .with("look_up", Owners.lookUp(join, "NEW"))
+        .with("back_fill", Owners.backFill(join, "OLD"))
+        .with("stated", link.owns() ? link.stamp().in("NEW") : "NULL")
+        .with("held", link.owns() ? "coalesce(was, '{}')" : "'{}'")
+        .with("reuse", reuse)
+        .with("reuse_in_updates", reuse.equals("never") ? reuse : "trust");
   }
 
   private String mayBeACopy() {

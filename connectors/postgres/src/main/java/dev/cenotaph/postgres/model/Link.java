@@ -194,7 +194,9 @@ public sealed interface Link {
     }
   }
 
-  /** The target's foreign key points at the row, which has its present or last referrers' owners. */
+  /**
+   * The target's foreign key points at the row, which has its present or last referrers' owners.
+   */
   record Referrer(
       PersonalTable table, int number, Rule.Choice choice, PersonalTable target, List<Pair> pairs)
       implements Join {

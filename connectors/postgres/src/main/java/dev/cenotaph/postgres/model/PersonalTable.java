@@ -77,8 +77,11 @@ public final class PersonalTable {
   private static boolean takeTurns(List<Link> links) {
     List<Map<String, String>> conditions =
         links.stream()
-            .map(link -> link instanceof Link.Join join ? join.via().where() : Map.<String, Object>of())
-            .<Map<String, String>>map(where -> Map.copyOf(Maps.transformValues(where, String::valueOf)))
+            .map(
+                link ->
+                    link instanceof Link.Join join ? join.via().where() : Map.<String, Object>of())
+            .<Map<String, String>>map(
+                where -> Map.copyOf(Maps.transformValues(where, String::valueOf)))
             .toList();
     return conditions.stream().map(Map::keySet).distinct().count() == 1
         && conditions.stream().distinct().count() == conditions.size();

@@ -44,6 +44,7 @@ public final class Template {
   public String sql() {
     return SLOT.matcher(text)
         .replaceAll(
-            slot -> Matcher.quoteReplacement(requireNonNull(values.get(slot.group(1)), slot.group())));
+            slot ->
+                Matcher.quoteReplacement(requireNonNull(values.get(slot.group(1)), slot.group())));
   }
 }

@@ -44,7 +44,9 @@ final class Blockers {
   static String absent(Schema schema, PersonalTable table) {
     return Quote.all(
             schema.keysTo(table),
-            key -> "NOT EXISTS (SELECT FROM %s r WHERE %s OFFSET 0)".formatted(key.from(), key.refers("r", "t")))
+            key ->
+                "NOT EXISTS (SELECT FROM %s r WHERE %s OFFSET 0)"
+                    .formatted(key.from(), key.refers("r", "t")))
         + " AND "
         + noStrayChild(schema, table);
   }
@@ -52,7 +54,8 @@ final class Blockers {
   /** That no child of the row {@code t} has missed a move to this owner, and would be left. */
   static String noStrayChild(Schema schema, PersonalTable table) {
     return Quote.all(
-        unguardedChildren(schema, table), link -> "NOT EXISTS (SELECT " + strays(link) + " OFFSET 0)");
+        unguardedChildren(schema, table),
+        link -> "NOT EXISTS (SELECT " + strays(link) + " OFFSET 0)");
   }
 
   /** The links to the table whose keys are never reused, and that no foreign key guards. */
@@ -79,15 +82,22 @@ final class Blockers {
 
   /** {@code going} is the SQL for an array of the subject's owners that count as erased. */
   static List<Blocker> find(
-      Sql sql, Schema schema, List<PersonalTable> tables, Targets targets, Retention retention, String going)
+      Sql sql,
+      Schema schema,
+      List<PersonalTable> tables,
+      Targets targets,
+      Retention retention,
+      String going)
       throws SQLException {
     List<Blocker> found = new ArrayList<>();
     for (PersonalTable table : tables) {
       OwnedRows.followIndexes(sql, table);
-      String due = "%s && %s AND NOT %s".formatted(Owners.of(table, "t"), going, retention.kept(table, "t"));
+      String due =
+          "%s && %s AND NOT %s".formatted(Owners.of(table, "t"), going, retention.kept(table, "t"));
       String deleted = due + " AND NOT " + Fates.stays(table, "t", going);
       for (Link.Parent link : table.parentLinks()) {
-        for (long rows : count(sql, targets, table, "(" + Owners.disagrees(link, "t") + ")::integer", due)) {
+        for (long rows :
+            count(sql, targets, table, "(" + Owners.disagrees(link, "t") + ")::integer", due)) {
           found.add(disagreement(link, rows));
         }
       }
@@ -95,7 +105,8 @@ final class Blockers {
         continue;
       }
       for (Link.Join link : unguardedChildren(schema, table)) {
-        for (long rows : count(sql, targets, table, "(SELECT count(*) " + strays(link) + ")", deleted)) {
+        for (long rows :
+            count(sql, targets, table, "(SELECT count(*) " + strays(link) + ")", deleted)) {
           found.add(disagreement(link, rows));
         }
       }
@@ -114,7 +125,8 @@ final class Blockers {
   private static List<Long> count(
       Sql sql, Targets targets, PersonalTable table, String blocking, String condition)
       throws SQLException {
-    String rows = OwnedRows.select(table.owningLinks(), table.name, blocking + " AS blocking", condition);
+    String rows =
+        OwnedRows.select(table.owningLinks(), table.name, blocking + " AS blocking", condition);
     return targets.query(sql, COUNT.formatted(rows), row -> row.getLong(1));
   }
 
@@ -142,7 +154,10 @@ final class Blockers {
                 key.name());
     PersonalTable child = key.child();
     return child != null && child.parentLinks().stream().anyMatch(key::backs)
-        ? why + ". If they have missed a move, run SELECT cenotaph.restamp(" + Quote.text(child.name) + ")"
+        ? why
+            + ". If they have missed a move, run SELECT cenotaph.restamp("
+            + Quote.text(child.name)
+            + ")"
         : why;
   }
 
@@ -152,7 +167,8 @@ final class Blockers {
     if (child == null) {
       return "false";
     }
-    String erased = "(%s || cenotaph_private.erased(%s))".formatted(going, Owners.of(child.links, "r"));
+    String erased =
+        "(%s || cenotaph_private.erased(%s))".formatted(going, Owners.of(child.links, "r"));
     return "(NOT %s OR %s)"
         .formatted(
             Fates.stays(child, "r", erased),

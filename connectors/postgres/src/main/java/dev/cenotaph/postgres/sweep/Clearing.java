@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** Takes an erased owner off rows that stay, and sets the columns that were that owner's to null. */
+/**
+ * Takes an erased owner off rows that stay, and sets the columns that were that owner's to null.
+ */
 final class Clearing {
   private static final String GOING = "ARRAY[given.owner]";
 
@@ -61,7 +63,8 @@ final class Clearing {
   private static String statement(Table part) {
     PersonalTable table = part.root();
     List<Column> nulled = table.nulled();
-    Function<Column, String> clears = column -> "given.clears[" + (nulled.indexOf(column) + 1) + "]";
+    Function<Column, String> clears =
+        column -> "given.clears[" + (nulled.indexOf(column) + 1) + "]";
     List<String> changes = new ArrayList<>();
     nulled.forEach(column -> changes.add(setIf(clears.apply(column), column, "NULL")));
     for (Link link : table.links) {
@@ -78,7 +81,9 @@ final class Clearing {
           table.links.stream()
               .filter(link -> !link.cleared().isEmpty() || (link.owns() && table.anonymizes()))
               .toList();
-      changes.add(setIf(Quote.any(marking, link -> Fates.loses(link, "t", GOING)), Rule.ANONYMIZED, "true"));
+      changes.add(
+          setIf(
+              Quote.any(marking, link -> Fates.loses(link, "t", GOING)), Rule.ANONYMIZED, "true"));
     }
     return Template.of(UPDATE)
         .with("table", part.name())
@@ -87,11 +92,13 @@ final class Clearing {
         .with("at_places", LockedRow.AT_PLACES)
         .with(
             "cleared",
-            Quote.all(nulled, c -> "(NOT %s OR num_nulls(%s) = 1)".formatted(clears.apply(c), c.in("t"))))
+            Quote.all(
+                nulled, c -> "(NOT %s OR num_nulls(%s) = 1)".formatted(clears.apply(c), c.in("t"))))
         .sql();
   }
 
   private static String setIf(String condition, Column column, String value) {
-    return "%1$s = CASE WHEN %2$s THEN %3$s ELSE t.%1$s END".formatted(column.sql(), condition, value);
+    return "%1$s = CASE WHEN %2$s THEN %3$s ELSE t.%1$s END"
+        .formatted(column.sql(), condition, value);
   }
 }

@@ -25,20 +25,24 @@ public final class Counts {
     for (PersonalTable table : schema.tables) {
       OwnedRows.followIndexes(sql, table);
       targets.query(
-          sql, ALL.formatted(OwnedRows.named(table, "1")), row -> rows[row.getInt(1)] += row.getLong(2));
+          sql,
+          ALL.formatted(OwnedRows.named(table, "1")),
+          row -> rows[row.getInt(1)] += row.getLong(2));
     }
     return rows;
   }
 
   /** The same, with the rows that a rule keeps set apart. */
   public static List<Finding> left(Sql sql, Schema schema, Targets targets) throws SQLException {
-    List<Finding.Builder> findings = targets.list().stream().map(each -> Finding.newBuilder()).toList();
+    List<Finding.Builder> findings =
+        targets.list().stream().map(each -> Finding.newBuilder()).toList();
     Retention retention = Retention.of(schema);
     for (PersonalTable table : schema.tables) {
       OwnedRows.followIndexes(sql, table);
       targets.query(
           sql,
-          LEFT.formatted(OwnedRows.named(table, "(" + Fates.due(table, retention) + ")::timestamptz AS due")),
+          LEFT.formatted(
+              OwnedRows.named(table, "(" + Fates.due(table, retention) + ")::timestamptz AS due")),
           row -> {
             Finding.Builder finding = findings.get(row.getInt(1));
             if (row.getLong(3) > 0) {

@@ -35,7 +35,9 @@ final class Credits {
   static Map<Target, Long> redeem(Sql sql, Targets targets) throws SQLException {
     Map<Target, Long> used = new HashMap<>();
     targets.query(
-        sql, REDEEM, row -> used.merge(targets.list().get(row.getInt(1)), row.getLong(2), Long::sum));
+        sql,
+        REDEEM,
+        row -> used.merge(targets.list().get(row.getInt(1)), row.getLong(2), Long::sum));
     return used;
   }
 }

@@ -26,7 +26,9 @@ final class Fates {
 
   /** Whether any row of the table can stay. */
   static boolean mayStay(PersonalTable table) {
-    return table.anonymizes() || table.mayShare() || table.links.stream().anyMatch(link -> !link.owns());
+    return table.anonymizes()
+        || table.mayShare()
+        || table.links.stream().anyMatch(link -> !link.owns());
   }
 
   /** That the row loses an owner by this link. */
@@ -41,29 +43,35 @@ final class Fates {
         link ->
             link.cleared().contains(column)
                 ? loses(link, row, going)
-                : "(%s AND %s <@ %s)".formatted(loses(link, row, going), Owners.of(link, row), going));
+                : "(%s AND %s <@ %s)"
+                    .formatted(loses(link, row, going), Owners.of(link, row), going));
   }
 
   /** That a column of the team's own changes, and not only a stamp. */
   static String changes(PersonalTable table, String going) {
     return Quote.any(
         table.nulled(),
-        column -> "(num_nulls(%s) = 0 AND %s)".formatted(column.in("t"), clears(table, column, "t", going)));
+        column ->
+            "(num_nulls(%s) = 0 AND %s)"
+                .formatted(column.in("t"), clears(table, column, "t", going)));
   }
 
   /** That apps see the row. */
   static String shows(PersonalTable table) {
-    return "(%1$s = '{}' OR NOT %1$s <@ cenotaph_private.erased(%1$s))".formatted(Owners.of(table, "t"));
+    return "(%1$s = '{}' OR NOT %1$s <@ cenotaph_private.erased(%1$s))"
+        .formatted(Owners.of(table, "t"));
   }
 
   /**
    * Wraps a question of {@link Retention}. A row that only mentions the subject {@code w} is kept
    * only for an erased owner of its own.
    */
-  static String ifErased(PersonalTable table, Retention retention, String answer, String otherwise) {
+  static String ifErased(
+      PersonalTable table, Retention retention, String answer, String otherwise) {
     return table.links.stream().allMatch(Link::owns) || !retention.mayKeep(table)
         ? answer
-        : "CASE WHEN %s THEN %s ELSE %s END".formatted(retention.hasErasedOwner(table, "t"), answer, otherwise);
+        : "CASE WHEN %s THEN %s ELSE %s END"
+            .formatted(retention.hasErasedOwner(table, "t"), answer, otherwise);
   }
 
   static String kept(PersonalTable table, Retention retention) {

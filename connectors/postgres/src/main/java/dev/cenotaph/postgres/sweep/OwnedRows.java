@@ -9,7 +9,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The SQL that finds the rows {@code t} whose links name the subject {@code w}. It joins nothing. */
+/**
+ * The SQL that finds the rows {@code t} whose links name the subject {@code w}. It joins nothing.
+ */
 public final class OwnedRows {
   /**
    * One place in a row where the subject can stand, and how an index finds such rows.
@@ -71,7 +73,8 @@ public final class OwnedRows {
     for (Link link : links) {
       if (link instanceof Link.Subject subject) {
         String names =
-            "%s AND %s <= w.through".formatted(subject.names("t", "w"), subject.generation().in("t"));
+            "%s AND %s <= w.through"
+                .formatted(subject.names("t", "w"), subject.generation().in("t"));
         ways.add(new Way(link, Owners.named(subject, "t"), "", names, "(" + names + ") IS TRUE"));
       }
       // A subject column that cannot be null is never cleared.
@@ -99,7 +102,9 @@ public final class OwnedRows {
                     link,
                     "o.owner",
                     EACH_OWNER,
-                    "t.ctid = ANY (w.places::tid[]) AND o.owner = ANY (" + Owners.of(link, "t") + ")",
+                    "t.ctid = ANY (w.places::tid[]) AND o.owner = ANY ("
+                        + Owners.of(link, "t")
+                        + ")",
                     has(List.of(link))))
         .toList();
   }

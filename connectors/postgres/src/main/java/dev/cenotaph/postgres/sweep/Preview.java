@@ -54,7 +54,8 @@ public final class Preview {
             };
           });
     }
-    for (Blockers.Blocker blocker : Blockers.find(sql, schema, schema.tables, subject, retention, "w.owners")) {
+    for (Blockers.Blocker blocker :
+        Blockers.find(sql, schema, schema.tables, subject, retention, "w.owners")) {
       TablePreview.Builder preview = entry(tables, blocker.table());
       String before = preview.getWhyBlocking().isEmpty() ? "" : preview.getWhyBlocking() + "; ";
       preview

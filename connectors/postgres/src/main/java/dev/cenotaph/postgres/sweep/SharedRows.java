@@ -28,7 +28,9 @@ public final class SharedRows {
     return SharedRowGuard.guards(table) || table.links.stream().anyMatch(link -> !link.owns());
   }
 
-  /** That apps see the row {@code t}, and that the erasure of these owners changes what they see. */
+  /**
+   * That apps see the row {@code t}, and that the erasure of these owners changes what they see.
+   */
   static String awaits(PersonalTable table, String going) {
     return Fates.changes(table, going) + " AND " + Fates.shows(table);
   }

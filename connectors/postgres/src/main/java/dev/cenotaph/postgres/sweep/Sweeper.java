@@ -91,7 +91,8 @@ final class Sweeper {
 
   /** Throws if a target of which nothing more could be swept has rows that something holds back. */
   void requireUnblocked() throws SQLException {
-    Targets stuck = Targets.of(targets.list().stream().filter(each -> room(each) == limit).toList());
+    Targets stuck =
+        Targets.of(targets.list().stream().filter(each -> room(each) == limit).toList());
     for (Blockers.Blocker blocker : Blockers.find(sql, schema, own, stuck, retention, "w.erased")) {
       throw new SQLException(blocker.why());
     }
@@ -102,7 +103,9 @@ final class Sweeper {
     PersonalTable table = way.link().table();
     String going = "ARRAY[" + way.owner() + "]";
     String stays =
-        reach == Sweeps.Reach.ALL ? Fates.stays(table, "t", going) : SharedRows.awaits(table, going);
+        reach == Sweeps.Reach.ALL
+            ? Fates.stays(table, "t", going)
+            : SharedRows.awaits(table, going);
     List<LockedRow> locked;
     List<LockedRow> distinct;
     do {
@@ -123,7 +126,10 @@ final class Sweeper {
               .toList();
       for (OwnedRows.Way way : ways) {
         PersonalTable table = way.link().table();
-        if (resumed && table.links.size() == 1 && !table.mayShare() && Blockers.none(schema, table)) {
+        if (resumed
+            && table.links.size() == 1
+            && !table.mayShare()
+            && Blockers.none(schema, table)) {
           deleteUnlocked(way);
         } else {
           delete(way);
@@ -213,7 +219,11 @@ final class Sweeper {
             throw new SQLException("A partition was added during the sweep");
           }
           return new LockedRow(
-              part, row.getString(3), open.list().get(row.getInt(1)), row.getString(4), row.getBoolean(5));
+              part,
+              row.getString(3),
+              open.list().get(row.getInt(1)),
+              row.getString(4),
+              row.getBoolean(5));
         });
   }
 

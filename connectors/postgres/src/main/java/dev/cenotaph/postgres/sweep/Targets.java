@@ -41,7 +41,8 @@ public record Targets(
           CASE WHEN newest % 2 = 1 THEN newest || ':' || given.subject ELSE '' END OFFSET 0) o (owners, reopened))
       """;
 
-  public static final Pattern NUMBER = Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,3})?");
+  public static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,3})?");
 
   /** As PostgreSQL reads one: in either case, in braces or not, with hyphens or not. */
   public static final Pattern UUID =
@@ -107,7 +108,11 @@ public record Targets(
       StoredIds.of(sql).stored(subjects()),
       list.stream().mapToLong(Target::throughGeneration).toArray(),
       list.stream().mapToLong(room).toArray(),
-      texts(target -> "{" + Quote.list(places.getOrDefault(target, Set.of()), place -> '"' + place + '"') + "}"),
+      texts(
+          target ->
+              "{"
+                  + Quote.list(places.getOrDefault(target, Set.of()), place -> '"' + place + '"')
+                  + "}"),
       texts(target -> asInteger(target.subject())),
       texts(target -> NUMBER.matcher(target.subject()).matches() ? target.subject() : null),
       texts(target -> UUID.matcher(target.subject()).matches() ? target.subject() : null)
