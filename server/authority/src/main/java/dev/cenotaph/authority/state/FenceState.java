@@ -50,7 +50,7 @@ public final class FenceState {
    * Of commands and of snapshots. Raise it with any new field, because an older release would skip
    * that field and reach another state.
    */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   private static final int OLDEST_FORMAT = 1;
 
