@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.cenotaph</groupId>
     <artifactId>cenotaph</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>${revision}</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>cenotaph-compatibility</artifactId>

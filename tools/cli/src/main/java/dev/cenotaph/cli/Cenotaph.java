@@ -39,6 +39,7 @@ import dev.cenotaph.cli.proof.RotateKeyCommand;
 import dev.cenotaph.cli.proof.VerifyCommand;
 import dev.cenotaph.cli.redis.RedisCommand;
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.protocol.Release;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -122,6 +123,9 @@ public final class Cenotaph {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Show the release.")
+  boolean version;
+
   public static void main(String[] args) {
     System.exit(commandLine(args).execute(args));
   }
@@ -129,6 +133,7 @@ public final class Cenotaph {
   /** The parser for these arguments. With none, it knows every command. */
   static CommandLine commandLine(String... args) {
     CommandLine root = new CommandLine(new Cenotaph());
+    root.getCommandSpec().version("cenotaph " + Release.VERSION);
     commandsFor(args).forEach(root::addSubcommand);
     return root
         // "@name" is a valid subject id, and must not be read as a file of arguments.
