@@ -93,8 +93,8 @@ class FenceMachineTest {
   void anUnknownFormatIsAnError() {
     assertThatIllegalStateException()
         .isThrownBy(
-            () -> machine.apply(9, Command.newBuilder().setFormat(4).build().toByteString()))
-        .withMessageContaining("formats 1 to 3, not 4");
+            () -> machine.apply(9, Command.newBuilder().setFormat(5).build().toByteString()))
+        .withMessageContaining("formats 1 to 4, not 5");
   }
 
   @Test
