@@ -5,6 +5,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
@@ -87,7 +88,9 @@ public final class Sweep {
   public static Target targetAt(FenceLog fences, long position) {
     Fence tombstone = fences.get(position);
     boolean stands = fences.generation(tombstone.getSubject()) == tombstone.getGeneration();
-    return new Target(tombstone.getSubject(), stands ? Long.MAX_VALUE : tombstone.getGeneration());
+    long generation = tombstone.getGeneration();
+    long latest = Tombstones.of(fences).latest(tombstone.getSubject());
+    return new Target(tombstone.getSubject(), stands ? Long.MAX_VALUE : generation, latest);
   }
 
   public static Positions positionsOf(List<Sweep> sweeps) {
@@ -95,13 +98,13 @@ public final class Sweep {
   }
 
   /**
-   * The highest generation to remove, according to the fences held now. Any thread may call, and it
+   * The rows that must be gone, according to the fences held now. Any thread may call, and it
    * seldom reads the disk.
    */
-  long deadThrough() {
-    return fences.surelyStands(subject, position)
-        ? Long.MAX_VALUE
-        : Generations.deadThrough(fences.generation(subject));
+  Target target() {
+    long now = fences.surelyStands(subject, position) ? generation : fences.generation(subject);
+    return new Target(
+        subject, Generations.deadThrough(now), Generations.isTombstone(now) ? now : now - 1);
   }
 
   /**

@@ -195,7 +195,7 @@ public final class SweepPass {
 
   /** Reads the fences now, on the thread that is about to act on them. */
   static List<Target> targets(List<Sweep> part) {
-    return part.stream().map(sweep -> new Target(sweep.subject, sweep.deadThrough())).toList();
+    return part.stream().map(Sweep::target).toList();
   }
 
   private void halve(List<Sweep> part, String error) {
