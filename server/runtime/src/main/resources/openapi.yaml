@@ -154,7 +154,8 @@ paths:
                 subjects: {type: array, items: {$ref: "#/components/schemas/Id"}}
                 ticket: {type: string}
                 due_at: {type: string, format: date-time}
-                skip_reopened: {type: boolean, default: true, description: "Leave alone the subjects that were reopened after an earlier erasure, since the request may be older than their return"}
+                expected_generations: {type: object, additionalProperties: {type: integer}, description: "The generation to end, for each subject where that is not 1. A subject at any other generation is left alone."}
+                skip_reopened: {type: boolean, const: true, deprecated: true}
       responses:
         "202":
           description: All are acknowledged
@@ -307,10 +308,10 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                expected_generation: {type: integer}
+                expected_generation: {type: integer, default: 2, description: The generation of the erasure to end}
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subject"}}}}
-        "409": {$ref: "#/components/responses/Problem", description: Its erasure is not complete}
+        "409": {$ref: "#/components/responses/Problem", description: "Its erasure is not complete, or has another generation"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/subjects/{subject}/preview:
     get:
@@ -846,6 +847,7 @@ paths:
         - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: store, in: query, schema: {type: string}}
         - {name: type, in: query, schema: {type: string}}
+        - {name: refused_by, in: query, description: "With a subject, only the refusals that its erasure of this generation caused", schema: {type: integer}}
         - {name: since, in: query, schema: {type: string, format: date-time}}
         - {name: until, in: query, schema: {type: string, format: date-time}}
         - {name: cursor, in: query, schema: {type: string}}
@@ -945,6 +947,7 @@ paths:
       security: [{token: [operator]}]
       parameters:
         - {name: column, in: query, description: "The heading of the ids; subject by default", schema: {type: string}}
+        - {name: multiline_cells, in: query, description: "Take lines inside a cell's quotes as that cell's, even if they could be rows", schema: {type: boolean}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":

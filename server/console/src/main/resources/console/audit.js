@@ -60,16 +60,22 @@ export function auditPage({ query, signal }) {
       COMMON_TYPES.map((value) => h("option", { value })),
     ),
   );
+  const names = { store: asStored(store), type: asStored(type) };
+  const matching = listing("/v1/audit", {
+    subject,
+    ...names,
+    since: since && `${since}:00Z`,
+    until: until && `${until}:00Z`,
+  });
+  let doubts = [];
   const list = remoteList({
-    source: listing("/v1/audit", {
-      subject,
-      store,
-      type,
-      since: since && `${since}:00Z`,
-      until: until && `${until}:00Z`,
-    }),
+    async source(cursor, limit, signal) {
+      const page = await matching(cursor, limit, signal);
+      doubts = page.items.length === 0 ? await unknownNames(names, signal) : [];
+      return page;
+    },
     signal,
-    draw: (items) => table(COLUMNS, items, "No event matches."),
+    draw: (items) => table(COLUMNS, items, doubts.join(" ") || "No event matches."),
   });
   const checkpoint = button("Signed checkpoint", () =>
     download("checkpoint.json", "/v1/audit/checkpoint"),
@@ -83,6 +89,20 @@ export function auditPage({ query, signal }) {
       " gives the whole trail with its signatures.",
     ),
   );
+}
+
+/** The table shows `write_refused` as "Write refused", and either may be typed. */
+const asStored = (name) => name?.toLowerCase().replaceAll(" ", "_");
+
+/** A misspelt name must not pass for proof that nothing happened. */
+async function unknownNames(names, signal) {
+  const doubts = [];
+  for (const [field, name] of Object.entries(names).filter(([, name]) => name)) {
+    const { items } = await listing("/v1/audit", { [field]: name })(null, 1, signal);
+    if (items.length === 0)
+      doubts.push(`No event in the whole trail has the ${field} "${name}". Check its spelling.`);
+  }
+  return doubts;
 }
 
 function details(event) {

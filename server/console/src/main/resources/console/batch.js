@@ -39,12 +39,20 @@ const COLUMNS = [
   column("Erasure", (r) => r.id && erasureLink(r.id)),
 ];
 
-/** Sends a file's subjects in parts. It goes on if its page is left, and can resume after a failure. */
-export function eraseBatch(entries, terms, area) {
+/**
+ * Sends a file's subjects in parts. It goes on if its page is left, and can resume after a failure.
+ * `generations` has the previewed generation of each reopened subject that is to be erased.
+ */
+export function eraseBatch(entries, generations, terms, area) {
   const subjects = entries.filter((entry) => !entry.repeat_of).map((entry) => entry.subject);
-  // Each part is one call for good, so resuming never erases a subject who was reopened meanwhile.
   const parts = [...chunks(subjects, SUBJECTS_PER_CALL)].map((part) =>
-    call("/v1/erasures/batch", { subjects: part, ...terms }),
+    call("/v1/erasures/batch", {
+      subjects: part,
+      expected_generations: Object.fromEntries(
+        part.filter((id) => generations.has(id)).map((id) => [id, generations.get(id)]),
+      ),
+      ...terms,
+    }),
   );
   const token = session.token();
   const answers = new Map();

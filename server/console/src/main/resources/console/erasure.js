@@ -56,12 +56,14 @@ export function erasurePage({ id, signal, operator, pulse }) {
     pauseMs: 1000,
     async load() {
       const erasure = await get(`/v1/erasures/${id}`);
-      return {
-        erasure,
-        trail: await get("/v1/audit", { subject: erasure.subject, limit: EVENTS_READ }),
-      };
+      const about = { subject: erasure.subject, limit: EVENTS_READ };
+      const [trail, refusals] = await Promise.all([
+        get("/v1/audit", about),
+        erasure.generation && get("/v1/audit", { ...about, refused_by: erasure.generation }),
+      ]);
+      return { erasure, trail, refusals };
     },
-    show({ erasure, trail }) {
+    show({ erasure, trail, refusals }) {
       const stores = storesOf(erasure, paused);
       update(controls, operator && actions(erasure, refresh));
       update(
@@ -75,7 +77,7 @@ export function erasurePage({ id, signal, operator, pulse }) {
           "div",
           { class: "columns" },
           timeline(erasure, trail),
-          erasure.generation && stack(certificate(erasure), refusedWrites(erasure, trail)),
+          erasure.generation && stack(certificate(erasure), refusedWrites(erasure, refusals)),
         ),
       );
     },

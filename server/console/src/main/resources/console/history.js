@@ -65,19 +65,17 @@ function bySecond(erasure, field, what) {
   );
 }
 
-export function refusedWrites(erasure, trail) {
-  const refusals = trail.items.filter(
-    (event) => isRefusal(event) && event.expected_generation === erasure.generation,
-  );
+/** Takes the first page of the refusals that the erasure caused, as its certificate counts them. */
+export function refusedWrites(erasure, { items: refusals, next }) {
   const all = auditLink("See all in the audit trail", { subject: erasure.subject });
   return card(
     "Refused writes",
     table(
       REFUSAL_COLUMNS,
       refusals.slice(0, REFUSALS_SHOWN),
-      trail.next ? "None among the subject's first events." : "None so far.",
+      next ? "None among the subject's first events." : "None so far.",
     ),
-    (refusals.length > 0 || trail.next) &&
-      muted(trail.next && "At least ", count(refusals.length, "refusal"), ". ", all),
+    (refusals.length > 0 || next) &&
+      muted(next && "At least ", count(refusals.length, "refusal"), ". ", all),
   );
 }

@@ -1,5 +1,6 @@
 import { ask, change, get, queryString } from "./api.js";
 import { eraseBatch } from "./batch.js";
+import { readChosen } from "./chosen-file.js";
 import { h } from "./dom.js";
 import { count, endOfDay, number } from "./format.js";
 import {
@@ -13,10 +14,17 @@ import {
   values,
 } from "./forms.js";
 import { localList } from "./lists.js";
-import { batchPreview, countRows, isReopened, singlePreview, warningsInWords } from "./preview.js";
+import {
+  batchPreview,
+  countHeld,
+  countRows,
+  isReopened,
+  singlePreview,
+  warningsInWords,
+  withoutEndedHolds,
+} from "./preview.js";
 import { card, column, heading, muted, notice, row, stack, table } from "./widgets.js";
 
-const FILE_MIB = 16;
 const REMARK_COLUMNS = [
   column("Line", (remark) => remark.line),
   column("Finding", (remark) => remark.text),
@@ -51,13 +59,17 @@ export function intakePage({ signal }) {
     "row",
     async (fields) => {
       const review = startOver();
-      await reviewFile(fields, await contentOf(many.elements.file), review);
+      await reviewFile(fields, await readChosen(many.elements.file), review);
     },
     input("One id a line, or CSV", "file", { type: "file", required: true }),
     input("Column", "column", { placeholder: "subject" }),
     select("Subjects reopened since an erasure", "reopened", [
       ["", "Leave them alone"],
       ["erase", "Erase them again"],
+    ]),
+    select("Lines inside quotes that could be rows", "multiline_cells", [
+      ["", "Refuse the file"],
+      ["true", "Allow cells of several lines"],
     ]),
     submit("Check file"),
   );
@@ -82,18 +94,22 @@ const firstTerms = ({ ticket, due_at }) =>
 
 /**
  * Resolves to the ticket and due date if the operator confirms, and otherwise to null. `explain`
- * takes those terms in words.
+ * takes the previews as they stand now, and those terms in words.
  */
-async function confirmed(terms, what, explain, typed) {
+async function confirmed({ terms, what, previews, explain, typed }) {
   if (!terms.reportValidity()) return null;
   const { ticket, due } = values(terms);
+  const shown = await withoutEndedHolds(previews);
   const yes = await confirmation({
     title: `Erase ${what} from every store?`,
-    text: `${explain(inWords(ticket, due))} This cannot be undone.`,
+    text: `${explain(shown, inWords(ticket, due))} This cannot be undone.`,
     typed,
     verb: "Erase",
   });
-  return yes && { ticket: ticket || undefined, due_at: endOfDay(due) };
+  if (!yes) return null;
+  if (countHeld(await withoutEndedHolds(shown)) < countHeld(shown))
+    throw new Error("A legal hold has just ended, so nothing was sent. Press Erase again.");
+  return { ticket: ticket || undefined, due_at: endOfDay(due) };
 }
 
 /** The request or erasure that asking again would lead to, if any. */
@@ -106,9 +122,9 @@ async function reviewOne(subject, { area, terms }) {
   const [preview] = (await ask("/v1/previews", { subjects: [subject] })).items;
   async function erase() {
     const earlier = await earlierRequest(preview);
-    const explain = (asked) =>
-      `${warningsInWords([preview], 1)} ${earlier ? firstTerms(earlier) : asked}`;
-    const given = await confirmed(terms, subject, explain);
+    const explain = (previews, asked) =>
+      `${warningsInWords(previews, 1)} ${earlier ? firstTerms(earlier) : asked}`;
+    const given = await confirmed({ terms, what: subject, previews: [preview], explain });
     if (!given) return;
     const saved = await change("/v1/erasures", {
       subject,
@@ -133,25 +149,11 @@ async function reviewOne(subject, { area, terms }) {
   );
 }
 
-/** A browser refuses to read a file that has changed since it was chosen. */
-async function contentOf(field) {
-  const [file] = field.files;
-  if (file.size > FILE_MIB << 20)
-    throw new Error(
-      `The console takes files of up to ${FILE_MIB} MiB. Split it, or use cenotaph erase --file.`,
-    );
-  try {
-    return new Blob([await file.arrayBuffer()]);
-  } catch {
-    field.value = "";
-    throw new Error(`${file.name} has changed, or can no longer be read. Choose it again.`);
-  }
-}
-
-async function reviewFile({ file, column, reopened }, content, { area, signal, terms }) {
+async function reviewFile(fields, chosen, { area, signal, terms }) {
+  const { file, column, reopened, multiline_cells } = fields;
   const { entries, notes, flaws, flaw_count } = await ask(
-    `/v1/csv/read${queryString({ column })}`,
-    content,
+    `/v1/csv/read${queryString({ column, multiline_cells })}`,
+    chosen.content,
   );
   const remarks = (list) => localList(list, (part) => table(REMARK_COLUMNS, part));
   if (entries.length === 0) {
@@ -174,19 +176,38 @@ async function reviewFile({ file, column, reopened }, content, { area, signal, t
   const affected = previews.filter((preview) => !(spares && isReopened(preview)));
   const spared = previews.length - affected.length;
   const most = firsts.length - spared;
-  const what = `${spares && previews.length < firsts.length ? "up to " : ""}${count(most, "subject")}`;
-  const explain = (asked) =>
+  const what = `${previews.length < firsts.length ? "up to " : ""}${count(most, "subject")}`;
+  const explain = (current, asked) =>
     [
-      warningsInWords(affected, most),
+      warningsInWords(current, most),
       spared > 0 && `Reopened, and left alone: ${number(spared)}.`,
       asked,
       "A subject that was requested before keeps its first ticket and due date.",
     ]
       .filter(Boolean)
       .join(" ");
+  const generations = new Map(affected.filter(isReopened).map((p) => [p.subject, p.generation]));
+  async function stillChosen() {
+    if (await chosen.isUnchanged()) return true;
+    present(
+      area,
+      card(
+        `${file.name} has changed since its preview`,
+        notice("bad", "Nothing was erased. Choose the file again, and check it."),
+      ),
+    );
+    return false;
+  }
   async function erase() {
-    const given = await confirmed(terms, what, explain, String(most));
-    if (given) eraseBatch(entries, { ...given, skip_reopened: spares }, area);
+    if (!(await stillChosen())) return;
+    const given = await confirmed({
+      terms,
+      what,
+      previews: affected,
+      explain,
+      typed: String(most),
+    });
+    if (given && (await stillChosen())) eraseBatch(entries, generations, given, area);
   }
   const repeats = entries.length - firsts.length;
   present(

@@ -67,14 +67,33 @@ export function warningsInWords(previews, subjects) {
     label,
     withWarning(previews, name),
   ]);
-  const found = [...tallies, ["Not previewed", subjects - previews.length]].filter(
-    ([, n]) => n > 0,
-  );
+  const found = [
+    ...tallies,
+    ["Reopened, and erased again", previews.filter(isReopened).length],
+    ["Not previewed", subjects - previews.length],
+  ].filter(([, n]) => n > 0);
   return [
     `${count(totalRows(previews), "row")} counted.`,
     ...found.map(([label, n]) => (subjects === 1 ? `${label}.` : `${label}: ${number(n)}.`)),
   ].join(" ");
 }
+
+/** The previews, without the warnings of holds that have ended since. */
+export async function withoutEndedHolds(previews) {
+  const ended = new Set();
+  const held = previews.filter((preview) => preview.warnings.includes("held"));
+  for (const part of chunks(held, SUBJECTS_PER_CALL)) {
+    const { items } = await ask("/v1/previews", { subjects: part.map((p) => p.subject) });
+    items.filter((now) => !now.warnings.includes("held")).forEach((now) => ended.add(now.subject));
+  }
+  return previews.map((preview) =>
+    ended.has(preview.subject)
+      ? { ...preview, warnings: preview.warnings.filter((name) => name !== "held") }
+      : preview,
+  );
+}
+
+export const countHeld = (previews) => withWarning(previews, "held");
 
 export function singlePreview(preview) {
   const { stores, warnings, erased, rows } = preview;
@@ -129,7 +148,8 @@ export async function countRows(entries, area, signal) {
       throw error;
     });
     previews.push(
-      ...items.map(({ rows, warnings, erased, generation, stores }) => ({
+      ...items.map(({ subject, rows, warnings, erased, generation, stores }) => ({
+        subject,
         rows,
         warnings,
         erased,
@@ -185,7 +205,7 @@ export function batchPreview(entries, previews, spares, controls) {
     unseen > 0 &&
       notice(
         "warn",
-        `Not previewed, but erased with the rest${spares ? " unless reopened" : ""}: ${count(unseen, "subject")}.`,
+        `Not previewed, but erased with the rest unless reopened: ${count(unseen, "subject")}.`,
       ),
     controls,
     localList(lines, (part) => table(columns, part)),

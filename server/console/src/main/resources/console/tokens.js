@@ -46,7 +46,7 @@ export function tokensPage({ signal, operator }) {
       stores: stores.split(/[\s,]+/).filter(Boolean),
     }).catch((error) => {
       if (error instanceof UnknownOutcome)
-        error.message += ` Create ${name} again before you leave this page, or its secret is lost.`;
+        error.message += ` If ${name} is listed below, its secret is lost: revoke it, and choose another name.`;
       throw error;
     });
     fields.reset();

@@ -1,5 +1,7 @@
 package dev.cenotaph.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Generations;
@@ -30,7 +32,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +43,6 @@ import org.jspecify.annotations.Nullable;
  * that is delayed on a paused node does nothing once the same change has had an answer.
  */
 public final class AuthorityClient {
-  /**
-   * Pass this as the expected generation to accept whichever generation the subject has now.
-   * Repeating such an erasure erases a subject who was reopened meanwhile.
-   */
-  public static final long ANY_GENERATION = 0;
-
   private static final Duration TIME_PER_SUBJECT = Duration.ofNanos(100_000);
 
   private final NodeGroup nodes;
@@ -130,23 +125,23 @@ public final class AuthorityClient {
     CompletableFuture<List<EraseResult>> all = CompletableFuture.completedFuture(results);
     for (List<SubjectChange> part : Lists.partition(changes, Limits.SUBJECTS_PER_CALL)) {
       all =
-          all.thenCompose(before -> eraseFromGuesses(terms, part.stream().map(Guess::of).toList()))
+          all.thenCompose(before -> send(terms, part))
               .thenAccept(results::addAll)
               .thenApply(added -> results);
     }
     return all;
   }
 
-  /** Fails with FAILED_PRECONDITION unless the subject is erased and its erasure complete. */
+  /**
+   * Ends the subject's first erasure. Fails with FAILED_PRECONDITION unless that is complete, and
+   * the subject has not been erased again.
+   */
   public CompletableFuture<SubjectState> reopen(String subject) {
-    return subject(subject).thenCompose(now -> reopen(subject, now.getGeneration()));
+    return reopen(subject, Generations.FIRST_TOMBSTONE);
   }
 
   /** Reopens the subject if its tombstone has this generation. Asking again also succeeds. */
   public CompletableFuture<SubjectState> reopen(String subject, long expectedGeneration) {
-    if (expectedGeneration == ANY_GENERATION) {
-      return reopen(subject);
-    }
     SubjectChange.Builder request =
         change(subject, expectedGeneration).toBuilder().setCallId(newCallId());
     return decide(
@@ -202,49 +197,6 @@ public final class AuthorityClient {
 
   void close() {
     nodes.close();
-  }
-
-  /** A subject's generation. If the caller accepts any, a wrong one is replaced. */
-  private record Guess(String subject, long generation, boolean any) {
-    static Guess of(SubjectChange asked) {
-      long expected = asked.getExpectedGeneration();
-      boolean any = expected == ANY_GENERATION;
-      return new Guess(asked.getSubject(), any ? Generations.FIRST : expected, any);
-    }
-  }
-
-  /** Sends the erasures, and resends each wrong guess with the generation from the reply. */
-  private CompletableFuture<List<EraseResult>> eraseFromGuesses(
-      EraseRequest terms, List<Guess> guesses) {
-    return send(terms, Lists.transform(guesses, guess -> change(guess.subject, guess.generation)))
-        .thenCompose(
-            results -> {
-              List<Integer> wrong =
-                  IntStream.range(0, results.size())
-                      .filter(
-                          i -> guesses.get(i).any && ReopenedException.leftAlone(results.get(i)))
-                      .boxed()
-                      .toList();
-              List<Guess> again =
-                  wrong.stream()
-                      .map(
-                          i ->
-                              new Guess(
-                                  guesses.get(i).subject, results.get(i).getGeneration(), true))
-                      .toList();
-              return again.isEmpty()
-                  ? CompletableFuture.completedFuture(results)
-                  : eraseFromGuesses(terms, again).thenApply(late -> fillIn(results, wrong, late));
-            });
-  }
-
-  private static List<EraseResult> fillIn(
-      List<EraseResult> results, List<Integer> places, List<EraseResult> late) {
-    List<EraseResult> filled = new ArrayList<>(results);
-    for (int i = 0; i < places.size(); i++) {
-      filled.set(places.get(i), late.get(i));
-    }
-    return filled;
   }
 
   private CompletableFuture<List<EraseResult>> send(
@@ -304,6 +256,9 @@ public final class AuthorityClient {
   }
 
   private static SubjectChange change(String subject, long expectedGeneration) {
+    checkArgument(
+        expectedGeneration >= Generations.FIRST,
+        "A generation is 1 or more. Look up the subject's when the request is made");
     return SubjectChange.newBuilder()
         .setSubject(Ids.subject(subject))
         .setExpectedGeneration(expectedGeneration)

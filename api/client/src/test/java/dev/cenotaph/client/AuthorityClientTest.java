@@ -109,12 +109,25 @@ class AuthorityClientTest {
     generations.putAll(Map.of("s7", 3L, "s10001", 5L, "s24999", 4L));
 
     List<EraseResult> results =
-        authority.eraseAllAt(subjects, subject -> AuthorityClient.ANY_GENERATION, "", null).get();
+        authority
+            .eraseAllAt(subjects, subject -> generations.getOrDefault(subject, 1L), "", null)
+            .get();
 
     assertThat(results).noneMatch(result -> result.getErasureId() == 0);
     assertThat(Lists.transform(results, EraseResult::getGeneration))
         .isEqualTo(Lists.transform(subjects, generations::get));
     assertThat(generations).containsAllEntriesOf(Map.of("s7", 4L, "s10001", 6L, "s24999", 4L));
+  }
+
+  @Test
+  void noCallEndsAGenerationThatItDoesNotName() {
+    generations.putAll(Map.of("ann", 4L, "bo", 3L));
+
+    assertThatThrownBy(() -> authority.reopen("ann").get())
+        .hasMessageContaining("FAILED_PRECONDITION");
+    assertThatThrownBy(() -> authority.erase("bo", 0)).isInstanceOf(IllegalArgumentException.class);
+
+    assertThat(generations).isEqualTo(Map.of("ann", 4L, "bo", 3L));
   }
 
   @Test
@@ -148,7 +161,8 @@ class AuthorityClientTest {
     generations.put("ann", 2L);
     assertThat(authority.reopen("ann", 2).get().getGeneration()).isEqualTo(3);
     assertThat(authority.reopen("ann", 2).get().getGeneration()).isEqualTo(3);
-    assertThatThrownBy(() -> authority.reopen("ann").get())
+    assertThat(authority.reopen("ann").get().getGeneration()).isEqualTo(3);
+    assertThatThrownBy(() -> authority.reopen("bo").get())
         .hasMessageContaining("FAILED_PRECONDITION");
   }
 

@@ -8,6 +8,9 @@ public final class Generations {
   /** The generation of a subject that has never been erased. */
   public static final long FIRST = 1;
 
+  /** The generation that a subject's first erasure gives it. */
+  public static final long FIRST_TOMBSTONE = 2;
+
   /** Stands for the generation of a write that carried none. */
   public static final long MISSING = 0;
 

@@ -114,6 +114,17 @@ public final class FenceLog implements AutoCloseable {
     return candidates[candidates.length - 1] == position;
   }
 
+  /** The position of the subject's latest fence, or 0 if it has none. */
+  public long latest(String subject) {
+    long[] candidates = index.candidates(FenceIndex.hash(subject));
+    for (int i = candidates.length - 1; i >= 0; i--) {
+      if (get(candidates[i]).getSubject().equals(subject)) {
+        return candidates[i];
+      }
+    }
+    return 0;
+  }
+
   /** The positions of the subject's fences, oldest first. The one at index i has generation i+2. */
   public long[] history(String subject) {
     return Arrays.stream(index.candidates(FenceIndex.hash(subject)))

@@ -7,6 +7,7 @@ import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.intake.SafeCsv;
 import dev.cenotaph.intake.SubjectFile;
+import dev.cenotaph.intake.SubjectFile.Hints;
 import dev.cenotaph.protocol.config.Role;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -38,7 +39,10 @@ public final class CsvRoutes implements Consumer<Routes> {
       throw new Problem(429, "This node is reading another file; try again in a moment");
     }
     try {
-      Bodies.write(context, SubjectFile.parse(file, FILE_LINES, context.queryParam("column")));
+      Hints hints =
+          new Hints(
+              context.queryParam("column"), "true".equals(context.queryParam("multiline_cells")));
+      Bodies.write(context, SubjectFile.parse(file, FILE_LINES, hints));
     } finally {
       reading.release();
     }

@@ -210,7 +210,8 @@ class ConsoleAnswersTest extends ConsoleFixture {
     browser.fill("Name", "unheard" + Keys.ENTER);
     browser.awaitText(UNKNOWN, "its secret is lost");
     browser.press("Create token");
-    browser.awaitText("Copy the token of unheard");
+    browser.awaitText("a token is shown only once");
+    assertThat(browser.text()).doesNotContain("Copy the token");
   }
 
   @Test
@@ -344,21 +345,11 @@ class ConsoleAnswersTest extends ConsoleFixture {
     return IntStream.range(0, count).mapToObj(i -> prefix + i).collect(Collectors.joining("\n"));
   }
 
-  private String hold(String subject) {
-    Map<String, String> hold = Map.of("subject", subject, "reason", "Case 1");
-    return cluster.operate("POST", "/v1/holds", hold).expect(201).json().get("id").asText();
-  }
-
   /** Returns the id of the erasure, or of the held request. */
   private String request(String subject, Map<String, String> terms) {
     Map<String, Object> body = new HashMap<>(terms);
     body.put("subjects", List.of(subject));
     return cluster.operate("POST", "/v1/erasures/batch", body).json().at("/items/0/id").asText();
-  }
-
-  private void eraseAndReopen(String subject) {
-    cluster.awaitComplete(cluster.erase(subject));
-    cluster.operate("POST", TestCluster.path(subject) + "/reopen", Map.of()).expect(200);
   }
 
   private void resume(String store) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,6 +68,19 @@ abstract class ConsoleFixture {
 
   boolean erased(String subject) {
     return cluster.look(TestCluster.path(subject)).json().get("erased").asBoolean();
+  }
+
+  String hold(String subject) {
+    Map<String, String> hold = Map.of("subject", subject, "reason", "Case 1");
+    return cluster.operate("POST", "/v1/holds", hold).expect(201).json().get("id").asText();
+  }
+
+  /** Returns the id of the erasure. */
+  String eraseAndReopen(String subject) {
+    String id = cluster.erase(subject);
+    cluster.awaitComplete(id);
+    cluster.operate("POST", TestCluster.path(subject) + "/reopen", Map.of()).expect(200);
+    return id;
   }
 
   void check(String name, String content) throws IOException {

@@ -116,7 +116,7 @@ class ConsoleTest extends ConsoleFixture {
     browser.press("Export CSV");
     Path list = browser.awaitDownload("erasures.csv");
     assertThat(list).content().contains("\"'=1+1\"");
-    assertThat(SubjectFile.parse(Files.readAllBytes(list), 10, null).entries())
+    assertThat(SubjectFile.parse(Files.readAllBytes(list), 10, SubjectFile.Hints.NONE).entries())
         .extracting(SubjectFile.Entry::subject)
         .containsExactlyInAnyOrder("007", "=1+1", "f-3");
   }

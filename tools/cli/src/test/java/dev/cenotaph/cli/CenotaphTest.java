@@ -118,7 +118,8 @@ class CenotaphTest {
 
     assertThat(answering("y\n", "erase", "back", "--wait").expect(0).out())
         .contains("[reopened after an earlier erasure]");
-    run("reopen", "back").expect(0);
+    assertThat(run("reopen", "back").expect(4).err()).contains("generation 4");
+    run("reopen", "back", "--expected-generation", "4").expect(0);
     Run third = run("erase", "back", "--yes", "--include-reopened", "--wait", "--json").expect(0);
     assertThat(third.json().get("generation").asInt()).isEqualTo(6);
   }

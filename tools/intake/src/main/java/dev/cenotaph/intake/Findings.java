@@ -75,7 +75,8 @@ final class Findings {
     return titleLikeId;
   }
 
-  private boolean takeLiteral(int line, String cell) {
+  /** Takes a cell that is marked as text, and says whether it was. */
+  boolean takeLiteral(int line, String cell) {
     Matcher literal = LITERAL.matcher(cell);
     if (literal.matches()) {
       exactly(line, literal.group(1));

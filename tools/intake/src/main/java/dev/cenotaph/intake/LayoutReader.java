@@ -45,9 +45,11 @@ final class LayoutReader {
   private final List<String> lines;
   private final String text;
   private final @Nullable String column;
+  private final boolean multilineCells;
   private final Findings found = new Findings();
 
-  LayoutReader(List<String> lines, @Nullable String column) {
+  LayoutReader(List<String> lines, @Nullable String column, boolean multilineCells) {
+    this.multilineCells = multilineCells;
     this.lines = lines;
     text = String.join("\n", lines);
     this.column = column;
@@ -156,6 +158,9 @@ final class LayoutReader {
       if (Cells.blank(text)) {
         continue;
       }
+      if (found.takeLiteral(n, text)) {
+        continue;
+      }
       boolean quoted = text.startsWith("\"");
       List<String> cells = quoted ? Cells.of(text, ',') : List.of(text);
       if (cells.isEmpty() && Cells.DELIMITER.matchesNoneOf(text)) {
@@ -166,7 +171,8 @@ final class LayoutReader {
             quote(text)
                 + " may be several columns. If so, give the file a header and "
                 + SuspectIds.NAME_THE_COLUMN
-                + "; if it is one id, put it in double quotes");
+                + "; if it is one id, write ="
+                + quote(text));
         if (header == null && n == 1) {
           // The file is a table, and every later line would only say the same.
           return;
@@ -210,8 +216,14 @@ final class LayoutReader {
       if (fullWidth && SuspectIds.alike(id, own)) {
         found.flaw(
             n, where + ", but looks like a row's id; remove those quotes, or their line breaks");
-      } else {
+      } else if (multilineCells) {
         found.note(n, where + ", and is not taken for an id");
+      } else {
+        found.flaw(
+            n,
+            where
+                + ", and could be a row's id. If it is, remove those quotes. If it is not, add"
+                + " --multiline-cells, or allow cells of several lines in the console");
       }
     }
   }
@@ -267,6 +279,7 @@ final class LayoutReader {
       found.flaw(
           n, "the request for " + quote(id) + " was cancelled; delete the line or clear its state");
     } else if (cell.startsWith("'")
+        || (SuspectIds.mayBeSeveral(id) && SuspectIds.isIdLike(erasureId))
         || (SuspectIds.isSmallNumber(id) && SuspectIds.isIdLike(erasureId))) {
       found.exactly(n, id);
     } else {

@@ -21,6 +21,17 @@ public record SubjectFile(
   /** Lines count from 1. {@code repeatOf} is the earlier line with the same subject. */
   public record Entry(int line, String subject, @Nullable Integer repeatOf) {}
 
+  /**
+   * What the operator says about a file.
+   *
+   * @param column the heading of the ids, or null to look for {@code subject}
+   * @param multilineCells whether lines inside a cell's quotes are that cell's, even if they could
+   *     be rows
+   */
+  public record Hints(@Nullable String column, boolean multilineCells) {
+    public static final Hints NONE = new Hints(null, false);
+  }
+
   public record Remark(int line, String text) {
     public String describe() {
       return "line " + line + ": " + text;
@@ -30,10 +41,9 @@ public record SubjectFile(
   /**
    * Throws {@link IllegalArgumentException} if this is not text, or has too many lines or too long
    * a one.
-   *
-   * @param column the heading of the ids, or null to look for {@code subject}
    */
-  public static SubjectFile parse(byte[] content, int maxLines, @Nullable String column) {
+  public static SubjectFile parse(byte[] content, int maxLines, Hints hints) {
+    String column = hints.column();
     checkArgument(column == null || !column.isBlank(), "A column's name cannot be empty.");
     String text = new String(content, UTF_8);
     checkArgument(
@@ -48,6 +58,8 @@ public record SubjectFile(
           i + 1,
           Rows.MAX_CHARS);
     }
-    return new LayoutReader(lines, column == null ? null : Cells.unwrap(column)).result();
+    return new LayoutReader(
+            lines, column == null ? null : Cells.unwrap(column), hints.multilineCells())
+        .result();
   }
 }

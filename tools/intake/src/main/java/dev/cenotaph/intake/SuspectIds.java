@@ -2,6 +2,7 @@ package dev.cenotaph.intake;
 
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ final class SuspectIds {
           + "|id|identifier|[ug]uid|number|no|ref|reference|key)s?";
   private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
   private static final String REFILL = "; format the column as text and enter the ids again";
+  private static final String SEVERAL = "may be several ids; give each a line of its own";
   private static final Pattern LONG_NUMBER = Pattern.compile("\\d{16,}");
   private static final Pattern ROUNDED = Pattern.compile("\\d{15}0+");
   private static final Pattern WORD = Pattern.compile("[A-Za-z][^\\d@]*");
@@ -37,6 +39,9 @@ final class SuspectIds {
 
   /** A label is short, and a long cell would be slow to match. */
   private static final int LABEL_CHARS = 100;
+
+  /** Longer ids are often random, so that two of one kind have different shapes. */
+  private static final int SHORT_ID_CHARS = 15;
 
   /** A count is unlike the ids if every one of them is this many times larger. */
   private static final int FAR_LARGER = 100;
@@ -79,7 +84,30 @@ final class SuspectIds {
     return RULES.stream()
         .filter(rule -> rule.pattern.matcher(id).matches())
         .findFirst()
-        .map(Rule::doubt);
+        .map(Rule::doubt)
+        .or(() -> Optional.of(SEVERAL).filter(doubt -> mayBeSeveral(id)));
+  }
+
+  /**
+   * Help desks put all of a ticket's contacts in one cell. Some login services put a bar in every
+   * id, so a bar counts only between parts of one shape.
+   */
+  static boolean mayBeSeveral(String id) {
+    if (id.contains(";") || id.contains(",")) {
+      return true;
+    }
+    List<String> parts = Splitter.on('|').splitToList(id);
+    return parts.size() > 1
+        && parts.stream()
+            .allMatch(
+                part ->
+                    isIdLike(part)
+                        && (shape(part).equals(shape(parts.get(0)))
+                            || (part.length() > SHORT_ID_CHARS && alike(part, parts.get(0)))));
+  }
+
+  private static String shape(String id) {
+    return id.contains("@") ? "@" : id.replaceAll("\\p{Alpha}+", "a").replaceAll("\\d+", "0");
   }
 
   /** Whether the first id of a file with no header is a word, and unlike all that follow it. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.cenotaph.intake.SubjectFile.Entry;
+import dev.cenotaph.intake.SubjectFile.Hints;
 import dev.cenotaph.intake.SubjectFile.Remark;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SubjectFileTest {
   static SubjectFile read(String text) {
-    return SubjectFile.parse(text.getBytes(UTF_8), 100_000, null);
+    return SubjectFile.parse(text.getBytes(UTF_8), 100_000, Hints.NONE);
   }
 
   static List<String> subjects(String text) {
@@ -58,10 +59,12 @@ class SubjectFileTest {
 
   @Test
   void idsStayText() {
-    assertThat(subjects("../x\n\"a,b\"\nsubject-1\n=1+1\na\"b\n1e5\n10.0.0.1\n=\"1.23E+11\""))
+    assertThat(subjects("../x\n=\"a,b\"\nsubject-1\n=1+1\na\"b\n1e5\n10.0.0.1\n=\"1.23E+11\""))
         .containsExactly("../x", "a,b", "subject-1", "=1+1", "a\"b", "1e5", "10.0.0.1", "1.23E+11");
     assertThat(subjects("ann\nbob\nAnn")).containsExactly("ann", "bob", "Ann");
     assertThat(subjects("1\n2\n3")).hasSize(3);
+    assertThat(subjects("subject,n\nauth0|12345,1\n=\"7;8\",2"))
+        .containsExactly("auth0|12345", "7;8");
     assertThat(subjects("2\n90\n1042\n58211")).hasSize(4);
     assertThat(subjects("Firm,subject_id\nTotal Oil,cus-1\nAcme,ann\nBo,bob")).hasSize(3);
     assertThat(subjects("4000123412341230\n4000123412341231")).hasSize(2);
@@ -133,11 +136,14 @@ class SubjectFileTest {
         arguments("subject,case\na,1\ncase,subject\n2,b", 3, "second"),
         arguments("subject,note\na,x\nb,\"open\nc,y", 3, "quotes"),
         arguments("subject\tnote\ncus-9\t\"\ncus-10\t\"", 3, "inside the quotes"),
-        arguments(
-            "subject,note\ncus-1,\"urgent\na@example.test,x\ncus-3,screen 24\"",
-            4,
-            "inside the quotes"),
+        arguments("subject,note\ncus-1,\"urgent\ncus-3,screen 24\"", 3, "inside the quotes"),
         arguments("note,subject\n\",ann@example.test\n\",bo@example.test", 2, "inside the quotes"),
+        arguments("ticket,subject\n9001,\"70101;70102\"\n9002,70103", 2, "several ids"),
+        arguments("ticket;subject\n9001;ann,bob", 2, "several ids"),
+        arguments("ticket,subject\n9001,cus-9|cus-1042", 2, "several ids"),
+        arguments("ticket,subject\n9001,a@example.test|bo@example.test", 2, "several ids"),
+        arguments("subject\n\"70101;70102\"", 2, "several ids"),
+        arguments("subject,note\nann,\"\nbob,\"", 3, "--multiline-cells"),
         arguments("subject,erasure_id,state\na,h1,cancelled", 2, "cancelled"));
   }
 
@@ -160,29 +166,44 @@ class SubjectFileTest {
         "Subject,Email/a|1,a@example.test/Bo,             # subject"
       })
   void theOperatorNamesTheColumn(String lines, String column) {
-    SubjectFile file = SubjectFile.parse(lines.replace('/', '\n').getBytes(UTF_8), 9, column);
+    SubjectFile file =
+        SubjectFile.parse(lines.replace('/', '\n').getBytes(UTF_8), 9, new Hints(column, false));
     assertThat(file.entries()).extracting(Entry::subject).containsExactly("a|1", "Bo");
   }
 
   @Test
-  void aCellOfSeveralLinesIsTakenAndNotedIfOneCouldBeARow() {
-    SubjectFile file = read("subject,address\n1001,\"Flat 2\n12, High Street\"");
+  void aCellWithALineThatCouldBeARowIsTakenOnlyOnTheOperatorsWord() {
+    String text = "subject,address\n1001,\"Flat 2\n12, High Street\"";
+    assertThat(read(text).flaws()).extracting(Remark::line).containsExactly(3);
+
+    SubjectFile file = SubjectFile.parse(text.getBytes(UTF_8), 9, new Hints(null, true));
     assertThat(file.entries()).extracting(Entry::subject).containsExactly("1001");
     assertThat(file.notes()).extracting(Remark::line).contains(3);
   }
 
   @Test
+  void theOperatorsWordDoesNotPassALineWhoseIdIsLikeTheOthers() {
+    String text = "subject,note\ncus-1,\"urgent\na@example.test,x\ncus-3,screen 24\"";
+
+    assertThat(read(text).flaws()).extracting(Remark::line).containsExactly(3, 4);
+    assertThat(SubjectFile.parse(text.getBytes(UTF_8), 9, new Hints(null, true)).flaws())
+        .extracting(Remark::line)
+        .containsExactly(4);
+  }
+
+  @Test
   void aNamedColumnThatIsMissingLeavesNothingToErase() {
-    SubjectFile file = SubjectFile.parse("subject\ncus-1".getBytes(UTF_8), 9, "customer");
+    SubjectFile file =
+        SubjectFile.parse("subject\ncus-1".getBytes(UTF_8), 9, new Hints("customer", false));
     assertThat(file.entries()).isEmpty();
     assertThat(file.flaws()).containsExactly(new Remark(1, "no column is named \"customer\""));
   }
 
   @Test
   void whatIsNotAShortEnoughTextIsRefusedWhole() {
-    assertThatThrownBy(() -> SubjectFile.parse("a\n".getBytes(UTF_16), 9, null))
+    assertThatThrownBy(() -> SubjectFile.parse("a\n".getBytes(UTF_16), 9, Hints.NONE))
         .hasMessageContaining("CSV UTF-8");
-    assertThatThrownBy(() -> SubjectFile.parse("a\nb\nc".getBytes(UTF_8), 2, null))
+    assertThatThrownBy(() -> SubjectFile.parse("a\nb\nc".getBytes(UTF_8), 2, Hints.NONE))
         .hasMessageContaining("2 lines");
     assertThatThrownBy(() -> read("subject" + ",7".repeat(200_000)))
         .hasMessageContaining("Line 1 has more than");

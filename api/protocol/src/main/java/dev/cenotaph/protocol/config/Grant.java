@@ -37,15 +37,6 @@ public record Grant(String name, Role role, String tokenSha256, List<String> sto
     return BaseEncoding.base16().lowerCase().encode(bytes);
   }
 
-  /** A token that only someone who has both another token and the salt can work out. */
-  public static String derivedToken(String from, String salt) {
-    byte[] mac =
-        Hashing.hmacSha256(from.getBytes(StandardCharsets.UTF_8))
-            .hashString(salt, StandardCharsets.UTF_8)
-            .asBytes();
-    return BaseEncoding.base16().lowerCase().encode(mac, 0, TOKEN_BYTES);
-  }
-
   /** Whether {@link #newToken} could have given this. */
   static boolean wellFormed(String token) {
     return token.length() == 2 * TOKEN_BYTES && BaseEncoding.base16().lowerCase().canDecode(token);

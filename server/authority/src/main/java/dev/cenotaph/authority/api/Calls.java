@@ -74,10 +74,6 @@ public final class Calls {
     return Requester.of(Routes.caller(context), key, OptionalLong.empty(), checkWaiting);
   }
 
-  static boolean hasKey(Context context) {
-    return context.header(IDEMPOTENCY_KEY) != null;
-  }
-
   static String subject(Context context) {
     return Ids.subject(context.pathParam("subject"));
   }
@@ -164,7 +160,7 @@ public final class Calls {
         .toList();
   }
 
-  /** A change that expects the given generation, or any if it is null. */
+  /** A change that expects the given generation, or the default one if it is null. */
   static SubjectChange change(String subject, @Nullable Long expectedGeneration) {
     SubjectChange.Builder change = SubjectChange.newBuilder().setSubject(Ids.subject(subject));
     if (expectedGeneration != null) {

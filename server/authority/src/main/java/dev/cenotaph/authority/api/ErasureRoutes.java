@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
@@ -7,7 +8,6 @@ import com.google.common.collect.Streams;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
-import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.v1.Control;
@@ -16,7 +16,6 @@ import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
-import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -25,6 +24,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts erasures, one or many at a time, and shows, cancels or retries one. */
@@ -49,6 +49,7 @@ final class ErasureRoutes {
       @Nullable List<String> subjects,
       @Nullable String ticket,
       @Nullable String dueAt,
+      @Nullable Map<String, Long> expectedGenerations,
       @Nullable Boolean skipReopened) {}
 
   record Result(@Nullable String id, String subject, @Nullable Long generation, String result) {
@@ -89,13 +90,7 @@ final class ErasureRoutes {
     String subject = Fields.subject("\"subject\"", request.subject());
     Long expected = request.expectedGeneration();
     RequestTerms terms = terms(request.ticket(), request.dueAt());
-    EraseResult result =
-        eraseAt(context, subject, requireNonNullElse(expected, Generations.FIRST), terms);
-    if (expected == null
-        && Result.of(subject, result).id() == null
-        && followsOwnReopening(context, subject, result.getGeneration(), terms)) {
-      result = eraseAt(context, subject, result.getGeneration(), terms);
-    }
+    EraseResult result = erase(context, List.of(Calls.change(subject, expected)), terms).get(0);
     String id = Result.of(subject, result).id();
     if (id == null) {
       throw notErased(result.getGeneration(), expected != null);
@@ -114,32 +109,6 @@ final class ErasureRoutes {
     Bodies.write(context.status(ACKNOWLEDGED), erasure);
   }
 
-  private EraseResult eraseAt(Context context, String subject, long expected, RequestTerms terms) {
-    return erase(context, List.of(Calls.change(subject, expected)), terms).get(0);
-  }
-
-  /**
-   * A call that names no generation may only repeat the request from before a reopening. One kind
-   * is believed to be new, because released programs rely on it: a call with no key, from the token
-   * that reopened the subject, under no earlier erasure's ticket. If a recovery has lost who
-   * reopened the subject, any token counts.
-   */
-  private boolean followsOwnReopening(
-      Context context, String subject, long generation, RequestTerms terms) {
-    if (Calls.hasKey(context)) {
-      return false;
-    }
-    List<Act> history = Calls.await(authority.history(subject));
-    List<String> names = List.of(Routes.caller(context).name(), Act.UNKNOWN_AUTHOR);
-    return history.stream()
-            .anyMatch(act -> act.generation() == generation && names.contains(act.by()))
-        && (terms.ticket().isEmpty()
-            || history.stream()
-                .filter(act -> Generations.isTombstone(act.generation()))
-                .noneMatch(
-                    act -> terms.ticket().equals(find(Long.toString(act.position())).ticket())));
-  }
-
   private static Problem notErased(long generation, boolean named) {
     Problem problem =
         named
@@ -156,11 +125,18 @@ final class ErasureRoutes {
   private void eraseBatch(Context context) throws IOException {
     BatchRequest request = Bodies.read(context, BatchRequest.class);
     List<String> subjects = Fields.subjects(request.subjects(), Limits.SUBJECTS_PER_CALL);
-    Long expected = Boolean.FALSE.equals(request.skipReopened()) ? null : Generations.FIRST;
+    checkArgument(
+        !Boolean.FALSE.equals(request.skipReopened()),
+        "\"skip_reopened\" cannot be false. Name each reopened subject's generation in"
+            + " \"expected_generations\"");
+    Map<String, Long> expected = requireNonNullElse(request.expectedGenerations(), Map.of());
+    checkArgument(
+        Set.copyOf(subjects).containsAll(expected.keySet()),
+        "\"expected_generations\" names a subject that is not in \"subjects\"");
     List<EraseResult> results =
         erase(
             context,
-            subjects.stream().map(subject -> Calls.change(subject, expected)).toList(),
+            subjects.stream().map(subject -> Calls.change(subject, expected.get(subject))).toList(),
             terms(request.ticket(), request.dueAt()));
     List<Result> items = Streams.zip(subjects.stream(), results.stream(), Result::of).toList();
     boolean all = results.stream().allMatch(result -> result.getErasureId() != 0);

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.service.Controls;
-import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.http.Bodies;
@@ -19,7 +18,6 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.Token;
 import dev.cenotaph.protocol.v1.TokenList;
 import io.javalin.http.Context;
-import io.javalin.http.Header;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -107,22 +105,18 @@ final class TokenRoutes {
     List<String> known = stores.names();
     limit.forEach(store -> checkArgument(known.contains(store), "No store is named %s", store));
 
-    // The text is made again for a repeat of the call, from the first sending's salt. It also
-    // takes the call's key, which no file holds, and which is random if the caller gave none.
-    Requester caller = Calls.caller(context);
-    String creator = Objects.requireNonNull(context.header(Header.AUTHORIZATION));
-    String salt = Grant.newToken();
+    String secret = Grant.newToken();
     Token.Builder token =
-        Grant.of(name, role, Grant.derivedToken(creator, salt + caller.key()))
-            .toMessage()
-            .toBuilder()
-            .addAllStores(new TreeSet<>(limit));
-    String firstSalt = Calls.await(controls.createToken(change(token).setSalt(salt), caller));
-    String secret = Grant.derivedToken(creator, firstSalt + caller.key());
+        Grant.of(name, role, secret).toMessage().toBuilder().addAllStores(new TreeSet<>(limit));
+    Calls.await(controls.createToken(change(token), Calls.caller(context)));
     Token created = find(name);
-    if (!created.getSha256().equals(Grant.of(name, role, secret).tokenSha256())) {
+    if (!created.getSha256().equals(token.getSha256())) {
       throw new Problem(
-          409, "Another caller has created " + name + ", and only that one is shown it");
+          409,
+          "An earlier sending of this call created the token "
+              + name
+              + ", and a token is shown only once. If you do not have it, revoke it and create one"
+              + " with another name");
     }
     context.status(201).header("Cache-Control", "no-store");
     Bodies.write(context, TokenView.of(created, secret));

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 record AuditSearch(AuditTrail trail) implements Handler {
   @Override
   public void handle(Context context) {
-    Calls.allowParameters(context, "subject", "store", "type", "since", "until", "cursor", "limit");
+    Calls.allowParameters(
+        context, "subject", "store", "type", "refused_by", "since", "until", "cursor", "limit");
     Filter filter = Filter.of(context);
     int limit = Calls.limit(context);
     long[] cursor = Calls.cursor(context, Log.values().length);

@@ -120,6 +120,12 @@ public record Entry(long position, long atMs, Map<String, @Nullable Object> json
     return json.get("store") instanceof String store ? store : "";
   }
 
+  boolean isRefusalOwedTo(long tombstone) {
+    return json.get("expected_generation") instanceof Long expected
+        && json.get("observed_generation") instanceof Long observed
+        && RefusedWrites.isOwedTo(expected, observed, tombstone);
+  }
+
   private static Entry start(long position, String type, @Nullable String subject, long atMs) {
     return new Entry(position, atMs, new LinkedHashMap<>(32))
         .with("type", type)

@@ -33,7 +33,7 @@ record RefusedWrites(
       List<AuditEvent> page = log.read(subject, after, Limits.PAGE_ROWS);
       for (AuditEvent event : page) {
         Refusal refusal = event.refusal();
-        if (isOwedTo(refusal, tombstone)) {
+        if (isOwedTo(refusal.getExpectedGeneration(), refusal.getObservedGeneration(), tombstone)) {
           replayed += refusal.getReplayedRecords();
           lastAtMs = Math.max(lastAtMs, refusal.getAtMs());
           if (refusal.getReplayedRecords() == 0) {
@@ -48,12 +48,10 @@ record RefusedWrites(
   }
 
   /**
-   * Whether the erasure caused this refusal: any write while its tombstone stood, or a later one at
-   * a generation that it ended.
+   * Whether the erasure caused a refusal: any write while its tombstone stood, or a later one at a
+   * generation that it ended.
    */
-  private static boolean isOwedTo(Refusal refusal, long tombstone) {
-    long observed = refusal.getObservedGeneration();
-    return refusal.getExpectedGeneration() == tombstone
-        || (refusal.getExpectedGeneration() > tombstone && observed > 0 && observed < tombstone);
+  static boolean isOwedTo(long expected, long observed, long tombstone) {
+    return expected == tombstone || (expected > tombstone && observed > 0 && observed < tombstone);
   }
 }

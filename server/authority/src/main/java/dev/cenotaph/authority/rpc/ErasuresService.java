@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.rpc;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Requester;
@@ -51,18 +53,14 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
         operator(request.getCallId(), request.hasSeenRevision(), request.getSeenRevision());
     RequestTerms terms = new RequestTerms(request.getTicket(), request.getDueAtMs());
     List<SubjectChange> asked = request.getSubjectsList();
+    // Clients that send no revision answer a mismatch with the generation that they were told.
+    checkArgument(
+        request.hasSeenRevision()
+            || asked.stream().allMatch(one -> one.getExpectedGeneration() <= Generations.FIRST),
+        "Erasing a reopened subject needs a seen_revision. Upgrade the client");
     Replies.send(
-        authority
-            .erase(asked.stream().map(ErasuresService::orFirstGeneration).toList(), caller, terms)
-            .thenApply(results -> unlessReopened(asked, results)),
+        authority.erase(asked, caller, terms).thenApply(results -> unlessReopened(asked, results)),
         reply);
-  }
-
-  /** A call that names no generation may only repeat the request from before a reopening. */
-  private static SubjectChange orFirstGeneration(SubjectChange asked) {
-    return asked.getExpectedGeneration() == 0
-        ? asked.toBuilder().setExpectedGeneration(Generations.FIRST).build()
-        : asked;
   }
 
   /** A caller that names no generation has had no reason to look for a result without an id. */

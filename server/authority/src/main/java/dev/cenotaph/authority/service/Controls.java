@@ -61,16 +61,15 @@ public final class Controls {
     return calls.send(of(control.setMaxHolds(MAX_HOLDS)), caller).thenCompose(this::onceAudited);
   }
 
-  /** Each sending has a salt and hash of its own. All are given the salt of the one that won. */
-  public CompletableFuture<String> createToken(TokenChange.Builder creation, Requester caller) {
+  /** Each sending has a hash of its own, and only the first one's token is created. */
+  public CompletableFuture<Outcome> createToken(TokenChange.Builder creation, Requester caller) {
     Change.Builder change =
         of(Control.newBuilder().setCreateToken(creation).setMaxHolds(MAX_HOLDS));
     TokenChange.Builder same =
         TokenChange.newBuilder().setToken(creation.getToken().toBuilder().clearSha256());
     return calls
         .send(of(Control.newBuilder().setCreateToken(same)).build(), change, caller)
-        .thenCompose(this::onceAudited)
-        .thenApply(Outcome::getTokenSalt);
+        .thenCompose(this::onceAudited);
   }
 
   /**

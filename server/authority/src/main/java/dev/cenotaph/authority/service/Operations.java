@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static dev.cenotaph.authority.service.UnavailableException.unlessRolledBack;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.RegistryLines;
@@ -14,6 +15,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -69,7 +71,7 @@ final class Operations implements Authority {
     Change.Builder change = Change.newBuilder();
     change
         .getEraseBuilder()
-        .addAllSubjects(subjects)
+        .addAllSubjects(Lists.transform(subjects, asked -> orElse(asked, Generations.FIRST)))
         .setTicket(terms.ticket())
         .setDueAtMs(terms.dueAtMs());
     CompletableFuture<List<EraseResult>> judged =
@@ -112,14 +114,11 @@ final class Operations implements Authority {
   @Override
   public CompletableFuture<SubjectState> reopen(SubjectChange change, Requester caller) {
     check(change);
-    Change asked = Change.newBuilder().setReopen(change).setAwaitsLateStores(true).build();
-    CompletableFuture<SubjectChange> exact =
-        change.getExpectedGeneration() == 0
-            ? subject(change.getSubject()).thenApply(now -> at(change, now.getGeneration()))
-            : CompletableFuture.completedFuture(change);
-    return exact
-        .thenCompose(known -> calls.send(asked, asked.toBuilder().setReopen(known), caller))
-        .thenApply(Outcome::getReopened);
+    Change.Builder reopening =
+        Change.newBuilder()
+            .setReopen(orElse(change, Generations.FIRST_TOMBSTONE))
+            .setAwaitsLateStores(true);
+    return calls.send(reopening, caller).thenApply(Outcome::getReopened);
   }
 
   @Override
@@ -200,8 +199,14 @@ final class Operations implements Authority {
     return controls;
   }
 
-  private static SubjectChange at(SubjectChange change, long generation) {
-    return change.toBuilder().setExpectedGeneration(generation).build();
+  /**
+   * Every change names the one generation that it ends, so that a repeat, however late, cannot end
+   * a later one.
+   */
+  private static SubjectChange orElse(SubjectChange change, long generation) {
+    return change.getExpectedGeneration() == 0
+        ? change.toBuilder().setExpectedGeneration(generation).build()
+        : change;
   }
 
   private static void check(SubjectChange change) {

@@ -92,6 +92,7 @@ final class CallLedger {
       return IntStream.range(0, results.size())
           .filter(i -> !results.get(i).getCreated())
           .mapToObj(i -> change.getErase().getSubjects(i).getSubject())
+          .distinct()
           .flatMap(subject -> Stream.of(SUBJECT + subject, REPEATED + subject))
           .toList();
     }

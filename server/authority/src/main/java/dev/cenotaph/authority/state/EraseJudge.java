@@ -38,10 +38,10 @@ final class EraseJudge {
 
   /** A subject's generation, and its erasure if it is tombstoned. */
   static EraseResult present(FenceLog log, String subject) {
-    long[] history = log.history(subject);
-    long generation = Generations.FIRST + history.length;
+    long position = log.latest(subject);
+    long generation = position == 0 ? Generations.FIRST : log.get(position).getGeneration();
     return EraseResult.newBuilder()
-        .setErasureId(Generations.isTombstone(generation) ? history[history.length - 1] : 0)
+        .setErasureId(Generations.isTombstone(generation) ? position : 0)
         .setGeneration(generation)
         .build();
   }
@@ -54,6 +54,7 @@ final class EraseJudge {
     return Outcome.newBuilder().setErased(reply);
   }
 
+  /** Only commands that 0.3.0 or earlier logged can name no generation. */
   static boolean expects(SubjectChange change, long generation) {
     return change.getExpectedGeneration() == 0 || change.getExpectedGeneration() == generation;
   }

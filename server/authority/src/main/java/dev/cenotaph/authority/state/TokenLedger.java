@@ -52,9 +52,7 @@ final class TokenLedger {
     }
     add(List.of(token), intent, revision);
     events.add(event("token_created", token, intent));
-    return change.getSalt().isEmpty()
-        ? Outcome.newBuilder()
-        : Outcome.newBuilder().setTokenSalt(change.getSalt());
+    return Outcome.newBuilder();
   }
 
   void add(List<Token> tokens, Intent intent, long revision) {

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.authority.api.ApiFixture.Answer;
 import dev.cenotaph.authority.rpc.ErasuresService;
 import dev.cenotaph.authority.service.Requester;
-import dev.cenotaph.core.KnownBug;
-import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.Servers;
@@ -20,21 +18,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksIterator;
 
 /** What keeps an HTTP call from taking effect twice, or after its caller has left. */
 class RepeatedCallsTest extends ApiTest {
-  private static final Pattern SALT = Pattern.compile("(?=([0-9a-f]{48}))");
   private static final String PAUSE = "/v1/stores/ledger/pause";
   private static final String ERASURES = "/v1/erasures";
   private static final String ANN = "{\"subject\": \"ann\"}";
@@ -80,14 +71,15 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   @Test
-  void aRepeatedCreationIsGivenTheSameTokenAndNoOtherCallIs() throws Exception {
+  void aTokenIsShownOnlyToTheSendingThatCreatedIt() throws Exception {
     String body = "{\"name\": \"app\", \"role\": \"writer\"}";
     String first = keyed("/v1/tokens", "once", body);
 
     assertThat(first).startsWith("HTTP/1.1 201").containsPattern("\"token\": ?\"[0-9a-f]{48}\"");
     assertThat(keyed("/v1/tokens", "once", body))
-        .startsWith("HTTP/1.1 201")
-        .endsWith(first.substring(first.indexOf('{')));
+        .startsWith("HTTP/1.1 409")
+        .contains("revoke it")
+        .doesNotContainPattern("[0-9a-f]{48}");
     assertThat(keyed("/v1/tokens", "other", body)).startsWith("HTTP/1.1 409");
     assertThat(keyed("/v1/tokens", "once", body.replace("writer", "operator")))
         .startsWith("HTTP/1.1 409");
@@ -100,11 +92,23 @@ class RepeatedCallsTest extends ApiTest {
     ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
     assertThat(api.post("/v1/subjects/ann/reopen", "").status()).isEqualTo(200);
 
-    api.post("/v1/erasures", "{'subject': 'ann'}");
-    long generation = api.get("/v1/subjects/ann").json().get("generation").asLong();
+    assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(409);
+    assertThat(generation()).isEqualTo(3);
+  }
 
-    KnownBug.expectedToFail("authority-1", () -> assertThat(generation).isEqualTo(3));
-    assertThat(generation).isEqualTo(4);
+  @Test
+  void aRepeatedReopeningLeavesALaterTombstone() throws Exception {
+    eraseAndReopen(CALLER);
+    api.post(ERASURES, "{'subject': 'ann', 'expected_generation': 3}");
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 3));
+
+    Answer repeat = api.post("/v1/subjects/ann/reopen", "");
+
+    assertThat(repeat.status()).isEqualTo(409);
+    assertThat(repeat.json().get("detail").asText()).contains("generation 4");
+    assertThat(generation()).isEqualTo(4);
+    api.post("/v1/subjects/ann/reopen", "{'expected_generation': 4}");
+    assertThat(generation()).isEqualTo(5);
   }
 
   @Test
@@ -131,18 +135,18 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   @Test
-  void anEarlierErasuresTicketSparesAReopenedSubjectAndANewOneDoesNot() throws Exception {
+  void noTicketStandsInForAGeneration() throws Exception {
     api.post(ERASURES, "{'subject': 'ann', 'ticket': 'T-1'}");
     eraseAndReopen(CALLER);
 
     assertThat(api.post(ERASURES, "{'subject': 'ann', 'ticket': 'T-1'}").status()).isEqualTo(409);
     assertThat(generation()).isEqualTo(3);
-    assertThat(api.post(ERASURES, "{'subject': 'ann', 'ticket': 'T-2'}").status()).isEqualTo(202);
-    assertThat(generation()).isEqualTo(4);
+    assertThat(api.post(ERASURES, "{'subject': 'ann', 'ticket': 'T-2'}").status()).isEqualTo(409);
+    assertThat(generation()).isEqualTo(3);
   }
 
   @Test
-  void aBatchErasesAReopenedSubjectOnlyWhenToldTo() throws Exception {
+  void aBatchErasesAReopenedSubjectOnlyAtTheGenerationThatItNames() throws Exception {
     eraseAndReopen(CALLER);
 
     Answer repeat = api.post("/v1/erasures/batch", "{'subjects': ['ann', 'bo']}");
@@ -150,7 +154,11 @@ class RepeatedCallsTest extends ApiTest {
     assertThat(repeat.status()).isEqualTo(207);
     assertThat(column(repeat.json().get("items"), "result")).containsExactly("reopened", "new");
     assertThat(generation()).isEqualTo(3);
-    api.post("/v1/erasures/batch", "{'subjects': ['ann'], 'skip_reopened': false}");
+    assertThat(batch("'skip_reopened': false").status()).isEqualTo(400);
+    assertThat(batch("'expected_generations': {'anne': 3}").status()).isEqualTo(400);
+    assertThat(batch("'expected_generations': {'ann': 5}").status()).isEqualTo(207);
+    assertThat(generation()).isEqualTo(3);
+    assertThat(batch("'expected_generations': {'ann': 3}").status()).isEqualTo(202);
     assertThat(generation()).isEqualTo(4);
   }
 
@@ -169,6 +177,9 @@ class RepeatedCallsTest extends ApiTest {
     try {
       assertThatThrownBy(() -> ErasuresGrpc.newBlockingStub(channel).erase(repeat))
           .hasMessageContainingAll("FAILED_PRECONDITION", "generation 3");
+      EraseRequest told = EraseRequest.newBuilder().addSubjects(Calls.change("ann", 3L)).build();
+      assertThatThrownBy(() -> ErasuresGrpc.newBlockingStub(channel).erase(told))
+          .hasMessageContainingAll("INVALID_ARGUMENT", "Upgrade the client");
     } finally {
       channel.shutdownNow();
       server.shutdownNow();
@@ -186,7 +197,7 @@ class RepeatedCallsTest extends ApiTest {
     try (Socket stuck = send(call.substring(0, call.length() - 1))) {
       eraseAndReopen(reopenedBy);
       stuck.getOutputStream().write('}');
-      assertSpared(answer(stuck), reopenedBy);
+      assertSpared(answer(stuck));
     }
   }
 
@@ -200,46 +211,13 @@ class RepeatedCallsTest extends ApiTest {
       eraseAndReopen(reopenedBy);
       try (Socket caller = proxy.accept();
           Socket node = send(answer(caller))) {
-        assertSpared(answer(node), reopenedBy);
+        assertSpared(answer(node));
       }
     }
   }
 
-  @Test
-  void theFilesAndARevokedTokenDoNotGiveTheTokensThatItCreated(@TempDir Path files)
-      throws Exception {
-    String created =
-        api.post("/v1/tokens", "{'name': 'dpo', 'role': 'operator'}").json().get("token").asText();
-
-    List<String> derived = derivedAfterRevoking(files, "");
-
-    assertThat(derived).isNotEmpty().doesNotContain(created);
-  }
-
-  @Test
-  void norDoTheyIfTheCallsKeyIsGuessed(@TempDir Path files) throws Exception {
-    String answer = keyed("/v1/tokens", "1", "{\"name\": \"dpo\", \"role\": \"operator\"}");
-
-    List<String> derived = derivedAfterRevoking(files, "1");
-
-    KnownBug.expectedToFail("core2-3", () -> assertThat(derived).noneMatch(answer::contains));
-  }
-
-  private List<String> derivedAfterRevoking(Path files, String key) throws Exception {
-    assertThat(api.post("/v1/tokens/the-OPERATOR/revoke", "").status()).isEqualTo(200);
-    api.fences.snapshot(files);
-
-    List<String> derived = new ArrayList<>();
-    try (RocksDB table = RocksDB.openReadOnly(files.resolve("table").toString());
-        RocksIterator entry = table.newIterator()) {
-      for (entry.seekToFirst(); entry.isValid(); entry.next()) {
-        SALT.matcher(new String(entry.value(), US_ASCII))
-            .results()
-            .forEach(
-                salt -> derived.add(Grant.derivedToken("Bearer OPERATOR", salt.group(1) + key)));
-      }
-    }
-    return derived;
+  private Answer batch(String field) throws Exception {
+    return api.post("/v1/erasures/batch", "{'subjects': ['ann'], " + field + "}");
   }
 
   private void eraseAndReopen(String reopenedBy) throws Exception {
@@ -252,14 +230,9 @@ class RepeatedCallsTest extends ApiTest {
     return api.get("/v1/subjects/ann").json().get("generation").asLong();
   }
 
-  private void assertSpared(String answer, String reopenedBy) throws Exception {
-    long generation = generation();
-    if (reopenedBy.equals(CALLER)) {
-      KnownBug.expectedToFail("authority-1", () -> assertThat(generation).isEqualTo(3));
-    } else {
-      assertThat(generation).isEqualTo(3);
-      assertThat(answer).startsWith("HTTP/1.1 409");
-    }
+  private void assertSpared(String answer) throws Exception {
+    assertThat(generation()).isEqualTo(3);
+    assertThat(answer).startsWith("HTTP/1.1 409");
   }
 
   private String sendWhileStalled(String request) throws IOException {

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The subjects of one command, each once and in order, with the lines that name them. */
 final class Batch {
@@ -31,8 +30,8 @@ final class Batch {
   }
 
   /** Says what it left unread. If any line is wrong, throws an exception that names the lines. */
-  void add(Path path, @Nullable String column, PrintWriter notes) throws IOException {
-    SubjectFile file = SubjectFile.parse(bytes(path), MAX_LINES, column);
+  void add(Path path, SubjectFile.Hints hints, PrintWriter notes) throws IOException {
+    SubjectFile file = SubjectFile.parse(bytes(path), MAX_LINES, hints);
     checkArgument(
         file.flawCount() == 0,
         "%s has %s bad line(s), so nothing was erased:\n  %s%s",

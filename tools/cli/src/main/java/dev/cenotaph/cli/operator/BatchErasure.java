@@ -1,5 +1,7 @@
 package dev.cenotaph.cli.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import dev.cenotaph.cli.remote.HttpApi;
@@ -14,13 +16,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,23 +56,54 @@ final class BatchErasure {
 
   void send(String ticket, @Nullable Instant due, ToLongFunction<String> expected)
       throws InterruptedException, ExecutionException {
-    ProgressBar bar = new ProgressBar(progress, "requested", subjects.size());
-    for (List<String> part : Lists.partition(subjects, Limits.SUBJECTS_PER_CALL)) {
+    answers.addAll(erase(subjects, expected, ticket, due));
+  }
+
+  /** Erases those of the reopened subjects that are wanted, at the generations that were found. */
+  void sendReopened(String ticket, @Nullable Instant due, Predicate<String> wanted)
+      throws InterruptedException, ExecutionException {
+    Map<String, Integer> places = new LinkedHashMap<>();
+    for (int i = 0; i < subjects.size(); i++) {
+      EraseResult answer = answers.get(i);
+      if (answer.getErasureId() == 0
+          && answer.getHeldRequest() == 0
+          && wanted.test(subjects.get(i))) {
+        places.put(subjects.get(i), i);
+      }
+    }
+    Iterator<EraseResult> results =
+        erase(
+                List.copyOf(places.keySet()),
+                subject -> answers.get(requireNonNull(places.get(subject))).getGeneration(),
+                ticket,
+                due)
+            .iterator();
+    places.values().forEach(place -> answers.set(place, results.next()));
+  }
+
+  private List<EraseResult> erase(
+      List<String> some, ToLongFunction<String> expected, String ticket, @Nullable Instant due)
+      throws InterruptedException, ExecutionException {
+    ProgressBar bar = new ProgressBar(progress, "requested", some.size());
+    List<EraseResult> results = new ArrayList<>();
+    for (List<String> part : Lists.partition(some, Limits.SUBJECTS_PER_CALL)) {
       try {
-        answers.addAll(authority.eraseAllAt(part, expected, ticket, due).get());
+        results.addAll(authority.eraseAllAt(part, expected, ticket, due).get());
       } catch (ExecutionException e) {
-        if (!(e.getCause() instanceof HeldException some)) {
-          if (!answers.isEmpty()) {
+        if (!(e.getCause() instanceof HeldException held)) {
+          if (!results.isEmpty() || !answers.isEmpty()) {
             progress.printf(
+                Locale.ROOT,
                 "%nStopped after the first %,d subjects. Run the same command again to finish.%n",
-                answers.size());
+                results.size());
           }
           throw e;
         }
-        answers.addAll(some.results());
+        results.addAll(held.results());
       }
       bar.advance(part.size());
     }
+    return results;
   }
 
   /** Waits for every erasure that has started, without end if there is no timeout. */

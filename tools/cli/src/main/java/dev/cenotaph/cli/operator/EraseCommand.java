@@ -10,11 +10,11 @@ import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.RowCounts;
-import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.intake.SafeCsv;
+import dev.cenotaph.intake.SubjectFile;
 import dev.cenotaph.protocol.Generations;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -74,6 +74,11 @@ public final class EraseCommand extends ClusterCommand {
   @Nullable String column;
 
   @Option(
+      names = "--multiline-cells",
+      description = "Take lines inside a cell's quotes as that cell's, even if they could be rows.")
+  boolean multilineCells;
+
+  @Option(
       names = "--include-reopened",
       description =
           "Also erase subjects that were erased once and then reopened. With --file or --yes they are left alone by default, because the request may be older than their return.")
@@ -130,6 +135,9 @@ public final class EraseCommand extends ClusterCommand {
         CenotaphClient client = client()) {
       BatchErasure erasure = new BatchErasure(client.authority(), batch, progress());
       erasure.send(ticket, dueAt, subject -> expectedGeneration(previewed.get(subject)));
+      if (includeReopened) {
+        erasure.sendReopened(ticket, dueAt, subject -> !previewed.containsKey(subject));
+      }
       if (waits()) {
         erasure.await(timeoutS);
       } else {
@@ -141,16 +149,13 @@ public final class EraseCommand extends ClusterCommand {
 
   /** A reopened subject is erased only if the operator has named and seen it, or says to. */
   private long expectedGeneration(@Nullable Long previewed) {
-    if (includeReopened) {
-      return previewed == null ? AuthorityClient.ANY_GENERATION : previewed;
-    }
-    return previewed == null || file != null ? Generations.FIRST : previewed;
+    return previewed == null || (file != null && !includeReopened) ? Generations.FIRST : previewed;
   }
 
   private Batch batch() throws IOException {
     Batch batch = new Batch(named);
     if (file != null) {
-      batch.add(file, column, progress());
+      batch.add(file, new SubjectFile.Hints(column, multilineCells), progress());
       checkArgument(
           report == null || !Files.exists(report) || !Files.isSameFile(file, report),
           "--report would overwrite the --file");

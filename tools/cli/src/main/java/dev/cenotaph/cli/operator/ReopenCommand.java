@@ -1,7 +1,7 @@
 package dev.cenotaph.cli.operator;
 
-import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.SubjectState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,8 +19,9 @@ public final class ReopenCommand extends SubjectCommand {
   @Option(
       names = "--expected-generation",
       paramLabel = "N",
-      description = "Refuse unless the subject is at this generation.")
-  long expectedGeneration = AuthorityClient.ANY_GENERATION;
+      description =
+          "The generation of the erasure to end, which \"status\" shows. Default: 2, a subject's first erasure.")
+  long expectedGeneration = Generations.FIRST_TOMBSTONE;
 
   @Override
   protected void run() {
