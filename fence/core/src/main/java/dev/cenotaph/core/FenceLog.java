@@ -37,6 +37,7 @@ public final class FenceLog implements AutoCloseable {
   private final List<FenceSegment> segments = new CopyOnWriteArrayList<>();
   private long indexed;
   private int syncedSegments;
+  private long syncedThrough;
   private @Nullable UncheckedIOException failedSync;
   private volatile long noReopeningAfter;
   private volatile LogHead head;
@@ -210,6 +211,17 @@ public final class FenceLog implements AutoCloseable {
       throw e;
     }
     syncedSegments = count - 1;
+  }
+
+  /**
+   * Like {@link #sync}, unless an earlier call has covered the position. Many sagas share a log.
+   */
+  public synchronized void syncThrough(long position) {
+    if (position > syncedThrough) {
+      long end = position();
+      sync();
+      syncedThrough = end;
+    }
   }
 
   /** The segments' file names, in order. No file in the folder but the last will change again. */

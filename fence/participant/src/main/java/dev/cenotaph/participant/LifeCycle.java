@@ -8,9 +8,7 @@ import dev.cenotaph.participant.Participant.Status;
 import dev.cenotaph.participant.barrier.Barrier;
 import dev.cenotaph.participant.barrier.HeldLease;
 import dev.cenotaph.participant.gate.FencedGate;
-import dev.cenotaph.participant.maintenance.Lapses;
 import dev.cenotaph.participant.maintenance.Maintenance;
-import dev.cenotaph.participant.maintenance.MaintenanceContext;
 import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.participant.saga.Reminders;
@@ -51,6 +49,10 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private static final long NO_INCARNATION = -1;
 
   final Wiring parts;
+
+  /** Null unless the node has no rows of its own, and only hosts other stores. */
+  final @Nullable Host host;
+
   final CompletableFuture<Long> authorityTime = new CompletableFuture<>();
   private final Identity identity;
   private final Settings settings;
@@ -73,6 +75,10 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     custody = storage.custody();
     disk = storage.disk();
     parts = new Wiring(identity, settings, env, storage, this);
+    host = storage.engine() instanceof NoRows ? new Host(parts, env) : null;
+    if (host != null) {
+      parts.barrier.followMajority();
+    }
   }
 
   /** Any thread may call. */
@@ -238,32 +244,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     standing = Standing.CURRENT;
     incarnation = record.getIncarnation();
     Incarnation self = self(record);
-    Receipts receipts =
-        new Receipts(
-            parts.loop,
-            env.link(),
-            parts.calls,
-            parts.tools.counts(),
-            self,
-            Positions.from(record.getConfirmed()),
-            this::stand);
-    saga = new Saga(identity, parts.fences, parts.tools, receipts, env.loops(), this::advance);
-    saga.resume(own, record);
-    if (empty) {
-      saga.beganEmpty();
-    }
-    Lapses lapses = new Lapses(receipts, saga, env.metrics());
-    MaintenanceContext context =
-        new MaintenanceContext(
-            identity,
-            parts.fences,
-            parts.barrier,
-            parts.tools,
-            receipts,
-            lapses,
-            env.loops(),
-            env.metrics());
-    maintenance = new Maintenance(context, saga, custody, record.getCustody());
+    Receipts receipts = host == null ? resumeSaga(own, record, empty) : null;
     parts.divergence.judge(parts.fences.position(), record.getHead());
     if (parts.mirror != null) {
       parts.mirror.started(record.getHead());
@@ -272,9 +253,30 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     parts.barrier.begin(self);
     // Whoever is given the log's mark reads the incarnation next, so the status must show it.
     publish();
-    parts.logMarks.begin(receipts, record.getCustody());
+    if (receipts != null) {
+      parts.logMarks.begin(receipts, record.getCustody());
+    }
     parts.shard.begin(self, record);
     advance();
+  }
+
+  private Receipts resumeSaga(Positions own, StartReply record, boolean empty) {
+    var setting =
+        new CopySaga.Setting(
+            identity,
+            parts.tools,
+            parts.calls,
+            Maintenance.Upkeep.of(custody),
+            env.loops(),
+            this::stand,
+            this::advance);
+    CopySaga work = CopySaga.resume(parts, env, setting, own, record);
+    saga = work.saga();
+    maintenance = work.maintenance();
+    if (empty) {
+      saga.beganEmpty();
+    }
+    return work.receipts();
   }
 
   /** Serves nothing until the saga has compared its progress with the recovered authority's. */
@@ -287,9 +289,13 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
           standing = record.getStanding();
           if (standing == Standing.CURRENT) {
             incarnation = record.getIncarnation();
-            Positions withdrawn = requireNonNull(maintenance).withdrawn();
-            requireNonNull(saga).rejoin(record, self(record));
-            requireNonNull(maintenance).rejoin(record.getCustody(), withdrawn);
+            if (host != null) {
+              host.recovered();
+            } else {
+              Positions withdrawn = requireNonNull(maintenance).withdrawn();
+              requireNonNull(saga).rejoin(record, self(record));
+              requireNonNull(maintenance).rejoin(record.getCustody(), withdrawn);
+            }
             parts.divergence.judge(parts.fences.position(), record.getHead());
             parts.barrier.rejoin(self(record));
             parts.logMarks.rejoin();
@@ -314,12 +320,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   private Incarnation self(StartReply record) {
-    return identity
-        .incarnation()
-        .setNumber(record.getIncarnation())
-        .setEra(record.getEra())
-        .setShards(identity.store().shards())
-        .build();
+    return CopySaga.incarnation(identity, record);
   }
 
   private void stand(Standing now) {
@@ -339,7 +340,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     if (maintenance != null && inGoodStanding()) {
       maintenance.survey();
     }
-    if (condition == Condition.SERVING) {
+    if (host != null) {
+      host.tick();
+    } else if (condition == Condition.SERVING) {
       requireNonNull(maintenance).tick(parts.barrier.directives());
     }
     publish();
@@ -361,6 +364,9 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     }
     if (inGoodStanding()) {
       parts.relay.release();
+    }
+    if (host != null) {
+      host.advance(condition == Condition.SERVING);
     }
     parts.gate.release();
     if (parts.mirror != null && parts.ownership.taken()) {
@@ -413,7 +419,11 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   @Override
   public void fetched(List<Fence> fresh) {
-    requireNonNull(saga).fetched(fresh);
+    if (host != null) {
+      host.fetched(fresh);
+    } else {
+      requireNonNull(saga).fetched(fresh);
+    }
     parts.shard.fetched();
   }
 

@@ -66,6 +66,21 @@ public final class LiveParticipant implements AutoCloseable {
   private final GrpcAuthorityLink link;
   private final Participant participant;
 
+  /** A node that has no rows, and only serves as a {@link Participant#host}. */
+  public static LiveParticipant host(
+      NodeConfig config,
+      Identity identity,
+      Loop errands,
+      Path fenceFolder,
+      Path spoolFolder,
+      MeterRegistry metrics) {
+    NoRows none = new NoRows();
+    Store store = new Store(none, none, errands, fenceFolder, spoolFolder);
+    var live = new LiveParticipant(config, identity, store, metrics, false, null);
+    live.participant.open();
+    return live;
+  }
+
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics) {
     this(config, store, metrics, false);
   }

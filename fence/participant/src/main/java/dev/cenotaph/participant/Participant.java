@@ -7,6 +7,7 @@ import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.MirrorPage;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -122,6 +123,11 @@ public final class Participant implements FenceSource {
 
   public ShardChannel shard() {
     return parts.shard;
+  }
+
+  /** Only for a node that {@link LiveParticipant#host} started. */
+  public Host host() {
+    return Objects.requireNonNull(life.host, "The node has rows of its own");
   }
 
   public Gate gate() {

@@ -24,6 +24,7 @@ import dev.cenotaph.participant.saga.SweepBudget;
 import dev.cenotaph.participant.saga.SweepCounts;
 import dev.cenotaph.participant.saga.SweepPass;
 import dev.cenotaph.protocol.v1.RefusalBatch;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and joins the parts of a node that exist before it has an incarnation. */
@@ -62,12 +63,7 @@ final class Wiring {
     fences = new FenceLog(env.fenceDisk(), identity.clusterId());
     AuthorityLink link = env.link();
     calls = new AuthorityCalls(loop, link.members(), env.random().nextInt(link.members()));
-    RefusalBatch source =
-        RefusalBatch.newBuilder()
-            .setNode(identity.node())
-            .setStore(identity.store().name())
-            .setBootId(bootId)
-            .build();
+
     SpoolShipper shared = env.sharedSpool();
     if (shared == null) {
       ownSpool = new Spool(env.spoolDisk(), identity, loop::epochMillis);
@@ -77,9 +73,7 @@ final class Wiring {
       ownSpool = null;
       spool = shared;
     }
-    audit = new AuditShipper(loop, link, calls, spool, source);
-    Drain drain = new Drain(loop);
-    SweepBudget budget = new SweepBudget(loop, identity.store().shards());
+    audit = auditFor(identity, bootId, link);
     lease = new HeldLease(loop, identity.store().lease());
     contact = new Contact(loop, lease, settings.deadline());
     BarrierPacer pacer = new BarrierPacer(loop, settings.barrierInterval());
@@ -90,33 +84,63 @@ final class Wiring {
     if (storage.engine() instanceof MirroredEngine mirrored) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
       mirror = new Mirror(mirrored, installer, fences, lease, barrier::request);
-      drain.include(mirror::at);
+
     } else {
       mirror = null;
     }
     witness = new Witness(loop, identity, env, bootId, node::condition);
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier, witness);
-    SweepCounts counts =
-        new SweepCounts(storage.verifier(), new Worker(env.loops().apply("count"), loop));
+    tools = toolsFor(identity, storage, new Worker(env.engineLoop(), loop), env.loops());
+    if (mirror != null) {
+      tools.drain().include(mirror::at);
+    }
     Admission admission =
-        new Admission(loop, new Judge(fences), drain, budget, audit, counts, env.metrics());
+        new Admission(
+            loop,
+            new Judge(fences),
+            tools.drain(),
+            tools.budget(),
+            audit,
+            tools.counts(),
+            env.metrics());
     gate = new FencedGate(loop, settings, admission, pacer, node);
-    Worker engineWorker = new Worker(env.engineLoop(), loop);
-    ownership = new StoreOwnership(storage.engine(), engineWorker);
+    ownership = new StoreOwnership(storage.engine(), tools.engineWorker());
     follower = new FenceFollower(loop, link, fences, identity, contact::heard);
+  }
+
+  /** Ships refusals under a copy's name, by way of the node's spool if need be. */
+  AuditShipper auditFor(Identity copy, long copyBootId, AuthorityLink link) {
+    RefusalBatch source =
+        RefusalBatch.newBuilder()
+            .setNode(copy.node())
+            .setStore(copy.store().name())
+            .setBootId(copyBootId)
+            .build();
+    return new AuditShipper(loop, link, calls, spool, source);
+  }
+
+  /** What one copy's saga works with. Only the fences are the node's. */
+  SweepPass.Tools toolsFor(
+      Identity identity,
+      Participant.Storage storage,
+      Worker engineWorker,
+      Function<String, Loop> loops) {
+    Loop home = engineWorker.home();
+    Drain drain = new Drain(home);
+    SweepBudget budget = new SweepBudget(home, identity.store().shards());
+    SweepCounts counts =
+        new SweepCounts(storage.verifier(), new Worker(loops.apply("count"), home));
+
     Surveyor surveyor = new Surveyor(storage.verifier());
-    tools =
-        new SweepPass.Tools(
-            storage.engine(),
-            engineWorker,
-            storage.engine().commitsAside()
-                ? new Worker(env.loops().apply("commit"), loop)
-                : engineWorker,
-            surveyor.verifier(),
-            surveyor,
-            drain,
-            budget,
-            counts,
-            fences);
+    return new SweepPass.Tools(
+        storage.engine(),
+        engineWorker,
+        storage.engine().commitsAside() ? new Worker(loops.apply("commit"), home) : engineWorker,
+        surveyor.verifier(),
+        surveyor,
+        drain,
+        budget,
+        counts,
+        fences);
   }
 }

@@ -69,6 +69,11 @@ final class ScriptedAuthority implements AuthorityLink {
   int leaseClaims;
   boolean retired;
 
+  /** Whether starts are of different nodes, so that none replaces another. */
+  boolean manyNodes;
+
+  final List<RefusalBatch> auditedBatches = new ArrayList<>();
+
   /** Whether it is on disks from before the node's start. */
   boolean forgotStart;
 
@@ -95,6 +100,10 @@ final class ScriptedAuthority implements AuthorityLink {
     recoveredAt = log.position();
     confirmed = Positions.NONE;
     doubted = Positions.range(1, recoveredAt);
+  }
+
+  void announceFences(int member) {
+    listener.accept(BarrierReply.newBuilder().setApplied(applied[member]).build(), member);
   }
 
   void announceShard() {
@@ -210,6 +219,7 @@ final class ScriptedAuthority implements AuthorityLink {
       return new CompletableFuture<>();
     }
     audited.addAll(batch.getRefusalsList());
+    auditedBatches.add(batch);
     return completedFuture(RecordReply.getDefaultInstance());
   }
 
@@ -239,6 +249,6 @@ final class ScriptedAuthority implements AuthorityLink {
     if (from.getEra() < era) {
       return Standing.RECOVERED;
     }
-    return from.getNumber() < incarnation ? Standing.SUPERSEDED : Standing.CURRENT;
+    return from.getNumber() < incarnation && !manyNodes ? Standing.SUPERSEDED : Standing.CURRENT;
   }
 }

@@ -85,6 +85,8 @@ public final class Barrier {
   /** The last round in which a member said that the authority is on old disks. */
   private long rolledBackIn;
 
+  private boolean followsMajority;
+
   public Barrier(
       Loop loop,
       AuthorityLink link,
@@ -132,6 +134,16 @@ public final class Barrier {
 
   public long passed() {
     return passed;
+  }
+
+  /** Has each member's notice of a fence followed up until a majority has applied that fence. */
+  public void followMajority() {
+    followsMajority = true;
+  }
+
+  /** The fences that the node holds, and that every later barrier of any node will meet. */
+  public long appliedByMajority() {
+    return Math.min(quorum.appliedByMajority(), fences.position());
   }
 
   /** How long rounds have been out with none passing. Any thread may call. */
@@ -239,7 +251,8 @@ public final class Barrier {
     }
     if (reply.getRound() == 0) {
       // This answers no round. It is a notice that the member has something new.
-      if (reply.getApplied() > fences.position() || reply.getShardsChanged()) {
+      long known = followsMajority ? appliedByMajority() : fences.position();
+      if (reply.getApplied() > known || reply.getShardsChanged()) {
         requestOfAll();
       }
       return;
@@ -272,6 +285,7 @@ public final class Barrier {
       roster = reply.getRoster();
       storesInService = Set.copyOf(reply.getStoresInServiceList());
     }
+    long applied = followsMajority ? appliedByMajority() : 0;
     long held = fences.position();
     boolean agrees = absorb(fences, reply, listener::fetched);
     quorum.count(number, reply, held, agrees);
@@ -300,7 +314,9 @@ public final class Barrier {
       // The erasure is not acknowledged until this lease holder reports that it has the fence.
       requestOfAll();
     }
-    if (passed > before || fences.position() > held) {
+    if (passed > before
+        || fences.position() > held
+        || (followsMajority && appliedByMajority() > applied)) {
       listener.advanced();
     }
   }

@@ -72,6 +72,12 @@ public final class Quorum {
     return cleared[(cleared.length - 1) / 2];
   }
 
+  /** How far a majority have said that they have applied the fence log. */
+  long appliedByMajority() {
+    long[] applied = members.stream().mapToLong(member -> member.applied).sorted().toArray();
+    return applied[(applied.length - 1) / 2];
+  }
+
   boolean hasCleared(int number, long round) {
     return members.get(number).cleared >= round;
   }

@@ -41,6 +41,7 @@ public final class Admission {
   private final SweepBudget sweepBudget;
   private final AuditShipper audit;
   private final SweepCounts counts;
+  private final MeterRegistry metrics;
   private final Counter admittedWrites;
   private final Counter refusedWrites;
 
@@ -65,8 +66,14 @@ public final class Admission {
     this.sweepBudget = sweepBudget;
     this.audit = audit;
     this.counts = counts;
+    this.metrics = metrics;
     admittedWrites = metrics.counter("cenotaph.gate.writes", "verdict", "admitted");
     refusedWrites = metrics.counter("cenotaph.gate.writes", "verdict", "refused");
+  }
+
+  /** The same, with other rules and another name in the audit log. */
+  Admission with(Judge otherJudge, AuditShipper otherAudit) {
+    return new Admission(loop, otherJudge, drain, sweepBudget, otherAudit, counts, metrics);
   }
 
   long position() {

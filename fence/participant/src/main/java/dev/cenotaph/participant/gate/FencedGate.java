@@ -9,6 +9,7 @@ import dev.cenotaph.participant.GateClosedException.Kind;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Settings;
 import dev.cenotaph.participant.Writes;
+import dev.cenotaph.participant.audit.AuditShipper;
 import dev.cenotaph.participant.barrier.Barrier;
 import dev.cenotaph.participant.barrier.BarrierPacer;
 import dev.cenotaph.participant.barrier.HeldLease;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -95,8 +97,19 @@ public final class FencedGate implements Gate {
     return heldBytes.get();
   }
 
+  /** A way in to this same waiting room for another store, whose writes are judged apart. */
+  public Consumer<Writes<?>> judgedBy(Judge judge, AuditShipper audit) {
+    Admission other = admission.with(judge, audit);
+    return batch -> write(batch, other, other::flush);
+  }
+
   @Override
   public <W extends Claim> void write(Writes<W> batch) {
+    write(batch, admission, () -> {});
+  }
+
+  /** {@code judged} is run once the batch has its verdicts. */
+  private <W extends Claim> void write(Writes<W> batch, Admission by, Runnable judged) {
     long bytes = batch.bytes() + WRITE_OVERHEAD_BYTES * batch.writes().size();
     if (node.spoolFull()) {
       batch.turnAway(batch.writes(), "The node's audit spool is full");
@@ -106,8 +119,8 @@ public final class FencedGate implements Gate {
       arrive(
           true,
           bytes,
-          () -> admission.write(batch),
-          () -> admission.refuseUnverified(batch),
+          () -> andThen(by.write(batch), judged),
+          () -> andThen(by.refuseUnverified(batch), judged),
           () -> batch.turnAway(batch.writes(), STOPPED));
     }
   }
@@ -282,6 +295,11 @@ public final class FencedGate implements Gate {
     if (!writeAsked.get() && !asked.get() && asked.compareAndSet(false, true)) {
       loop.execute(() -> seekPassage(pacer.wantedAt(write)));
     }
+  }
+
+  private static CompletableFuture<?> andThen(CompletableFuture<?> settled, Runnable step) {
+    step.run();
+    return settled;
   }
 
   private static <T> CompletableFuture<T> closed(Kind kind, String why) {

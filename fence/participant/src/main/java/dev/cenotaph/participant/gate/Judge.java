@@ -7,14 +7,22 @@ import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that the gate applies, by the fences that the node holds at the moment. */
 public final class Judge implements ReadFilter {
   private final FenceLog fences;
+  private final Predicate<String> undecided;
 
   public Judge(FenceLog fences) {
+    this(fences, subject -> false);
+  }
+
+  /** {@code undecided} says of a reopened subject that its writes cannot be judged yet. */
+  public Judge(FenceLog fences, Predicate<String> undecided) {
     this.fences = fences;
+    this.undecided = undecided;
   }
 
   long position() {
@@ -38,7 +46,9 @@ public final class Judge implements ReadFilter {
       return refusal(write, expected, Reason.ERASED);
     }
     if (observed == expected) {
-      return null;
+      return expected > Generations.FIRST && undecided.test(write.subject())
+          ? unverified(write)
+          : null;
     }
     if (observed == Generations.MISSING) {
       return refusal(write, expected, Reason.MISSING_GENERATION);

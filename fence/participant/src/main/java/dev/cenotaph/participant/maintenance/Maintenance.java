@@ -2,45 +2,65 @@ package dev.cenotaph.participant.maintenance;
 
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Custody;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that a node does for an erasure after confirming it: patrol, recheck, purge, and naming its
- * backups. A store that brings no {@link Custody} only answers rechecks. Gate loop only.
+ * backups. A store that offers no {@link Upkeep} only answers rechecks. Gate loop only.
  */
 public final class Maintenance {
-  private record Duties(Patrol patrol, Purging purging, BackupReports backups) {}
+  /**
+   * What a store offers for its upkeep.
+   *
+   * @param scan null if it cannot be patrolled
+   * @param custody null if it can neither be purged nor list its backups
+   * @param faults asked every second if the store has no inspector
+   */
+  public record Upkeep(
+      @Nullable RowScan scan, @Nullable Custody custody, Supplier<List<StoreFault>> faults) {
+    public static Upkeep of(@Nullable Custody custody) {
+      return custody == null
+          ? new Upkeep(null, null, List::of)
+          : new Upkeep(custody.scan(), custody, custody.warnings());
+    }
+  }
+
+  private record Duties(Purging purging, BackupReports backups) {}
 
   private final MaintenanceContext context;
   private final Rechecks rechecks;
   private final FaultWatch faults;
+  private final @Nullable Patrol patrol;
   private final @Nullable Duties duties;
   private final PurgeReports purgeReports;
   private boolean restoring;
 
-  public Maintenance(
-      MaintenanceContext context, Saga saga, @Nullable Custody custody, NodeCustody record) {
+  public Maintenance(MaintenanceContext context, Saga saga, Upkeep upkeep, NodeCustody record) {
     this.context = context;
     context.lapses().adopt(record);
     Worker errands = context.newWorker("maintenance");
     rechecks = new Rechecks(context, errands);
-    faults = new FaultWatch(context, saga, record, custody == null ? List::of : custody.warnings());
+    faults = new FaultWatch(context, saga, record, upkeep.faults);
+    patrol =
+        upkeep.scan == null
+            ? null
+            : new Patrol(context, context.tools().surveyor().guard(upkeep.scan), record);
+    Custody custody = upkeep.custody;
     if (custody == null) {
       duties = null;
     } else {
       var backups = new BackupReports(context, errands, custody.backups(), record.getBackups());
-      duties =
-          new Duties(
-              new Patrol(context, context.tools().surveyor().guard(custody.scan()), record),
-              new Purging(context, custody.purger(), backups, record),
-              backups);
+      duties = new Duties(new Purging(context, custody.purger(), backups, record), backups);
     }
     purgeReports = new PurgeReports(context.receipts(), duties == null ? null : duties.purging);
     restoring = record.hasRestoring();
@@ -97,10 +117,12 @@ public final class Maintenance {
       context.receipts().observe(Observation.newBuilder().setQuarantinePassed(true), () -> {});
     }
     rechecks.tick(directives.getRechecksList());
-    if (duties == null) {
+    if (patrol == null) {
       context.lapses().release(context.lapses().committed());
     } else {
-      duties.patrol.tick();
+      patrol.tick();
+    }
+    if (duties != null) {
       duties.purging.tick(directives.getPurgeThrough());
       duties.backups.tick();
     }
@@ -112,7 +134,7 @@ public final class Maintenance {
    * {@link #stop}.
    */
   public double patrolCovered() {
-    return duties == null ? 0 : duties.patrol.covered();
+    return patrol == null ? 0 : patrol.covered();
   }
 
   public boolean purgeOverdue() {

@@ -51,6 +51,7 @@ public final class Receipts {
   private long sequence;
   private long sentAt;
   private boolean inFlight;
+  private boolean turnedAway;
 
   public Receipts(
       Loop loop,
@@ -184,10 +185,17 @@ public final class Receipts {
     from = rejoined;
   }
 
+  /** Whether the last answer was that the authority does not take this incarnation's receipts. */
+  public boolean turnedAway() {
+    return turnedAway;
+  }
+
   private void send(Receipt receipt) {
+
     calls.call(
         member -> link.confirm(member, receipt.toBuilder().setFrom(from).build()),
         reply -> {
+          turnedAway = reply.getStanding() != Standing.CURRENT;
           if (reply.getStanding() == Standing.RECOVERED
               || reply.getStanding() == Standing.SUPERSEDED) {
             // An authority on old disks says SUPERSEDED of an incarnation that it has forgotten. So

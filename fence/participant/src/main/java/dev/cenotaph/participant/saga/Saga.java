@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,8 @@ public final class Saga {
   /** Positions that are confirmed or in hand. Everything else in the fence log is still to do. */
   private Positions taken = Positions.NONE;
 
+  private LongSupplier horizon;
+  private int backlogBatch = BACKLOG_BATCH;
   private long incarnation;
   private boolean halted;
   private long takenAt;
@@ -83,6 +86,7 @@ public final class Saga {
     this.tools = tools;
     this.receipts = receipts;
     this.changed = changed;
+    horizon = fences::position;
     loop = tools.engineWorker().home();
     inspections = new Inspections(tools, fences, receipts);
     progress = new Progress(tools, receipts, identity.store().shards());
@@ -139,6 +143,12 @@ public final class Saga {
     } else {
       mark.run();
     }
+  }
+
+  /** Takes only the fences up to a position, and fewer of a backlog at once. */
+  public void limit(LongSupplier position, int batch) {
+    horizon = position;
+    backlogBatch = batch;
   }
 
   /** Says that a scan found no row at all in the store, before the gate had admitted anything. */
@@ -289,7 +299,7 @@ public final class Saga {
         take(newest, todo().highest(NEWEST_BATCH));
       }
       if (!backlog.busy && todo().size() > NEWEST_BATCH) {
-        take(backlog, todo().lowest(inspections.batch(BACKLOG_BATCH)));
+        take(backlog, todo().lowest(inspections.batch(backlogBatch)));
       }
     }
     if (!exceptional.busy) {
@@ -323,7 +333,7 @@ public final class Saga {
    * quarantine waits for.
    */
   private Positions todo() {
-    Positions todo = Positions.range(1, fences.position()).minus(taken);
+    Positions todo = Positions.range(1, horizon.getAsLong()).minus(taken);
     return tools.budget().paused() ? todo.intersect(quarantine()) : todo;
   }
 
@@ -371,7 +381,7 @@ public final class Saga {
    * tombstone that was acted on survives even the loss of the authority.
    */
   private List<Sweep> ownErasures(Positions positions) {
-    fences.sync();
+    fences.syncThrough(fences.position());
     return Sweep.owedBy(identity, fences, positions);
   }
 

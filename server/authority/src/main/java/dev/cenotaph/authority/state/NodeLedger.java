@@ -90,7 +90,8 @@ final class NodeLedger {
     boolean current = isCurrent(node, request);
     boolean foreign = request.getSealed() && !PositionSeal.fits(progress(request), log, era);
     if (!current && request.getReplaces() == node.incarnation()) {
-      node = custody.started(node.started(request.getBootId()), unsealed(request, era), atMs);
+      node = node.started(request.getBootId());
+      node = request.getBlind() ? node : custody.started(node, unsealed(request, era), atMs);
       nodes.set(member.number(), node);
       if (request.getLeaseMs() > earlierLeaseMs) {
         lengthen(Map.of(member.id().name(), request.getLeaseMs()));

@@ -1,0 +1,76 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.calls.AuthorityCalls;
+import dev.cenotaph.participant.maintenance.Lapses;
+import dev.cenotaph.participant.maintenance.Maintenance;
+import dev.cenotaph.participant.maintenance.MaintenanceContext;
+import dev.cenotaph.participant.saga.Receipts;
+import dev.cenotaph.participant.saga.Saga;
+import dev.cenotaph.participant.saga.SweepPass;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * What one incarnation of one copy does about erasures: its saga, its receipts and its maintenance.
+ * It only reads the node's fences and barrier, so a node can run many. Gate loop only.
+ */
+record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) {
+  /**
+   * @param tools the copy's own
+   * @param loops makes the loops on which the copy's store is called
+   * @param answered is told the authority's answer to each receipt
+   * @param changed is run whenever the saga has room for more work
+   */
+  record Setting(
+      Identity identity,
+      SweepPass.Tools tools,
+      AuthorityCalls calls,
+      Maintenance.Upkeep upkeep,
+      Function<String, Loop> loops,
+      Consumer<Standing> answered,
+      Runnable changed) {}
+
+  /** Goes on from the progress that came with the data, once the authority has the incarnation. */
+  static CopySaga resume(
+      Wiring node, Environment env, Setting copy, Positions own, StartReply record) {
+    Receipts receipts =
+        new Receipts(
+            copy.tools.engineWorker().home(),
+            env.link(),
+            copy.calls,
+            copy.tools.counts(),
+            incarnation(copy.identity, record),
+            Positions.from(record.getConfirmed()),
+            copy.answered);
+    Saga saga =
+        new Saga(copy.identity, node.fences, copy.tools, receipts, copy.loops, copy.changed);
+    saga.resume(own, record);
+    Lapses lapses = new Lapses(receipts, saga, env.metrics());
+    MaintenanceContext context =
+        new MaintenanceContext(
+            copy.identity,
+            node.fences,
+            node.barrier,
+            copy.tools,
+            receipts,
+            lapses,
+            copy.loops,
+            env.metrics());
+    return new CopySaga(
+        receipts, saga, new Maintenance(context, saga, copy.upkeep, record.getCustody()));
+  }
+
+  static Incarnation incarnation(Identity identity, StartReply record) {
+    return identity
+        .incarnation()
+        .setNumber(record.getIncarnation())
+        .setEra(record.getEra())
+        .setShards(identity.store().shards())
+        .build();
+  }
+}

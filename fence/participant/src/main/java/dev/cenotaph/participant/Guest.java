@@ -1,0 +1,39 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A store that has a saga on a {@link Host}, for the length of one incarnation. Its rows are kept
+ * by another process, and its writers wait for its sweeps there, so the host has nothing to drain.
+ */
+public interface Guest {
+  Identity identity();
+
+  /** Its calls must fail until earlier writers are shut out. */
+  RemoteEngine engine();
+
+  Verifier verifier();
+
+  RowScan scan();
+
+  /**
+   * Throws unless no other incarnation has taken the store over. It is called on the engine loop.
+   */
+  void checkHeld() throws IOException;
+
+  /** What is wrong with the store now. It must not block. */
+  List<StoreFault> faults();
+
+  /** What the authority asks of the store. It must not block. */
+  Directives directives();
+
+  /** The loop on which the engine is called. */
+  Loop engineLoop();
+
+  /** Makes a loop on which the store may be called. */
+  Loop newLoop(String name);
+}

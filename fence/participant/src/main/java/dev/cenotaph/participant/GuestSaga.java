@@ -1,0 +1,179 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.calls.AuthorityCalls;
+import dev.cenotaph.participant.calls.ClosableLoop;
+import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.maintenance.Maintenance;
+import dev.cenotaph.participant.saga.SweepPass;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of a {@link Guest}. It commits its start under the guest's own name, and then
+ * runs the same saga and maintenance as any node, on the host's fences. Gate loop only.
+ *
+ * <p>An incarnation whose store could not be taken over is <em>blind</em>. It does not know the
+ * store's progress, so it takes the authority's word for it, and can only report failures.
+ */
+public final class GuestSaga {
+  /** Hundreds of guests may have a backlog at once. */
+  private static final int BACKLOG_BATCH = 2048;
+
+  private final Host host;
+  private final Wiring node;
+  private final Environment env;
+  private final Guest guest;
+  private final SweepPass.Tools tools;
+  private final ClosableLoop loop;
+  private final AuthorityCalls calls;
+  private final long bootId;
+  private final boolean blind;
+  private @Nullable CopySaga work;
+
+  GuestSaga(Host host, Wiring node, Environment env, Guest guest, boolean blind) {
+    this.host = host;
+    this.node = node;
+    this.env = env;
+    this.guest = guest;
+    this.blind = blind;
+    bootId = env.random().nextLong();
+    var storage = new Participant.Storage(guest.engine(), guest.verifier(), null);
+    loop = new ClosableLoop(node.loop);
+    int members = env.link().members();
+    calls = new AuthorityCalls(loop, members, env.random().nextInt(members));
+    tools =
+        node.toolsFor(
+            guest.identity(), storage, new Worker(guest.engineLoop(), loop), guest::newLoop);
+  }
+
+  void start() {
+    if (blind) {
+      incarnate(introduction().setBlind(true).build());
+    } else {
+      tools
+          .engineWorker()
+          .call(
+              guest.engine()::progress,
+              own -> incarnate(introduction().setSealed(true).setProgress(own.toMessage()).build()),
+              error -> end());
+    }
+  }
+
+  /** Whether the incarnation is over, because it was ended, replaced or refused. */
+  public boolean ended() {
+    return loop.closed();
+  }
+
+  /** The fence log entries that it has yet to deal with. */
+  public long backlog() {
+    return work == null ? node.fences.position() : work.saga().backlog();
+  }
+
+  /**
+   * Ends it once the authority has its counts of rows, so that the next incarnation can use them.
+   */
+  public void stop() {
+    if (work == null || blind) {
+      end();
+    } else {
+      work.saga().stop(this::end);
+    }
+  }
+
+  /** Ends it now. A call to the store that is under way goes on, and its result is dropped. */
+  public void end() {
+    loop.close();
+    host.forget(this);
+  }
+
+  private StartRequest.Builder introduction() {
+    Identity identity = guest.identity();
+    return StartRequest.newBuilder()
+        .setClusterId(identity.clusterId())
+        .setNode(identity.node())
+        .setShards(identity.store().shards())
+        .setShard(identity.shard())
+        .setBootId(bootId);
+  }
+
+  private void incarnate(StartRequest request) {
+    calls.call(
+        member -> env.link().start(member, request),
+        reply -> {
+          switch (reply.getStanding()) {
+            case CURRENT -> resume(request, reply);
+            case SUPERSEDED ->
+                replace(request.toBuilder().setReplaces(reply.getIncarnation()).build());
+            default -> end();
+          }
+        });
+  }
+
+  /** One that has lost the store must not depose its successor, and show older progress than it. */
+  private void replace(StartRequest request) {
+    if (blind) {
+      incarnate(request);
+    } else {
+      tools.engineWorker().run(guest::checkHeld, () -> incarnate(request), error -> end());
+    }
+  }
+
+  private void resume(StartRequest request, StartReply record) {
+
+    Positions saved =
+        record.getForeignProgress() ? Positions.NONE : Positions.from(request.getProgress());
+    Positions own = blind ? Positions.from(record.getConfirmed()) : saved;
+    var setting =
+        new CopySaga.Setting(
+            guest.identity(),
+            tools,
+            calls,
+            new Maintenance.Upkeep(guest.scan(), null, guest::faults),
+            guest::newLoop,
+            this::answered,
+            this::advance);
+    tools.counts().opened();
+    work = CopySaga.resume(node, env, setting, own, record);
+    work.saga().limit(host::horizon, BACKLOG_BATCH);
+    tick();
+  }
+
+  private void answered(Standing standing) {
+    if (standing != Standing.CURRENT) {
+      end();
+    }
+    advance();
+  }
+
+  void fetched(List<Fence> fresh) {
+    if (work != null) {
+      work.saga().fetched(fresh);
+    }
+  }
+
+  void advance() {
+    if (work != null && !ended() && !blind && host.serving()) {
+      work.saga().advance(guest.directives());
+    }
+  }
+
+  void tick() {
+    if (work == null || ended() || !host.serving()) {
+      return;
+    }
+    if (work.receipts().turnedAway()) {
+      end();
+      return;
+    }
+    work.maintenance().survey();
+    advance();
+    if (!blind && !work.saga().quarantined()) {
+      work.maintenance().tick(guest.directives());
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.cenotaph.participant;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.audit.AuditShipper;
+import dev.cenotaph.participant.gate.Judge;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Fence;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Lets many stores share one node's fence log, barrier, gate, witness and audit spool. Each such
+ * {@link Guest} has its own incarnation, saga and receipts, which cost no thread and no copy of the
+ * fences. Only for the gate's {@link #loop}, except where it says otherwise.
+ *
+ * <p>Several hosts may judge one guest's writes. So a guest's saga goes only as far as the {@link
+ * #horizon}, and once it sweeps a subject, every host refuses that subject's writes.
+ */
+public final class Host {
+  /** A guest's timers are coarse, and there may be hundreds of guests. */
+  private static final int NODE_TICKS_PER_TICK = 4;
+
+  private final Wiring node;
+  private final Environment env;
+  private final Set<GuestSaga> guests = new LinkedHashSet<>();
+  private Consumer<Directives> listener = directives -> {};
+  private Directives directives = Directives.getDefaultInstance();
+  private volatile long horizon;
+  private boolean serving;
+  private long ticks;
+
+  Host(Wiring node, Environment env) {
+    this.node = node;
+    this.env = env;
+  }
+
+  /** Any thread may call. */
+  public Loop loop() {
+    return node.loop;
+  }
+
+  /** Any thread may read it. */
+  public FenceLog fences() {
+    return node.fences;
+  }
+
+  /** How far a majority of the authority is known to have applied the log. Any thread may call. */
+  public long horizon() {
+    return horizon;
+  }
+
+  /** Sets who hears the node's directives. They are heard before any request passes under them. */
+  public void listen(Consumer<Directives> newListener) {
+    node.loop.checkOnLoop();
+    listener = newListener;
+    listener.accept(directives);
+  }
+
+  /**
+   * The node's {@link Gate#write}, with refusals audited under a guest's name. Any thread may use
+   * the result.
+   *
+   * @param undecided says of a reopened subject that its writes must be refused as unverified
+   */
+  public Consumer<Writes<?>> gateFor(Identity guest, Predicate<String> undecided) {
+    node.loop.checkOnLoop();
+    AuditShipper audit = node.auditFor(guest, env.random().nextLong(), env.link());
+    return node.gate.judgedBy(new Judge(node.fences, undecided), audit);
+  }
+
+  /** Starts an incarnation of a guest whose engine has shut out earlier writers. */
+  public GuestSaga sweep(Guest guest) {
+    return start(guest, /* blind= */ false);
+  }
+
+  /** Starts an incarnation that only reports the faults of a guest that cannot be taken over. */
+  public GuestSaga report(Guest guest) {
+    return start(guest, /* blind= */ true);
+  }
+
+  private GuestSaga start(Guest guest, boolean blind) {
+    node.loop.checkOnLoop();
+    GuestSaga saga = new GuestSaga(this, node, env, guest, blind);
+    guests.add(saga);
+    saga.start();
+    return saga;
+  }
+
+  boolean serving() {
+    return serving;
+  }
+
+  void forget(GuestSaga saga) {
+    guests.remove(saga);
+  }
+
+  void fetched(List<Fence> fresh) {
+    guests.forEach(guest -> guest.fetched(fresh));
+  }
+
+  /** Barriers pass hundreds of times a second, so the guests hear only of those that bring news. */
+  void advance(boolean nowServing) {
+    long applied = node.barrier.appliedByMajority();
+    boolean newOrders = node.barrier.directives().getVersion() != directives.getVersion();
+    boolean news = newOrders || applied > horizon || nowServing != serving;
+    serving = nowServing;
+    horizon = Math.max(horizon, applied);
+    if (newOrders) {
+      directives = node.barrier.directives();
+      listener.accept(directives);
+    }
+    if (news) {
+      List.copyOf(guests).forEach(GuestSaga::advance);
+    }
+  }
+
+  void tick() {
+    if (++ticks % NODE_TICKS_PER_TICK == 0) {
+      List.copyOf(guests).forEach(GuestSaga::tick);
+    }
+  }
+
+  /** A recovered authority may have forgotten what the guests confirmed, so each starts afresh. */
+  void recovered() {
+    List.copyOf(guests).forEach(GuestSaga::end);
+  }
+}

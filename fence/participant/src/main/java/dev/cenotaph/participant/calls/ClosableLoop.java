@@ -1,0 +1,55 @@
+package dev.cenotaph.participant.calls;
+
+import dev.cenotaph.core.Loop;
+import java.time.Duration;
+
+/** A share of another loop that can be closed alone. It then drops its tasks, as a crash would. */
+public final class ClosableLoop implements Loop {
+  private final Loop shared;
+  private boolean closed;
+
+  public ClosableLoop(Loop shared) {
+    this.shared = shared;
+  }
+
+  /** Only for the loop itself. */
+  public void close() {
+    shared.checkOnLoop();
+    closed = true;
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    shared.execute(() -> run(task));
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable task) {
+    shared.schedule(delay, () -> run(task));
+  }
+
+  @Override
+  public void checkOnLoop() {
+    shared.checkOnLoop();
+  }
+
+  @Override
+  public long nanos() {
+    return shared.nanos();
+  }
+
+  @Override
+  public long epochMillis() {
+    return shared.epochMillis();
+  }
+
+  private void run(Runnable task) {
+    if (!closed) {
+      task.run();
+    }
+  }
+}
