@@ -14,18 +14,22 @@ The node's fences and its mark were in the lost folders. The authority said that
 
 ## Fix
 
-If a built-in store's progress fits neither its own fence log nor that of an authority that was never recovered, the node stays `diverged` and sweeps nothing. It goes on by itself after a recovery.
+A built-in store hides every generation of an erased subject, but deletes only through the tombstone's (`NewerRows`). The sweep and the patrol both obey that. The verifier still counts every generation, so a newer row keeps its erasure partial and raises an alert. The node leaves quarantine once the older rows are gone and any confirmation is withdrawn.
 
-It is open in two cases. Once an authority has been recovered, such progress may be [from a history that was given up](ops-1-reused-ids-inherit-progress.md), and must be swept. To tell the two apart, a built-in store's progress would have to name its era. And a reopening enters the progress up to several seconds late, so data that stopped sooner shows nothing.
+An operator ends it by reopening the subject or with `delete-newer-rows`. A reopening normally needs a complete erasure, so it no longer waits for copies that have only newer rows left. An order to delete is dropped once the store confirms. If it stayed, it would take the rows of the next forgotten reopening.
+
+The first fix stays as well: a built-in store whose progress fits neither its own fence log nor that of an authority that was never recovered stays `diverged`.
 
 ## Test
 
-`UnnoticedOldDisksTest.anOnlyCopyWithNothingButItsDataKeepsAReopenedSubjectsRows`. What is open has `alsoIfTheAuthorityWasOnceRecovered`, which is marked as expected to fail.
+`NewerRowsTest` on a cluster, three cases in `SagaTest`, and the mutant `sweep-deletes-newer-rows`.
 
 ## Cost
 
-A node that is given another cluster's data folder can be `diverged` too, until that folder is emptied.
+A row that is planted with a future generation needs an operator. Until then the patrol runs at its hurried pace, as it does for any open lapse. An external store still deletes every generation, because its rows need not carry a true one.
 
 ## What failed
 
-A sweep that stops at the tombstone's generation was not built, because it [leaves the same rows to the patrol](core9-3-rebuilt-copy-sweeps-reopened-rows.md). A row of a later generation could stop the node instead, but so would one that was planted behind the gate.
+The first fix alone left two cases open. Once an authority has been recovered, foreign progress may be [from a history that was given up](ops-1-reused-ids-inherit-progress.md), and must be swept. And a reopening enters the progress up to several seconds late, so data that stopped sooner shows nothing. Both tried to infer the loss from bookkeeping, while the row itself is the evidence.
+
+Stopping the sweep at the tombstone was first rejected because it [left the same rows to the patrol](core9-3-rebuilt-copy-sweeps-reopened-rows.md). The answer was to bind the patrol too. Stopping the whole node for such a row was rejected, because one planted row would then take a shard down.

@@ -268,6 +268,27 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
         "409": {$ref: "#/components/responses/Problem", description: The store has reported no such spelling}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/delete-newer-rows:
+    post:
+      operationId: deleteNewerRows
+      tags: [authority]
+      summary: Order the deletion of the subject's rows whose generation is above the tombstone's
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason]
+              additionalProperties: false
+              properties:
+                reason: {type: string, description: It goes in the audit log}
+      responses:
+        "202": {description: Ordered, content: {application/json: {schema: {type: object, properties: {stores: {type: array, items: {type: string}}}}}}}
+        "409": {$ref: "#/components/responses/Problem", description: No store has reported such rows}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/{id}/certificate:
     get:
       operationId: getCertificate

@@ -19,6 +19,7 @@ import dev.cenotaph.participant.gate.Admission;
 import dev.cenotaph.participant.gate.Drain;
 import dev.cenotaph.participant.gate.FencedGate;
 import dev.cenotaph.participant.gate.Judge;
+import dev.cenotaph.participant.saga.NewerRows;
 import dev.cenotaph.participant.saga.Surveyor;
 import dev.cenotaph.participant.saga.SweepBudget;
 import dev.cenotaph.participant.saga.SweepCounts;
@@ -141,6 +142,7 @@ final class Wiring {
         drain,
         budget,
         counts,
+        new NewerRows(identity.store().kind(), fences),
         fences);
   }
 }

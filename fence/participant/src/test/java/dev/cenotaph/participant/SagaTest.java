@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,5 +189,55 @@ class SagaTest extends Scenario {
     assertThat(node.gate().read(filter -> completedFuture(filter.shows("gone", 1))))
         .satisfies(read -> pass(5))
         .isCompletedWithValue(false);
+  }
+
+  @Test
+  void aRowNewerThanTheTombstoneIsKeptUntilItsDeletionIsOrdered() {
+    rows.addAll(List.of(new Row("ann", 1), new Row("ann", 3)));
+    long erasure = authority.fence("ann");
+    pass(60_000);
+    assertThat(rows).containsExactly(new Row("ann", 3));
+    assertThat(authority.confirmed.contains(erasure)).isFalse();
+    assertThat(authority.reports).last().returns(1L, SweepReport::getNewerRows);
+
+    authority.directives =
+        Directives.newBuilder()
+            .setVersion(1)
+            .setRetries(1)
+            .setDeleteNewerRows(Positions.of(erasure).toMessage())
+            .build();
+    pass(2000);
+    assertThat(rows).isEmpty();
+    assertThat(authority.confirmed.contains(erasure)).isTrue();
+  }
+
+  @Test
+  void restoredDataWithANewerRowServesOthersAndKeepsTheRowForAReopening() {
+    long erasure = authority.fence("ann");
+    pass(1000);
+    rows.addAll(List.of(new Row("ann", 1), new Row("ann", 3)));
+    progress = Positions.NONE;
+    restart();
+    pass(1000);
+    assertThat(node.condition()).isEqualTo(Condition.SERVING);
+    assertThat(authority.receipts)
+        .flatMap(Receipt::getObservationsList)
+        .anyMatch(Observation::hasStuck);
+
+    authority.fence("ann");
+    pass(30_000);
+    assertThat(rows).containsExactly(new Row("ann", 3));
+    assertThat(progress.contains(erasure)).isTrue();
+  }
+
+  @Test
+  void anExternalStoreDeletesEveryGeneration() {
+    store = new StoreSpec("bank", StoreKind.EXTERNAL, 1, null);
+    restart();
+    rows.add(new Row("ann", 3));
+    long erasure = authority.fence("ann");
+    pass(2000);
+    assertThat(rows).isEmpty();
+    assertThat(authority.confirmed.contains(erasure)).isTrue();
   }
 }

@@ -88,6 +88,7 @@ class OpenApiTest {
     assertThat(api.neverSucceeded())
         .containsExactly(
             "POST /v1/accept-loss",
+            "POST /v1/erasures/{id}/delete-newer-rows",
             "POST /v1/erasures/{id}/other-subjects",
             "POST /v1/nodes/{node}/write-off",
             "POST /v1/stores",

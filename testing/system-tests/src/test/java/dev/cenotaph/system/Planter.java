@@ -15,14 +15,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Writes rows of a subject's first generation into a stopped node, behind its gate's back. */
+/** Writes rows into a stopped node, behind its gate's back. By default they are of generation 1. */
 record Planter(TestCluster cluster, String node) {
   /** Far beyond the log's end, because engines that append take only rising offsets. */
   private static final long OFFSET = 1_000_000;
 
   void indexed(String subject, String text) throws IOException {
+    indexed(subject, 1, text);
+  }
+
+  void indexed(String subject, long generation, String text) throws IOException {
     try (JournaledEngine engine = JournaledEngine.open(data(), Engines.of(kind()))) {
-      engine.rows().apply(List.of(Rows.put(OFFSET, subject, 1, "planted", text)));
+      engine.rows().apply(List.of(Rows.put(OFFSET, subject, generation, "planted", text)));
       engine.rows().flush();
     }
   }

@@ -69,9 +69,8 @@ class UnnoticedOldDisksTest extends RecoveryFixture {
     AUTHORITY.forEach(
         node -> soon().until(() -> cluster.send(node, "", "GET", "/readyz", "").status() == 200));
     cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
-    long rows = rowsLeftOfAForgottenReopening();
 
-    KnownBug.expectedToFail("store10-3", () -> assertThat(rows).isOne());
+    assertThat(rowsLeftOfAForgottenReopening()).isOne();
   }
 
   private long rowsLeftOfAForgottenReopening() throws IOException {

@@ -12,6 +12,7 @@ import dev.cenotaph.cli.cluster.StopCommand;
 import dev.cenotaph.cli.cluster.UpCommand;
 import dev.cenotaph.cli.controls.AlertsCommand;
 import dev.cenotaph.cli.controls.CancelCommand;
+import dev.cenotaph.cli.controls.DeleteNewerRowsCommand;
 import dev.cenotaph.cli.controls.ErasuresCommand;
 import dev.cenotaph.cli.controls.HoldCommands;
 import dev.cenotaph.cli.controls.NodeCommands;
@@ -96,6 +97,7 @@ public final class Cenotaph {
           CancelCommand.class,
           RetryCommand.class,
           OtherSubjectCommand.class,
+          DeleteNewerRowsCommand.class,
           AlertsCommand.class,
           NodesCommand.class,
           ShardsCommand.class,

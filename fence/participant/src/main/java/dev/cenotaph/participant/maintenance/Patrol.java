@@ -5,6 +5,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.participant.saga.NewerRows;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.NodeCustody;
@@ -79,7 +80,11 @@ final class Patrol {
     worker = context.newWorker("patrol");
     remover =
         new SuspectRemover(
-            scan, context.fences(), context.tools().engineWorker(), this::cannotRemove);
+            scan,
+            context.fences(),
+            context.tools().newerRows(),
+            context.tools().engineWorker(),
+            this::cannotRemove);
     finds = lapses.trackFinds();
     rowsScanned = context.metrics().counter("cenotaph.patrol.rows");
     passes = context.metrics().counter("cenotaph.patrol.passes");
@@ -157,7 +162,23 @@ final class Patrol {
 
   private void remove(PatrolPass.Builder current, Step step) {
     foundAgain = foundAgain.plus(step.suspects.erasures().intersect(mending));
+    reportNewer(step.suspects.rows());
     remover.remove(step.suspects.rows(), () -> advance(current, step), this::failed);
+  }
+
+  /** They stay, and so does their lapse, until an operator decides what they are. */
+  private void reportNewer(List<RowScan.Row> suspects) {
+    NewerRows newer = context.tools().newerRows();
+    List<RowScan.Row> kept =
+        suspects.stream().filter(row -> newer.keeps(row.subject(), row.generation())).toList();
+    long retryAtMs = loop.epochMillis() + AFTER_FAILURE.toMillis();
+    Suspects.among(kept, context.fences(), lapses.held())
+        .byErasure()
+        .forEach(
+            (position, rows) -> {
+              context.receipts().failed(position, NewerRows.explain(rows), retryAtMs);
+              context.receipts().foundNewer(position, rows);
+            });
   }
 
   /** The lapse stays open, and shows the error as a failing sweep would. */

@@ -6,6 +6,7 @@ import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.gate.Judge;
+import dev.cenotaph.participant.saga.NewerRows;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
 final class SuspectRemover {
   private final RowScan scan;
   private final ReadFilter fences;
+  private final NewerRows newer;
   private final Worker engine;
   private final BiConsumer<List<RowScan.Row>, Exception> refused;
 
@@ -29,10 +31,12 @@ final class SuspectRemover {
   SuspectRemover(
       RowScan scan,
       FenceLog fences,
+      NewerRows newer,
       Worker engine,
       BiConsumer<List<RowScan.Row>, Exception> refused) {
     this.scan = scan;
     this.fences = new Judge(fences);
+    this.newer = newer;
     this.engine = engine;
     this.refused = refused;
   }
@@ -54,6 +58,7 @@ final class SuspectRemover {
             scan.remove(
                 part.stream()
                     .filter(row -> !fences.shows(row.subject(), row.generation()))
+                    .filter(row -> !newer.keeps(row.subject(), row.generation()))
                     .toList()),
         removed -> removeEach(parts, then, faulted),
         error -> {

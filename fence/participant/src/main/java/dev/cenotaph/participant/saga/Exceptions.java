@@ -185,6 +185,7 @@ final class Exceptions {
         Duration backoff = backoff(hasRoom(sweep) ? sweep.failures : MAX_DOUBLINGS);
         sweep.dueAt += backoff.toNanos();
         receipts.failed(sweep.position, sweep.error, loop.epochMillis() + backoff.toMillis());
+        receipts.foundNewer(sweep.position, sweep.newerRows);
         worthLogging = Integer.bitCount(++sweep.failures) == 1 ? sweep : worthLogging;
       }
       (isStuck(sweep) ? stuck : others).add(sweep);
@@ -237,10 +238,19 @@ final class Exceptions {
   }
 
   private boolean isStuck(Sweep sweep) {
+    if (onlyNewerRowsLeft(sweep)) {
+      return quarantine.positions().contains(sweep.position)
+          || receipts.confirmed().contains(sweep.position);
+    }
     return sweep.error != null
         && sweep.failures >= STUCK_AFTER_FAILURES
         && (quarantine.excusable().contains(sweep.position)
             || receipts.confirmed().contains(sweep.position));
+  }
+
+  /** Such an erasure waits for an operator, so the node must serve the others meanwhile. */
+  private static boolean onlyNewerRowsLeft(Sweep sweep) {
+    return sweep.newerRows > 0;
   }
 
   /**
@@ -255,6 +265,8 @@ final class Exceptions {
         Observation.newBuilder().setStuck(positions.toMessage()),
         () -> {
           uncommittedWithdrawals--;
+          quarantine.release(
+              Sweep.positionsOf(stuck.stream().filter(Exceptions::onlyNewerRowsLeft).toList()));
           withdrawn.accept(positions);
           keep(stuck);
         });

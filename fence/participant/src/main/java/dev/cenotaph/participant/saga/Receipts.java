@@ -107,7 +107,13 @@ public final class Receipts {
     report
         .setFailedAttempts(report.getFailedAttempts() + 1)
         .setLastError(shortened(error))
+        .clearNewerRows()
         .setRetryAtMs(retryAtMs);
+  }
+
+  /** Adds to a failure that only these {@link NewerRows} caused it. */
+  public void foundNewer(long position, long rows) {
+    report(position).setNewerRows(rows);
   }
 
   /** Adds positions that the node's durable progress covers. */

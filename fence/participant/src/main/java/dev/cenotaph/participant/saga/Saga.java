@@ -283,6 +283,7 @@ public final class Saga {
       exceptions.hurry();
     }
     inspections.obey(directives);
+    tools.newerRows().obey(directives);
     receipts.flushProgress();
     progress.markEra();
     boolean waits = tools.budget().paused() || tools.counts().awaitsOpening();

@@ -49,6 +49,9 @@ public final class Sweep {
 
   @Nullable String error;
 
+  /** The {@link NewerRows} that the present pass found, if the error is only about them. */
+  long newerRows;
+
   /**
    * The time on the store's clock just before the sweep, or 0 if the store has no {@link
    * Inspector}.
@@ -125,6 +128,11 @@ public final class Sweep {
 
   long newestFence() {
     return fences.position();
+  }
+
+  /** Whether the subject is erased now, by this erasure or a later one. */
+  boolean subjectIsErased() {
+    return Generations.isTombstone(fences.generation(subject));
   }
 
   boolean verifiable() {

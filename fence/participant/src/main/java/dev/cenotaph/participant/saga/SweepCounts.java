@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.v1.StartReply;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -147,7 +148,7 @@ public final class SweepCounts {
   }
 
   /** Counts the rows that the unfinished sweeps have left, once for each. */
-  void countRest(List<Sweep> part, Receipts receipts) {
+  void countRest(List<Sweep> part, Function<List<Sweep>, List<Target>> targets, Receipts receipts) {
     List<Sweep> sweeps =
         part.stream().filter(s -> !s.claimsDone && !s.countAsked && s.counts()).toList();
     if (sweeps.isEmpty()) {
@@ -159,7 +160,7 @@ public final class SweepCounts {
       sweep.counting = true;
     }
     counter.call(
-        () -> SweepPass.checked(rowsToRemove(SweepPass.targets(sweeps)), sweeps),
+        () -> SweepPass.checked(rowsToRemove(targets.apply(sweeps)), sweeps),
         rows -> {
           unreported--;
           for (int i = 0; i < rows.length; i++) {

@@ -13,6 +13,7 @@ import dev.cenotaph.participant.gate.Drain;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -42,6 +43,7 @@ public final class SweepPass {
       Drain drain,
       SweepBudget budget,
       SweepCounts counts,
+      NewerRows newerRows,
       FenceLog fences) {
     /** Commits the engine, with progress that counts only for this fence log. */
     void commit(Positions progress) throws IOException {
@@ -51,6 +53,9 @@ public final class SweepPass {
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
   private record Swept(long[] removed, long nanos, long atMs) {}
+
+  /** Rows that the verifier found after a sweep. */
+  private record Left(Sweep sweep, long rows, boolean onlyNewer) {}
 
   private final Tools tools;
   private final Receipts receipts;
@@ -90,6 +95,7 @@ public final class SweepPass {
       sweep.onOldData = onOldData;
       sweep.claimsDone = false;
       sweep.error = null;
+      sweep.newerRows = 0;
       newest = Math.max(newest, sweep.position);
     }
     parts.addAll(Lists.partition(sweeps, SUBJECTS_PER_SWEEP));
@@ -122,7 +128,7 @@ public final class SweepPass {
           // table to the subject, or feed a copy of the data.
           long atMs = tools.surveyor.requireSound().getNowMs();
           long began = loop.nanos();
-          long[] removed = checked(tools.engine.sweep(targets(part), limit), part);
+          long[] removed = checked(tools.engine.sweep(deletable(part), limit), part);
           return new Swept(removed, loop.nanos() - began, atMs);
         },
         swept -> {
@@ -134,7 +140,7 @@ public final class SweepPass {
           }
           tools.counts.swept(part, removed, receipts);
           if (tools.budget.idle()) {
-            tools.counts.countRest(part, receipts);
+            tools.counts.countRest(part, this::deletable, receipts);
           }
           if (!part.stream().allMatch(Sweep::verifiable)) {
             loop.schedule(tools.budget.restAfterChunk(swept.nanos), this::sweepNext);
@@ -178,13 +184,9 @@ public final class SweepPass {
       return;
     }
     verifyWorker.call(
-        () -> checked(tools.verifier.count(targets(part)), part),
-        rows -> {
-          for (int i = 0; i < rows.length; i++) {
-            if (rows[i] != 0) {
-              part.get(i).error = "The verifier found " + rows[i] + " rows after the sweep";
-            }
-          }
+        () -> rowsLeft(part),
+        found -> {
+          found.forEach(SweepPass::fail);
           verifyNext();
         },
         error -> {
@@ -193,9 +195,38 @@ public final class SweepPass {
         });
   }
 
+  private List<Left> rowsLeft(List<Sweep> part) throws IOException {
+    List<Target> targets = targets(part);
+    long[] rows = checked(tools.verifier.count(targets), part);
+    List<Left> found = new ArrayList<>();
+    for (int i = 0; i < rows.length; i++) {
+      if (rows[i] != 0) {
+        Target swept = tools.newerRows.deletable(targets.get(i));
+        boolean onlyNewer =
+            !swept.equals(targets.get(i)) && tools.verifier.count(List.of(swept))[0] == 0;
+        found.add(new Left(part.get(i), rows[i], onlyNewer));
+      }
+    }
+    return found;
+  }
+
+  private static void fail(Left left) {
+    // After a reopening during the count, they are simply the subject's new rows.
+    if (left.onlyNewer && left.sweep.subjectIsErased()) {
+      left.sweep.newerRows = left.rows;
+      left.sweep.error = NewerRows.explain(left.rows);
+    } else {
+      left.sweep.error = "The verifier found " + left.rows + " rows after the sweep";
+    }
+  }
+
   /** Reads the fences now, on the thread that is about to act on them. */
-  static List<Target> targets(List<Sweep> part) {
+  private static List<Target> targets(List<Sweep> part) {
     return part.stream().map(Sweep::target).toList();
+  }
+
+  private List<Target> deletable(List<Sweep> part) {
+    return targets(part).stream().map(tools.newerRows::deletable).toList();
   }
 
   private void halve(List<Sweep> part, String error) {

@@ -36,6 +36,7 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     routes.explain(RevokedException.class, e -> new Problem(401, e.getMessage()));
     RegisteredStores stores = new RegisteredStores(authority, directory);
     new ErasureRoutes(authority).addTo(routes);
+    new NewerRowsRoute(authority).addTo(routes);
     new SubjectRoutes(authority).addTo(routes);
     Previews previews = new Previews(authority.controls(), stores);
     previews.addTo(routes);

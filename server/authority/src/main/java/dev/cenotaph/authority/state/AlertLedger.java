@@ -51,7 +51,8 @@ final class AlertLedger {
         return;
       }
       if (!raised.contains(position)
-          && records.totals(member.number(), position).getFailedAttempts() >= FAILURES
+          && (report.getNewerRows() > 0
+              || records.totals(member.number(), position).getFailedAttempts() >= FAILURES)
           && !node.confirmed().contains(position)) {
         Alert.Builder alert =
             next(member, atMs).setErasureId(position).setSubject(log.get(position).getSubject());

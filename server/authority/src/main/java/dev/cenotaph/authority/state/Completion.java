@@ -56,6 +56,23 @@ final class Completion {
       return !confirmed && store().hasRetired();
     }
 
+    /** Whether a copy holds the store up with rows that are newer than the tombstone. */
+    boolean hasNewerRows() {
+      return pending() && copies.pending().anyMatch(this::hasNewerRows);
+    }
+
+    /**
+     * Whether a reopening must wait for the store. It need not wait for copies that have only newer
+     * rows left, since it is what makes those live.
+     */
+    boolean delaysReopening() {
+      return pending() && !(hasNewerRows() && copies.pending().allMatch(this::hasNewerRows));
+    }
+
+    private boolean hasNewerRows(Member member) {
+      return copies.records().totals(member.number(), position()).getNewerRows() > 0;
+    }
+
     String name() {
       return store().getStore();
     }

@@ -261,7 +261,8 @@ final class ControlLedger {
       case CREATE_TOKEN -> tokens.create(control.getCreateToken(), intent, revision);
       case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision, seals);
       case SWEEPS ->
-          new SweepOrders(host.orders, events).apply(control.getSweeps(), registry, intent);
+          new SweepOrders(host.orders, events, host.log)
+              .apply(control.getSweeps(), registry, intent);
       case WRITE_OFF -> host.writeOff.apply(control.getWriteOff(), intent);
       case ENROL -> {
         seals = seals.exist() ? seals : new Seals(control.getEnrol().getSealKey());

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.state;
 
 import com.google.common.collect.ImmutableSortedMap;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.KnownDisks;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.KnownDisk;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /** Each store's {@link Directives}, which barrier replies carry to its nodes. */
@@ -71,6 +73,28 @@ final class DirectiveLedger {
 
   void recheckAnswered(String store, long number) {
     change(store, directives -> drop(directives, order -> order.getNumber() == number));
+  }
+
+  /**
+   * Drops the orders to delete newer rows that are done. One that stayed would also take the rows
+   * of a later reopening that the authority forgets.
+   */
+  void endDeletions(String store, LongPredicate done) {
+    Directives now = byStore.get(store);
+    if (now != null && now.hasDeleteNewerRows()) {
+      Positions left =
+          Positions.of(
+              Positions.from(now.getDeleteNewerRows()).stream().filter(done.negate()).toArray());
+      change(
+          store,
+          directives -> {
+            if (left.isEmpty()) {
+              directives.clearDeleteNewerRows();
+            } else {
+              directives.setDeleteNewerRows(left.toMessage());
+            }
+          });
+    }
   }
 
   private void put(String store, Directives.Builder directives) {

@@ -198,7 +198,7 @@ public final class FenceState {
       List<Duty> duties = completion.duties(now.getErasureId(), subject);
       List<String> pending =
           (awaitsLateStores ? duties : completion.withoutLateStores(duties))
-              .stream().filter(Duty::pending).map(Duty::name).toList();
+              .stream().filter(Duty::delaysReopening).map(Duty::name).toList();
       if (!pending.isEmpty()) {
         return conflict("The erasure is not complete; it waits for " + String.join(", ", pending));
       }
@@ -265,8 +265,15 @@ public final class FenceState {
       Member member = Objects.requireNonNull(registry.member(CopyId.of(receipt.getFrom())));
       List<Member> shard = registry.copiesOf(member.store()).counted(member.shard());
       nodes.confirm(member, shard, receipt, atMs, revision);
+      orders.endDeletions(member.store().getStore(), position -> isConfirmed(member, position));
     }
     return standing;
+  }
+
+  private boolean isConfirmed(Member of, long position) {
+    return new Completion(registry, nodes.states(), records)
+        .duties(position, log.get(position).getSubject()).stream()
+            .noneMatch(duty -> duty.pending() && duty.name().equals(of.store().getStore()));
   }
 
   private ShardChangeReply.Builder changeShard(ShardChangeRequest request) {

@@ -133,6 +133,7 @@ final class ProgressTable {
         .setRowsHeld(held)
         .setHeldExact(totals.getHeldExact() || (exact && report.hasRowsLeft()))
         .setFailedAttempts(totals.getFailedAttempts() + report.getFailedAttempts())
+        .setNewerRows(report.getNewerRows())
         .setRetryAtMs(report.getRetryAtMs());
     if (!report.getLastError().isEmpty()) {
       totals.setLastError(report.getLastError());

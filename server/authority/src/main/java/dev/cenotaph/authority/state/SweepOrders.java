@@ -5,22 +5,27 @@ import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Directives;
 
-/** Pauses, limits and hurries a store's sweeps. None of this confirms anything. */
-record SweepOrders(DirectiveLedger orders, Events events) {
+/** Pauses, limits, hurries and widens a store's sweeps. None of this confirms anything. */
+record SweepOrders(DirectiveLedger orders, Events events, FenceLog log) {
   Outcome.Builder apply(SweepControl control, Registry registry, Intent intent) {
     String store = control.getStore();
     Registration known = registry.store(store);
     if (known == null || known.hasRetired()) {
       return FenceState.conflict("No store in service is named " + store);
     }
+    if (control.getDeleteNewerRows() > log.position()) {
+      return FenceState.conflict("No erasure has this id");
+    }
     orders.change(
         store, directives -> events.add(edit(control, directives, intent).setStore(store)));
     return Outcome.newBuilder();
   }
 
-  private static Event.Builder edit(SweepControl control, Directives.Builder next, Intent intent) {
+  private Event.Builder edit(SweepControl control, Directives.Builder next, Intent intent) {
     return switch (control.getKindCase()) {
       case PAUSED -> {
         if (control.getPaused() != next.getPaused()) {
@@ -41,6 +46,15 @@ record SweepOrders(DirectiveLedger orders, Events events) {
       case RETRY -> {
         next.setRetries(next.getRetries() + 1);
         yield Events.of("retry_requested", intent);
+      }
+      case DELETE_NEWER_ROWS -> {
+        long position = control.getDeleteNewerRows();
+        Positions ordered = Positions.from(next.getDeleteNewerRows()).plus(Positions.of(position));
+        next.setDeleteNewerRows(ordered.toMessage()).setRetries(next.getRetries() + 1);
+        yield Events.of("newer_rows_deletion_ordered", intent)
+            .setSubject(log.get(position).getSubject())
+            .putDetails("erasure_id", Long.toString(position))
+            .putDetails("reason", control.getReason());
       }
       case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
     };

@@ -185,6 +185,14 @@ public final class View {
     return completion.isComplete(position, subject);
   }
 
+  /** The stores that keep an erasure partial with rows that are newer than its tombstone. */
+  public List<String> storesWithNewerRows(long position, String subject) {
+    return completion.duties(position, subject).stream()
+        .filter(Completion.Duty::hasNewerRows)
+        .map(Completion.Duty::name)
+        .toList();
+  }
+
   public boolean recoveredSince(Incarnation from) {
     return epoch.follows(from);
   }
