@@ -14,7 +14,7 @@ The second fix of clients-9 knew rows by their offsets. It could not tell whethe
 
 ## Fix
 
-The cursor holds 42 bits of a hash of each given row's subject and key.
+The cursor holds 66 bits of a hash of each given row's subject and key.
 
 ## Test
 
@@ -22,9 +22,9 @@ The cursor holds 42 bits of a hash of each given row's subject and key.
 
 ## Cost
 
-Seven characters for each row given, so up to 7,000. That caused [brk16-2](brk16-2-cursor-outgrows-the-url.md).
-Two of 1,000 matches share a hash in about one such search in nine million, by calculation, and the one on the later page is then left out.
+Eleven characters for each row given, so up to 11,000. The cursor's length caused [brk16-2](brk16-2-cursor-outgrows-the-url.md).
+Two of 1,000 matches share a hash in about one such search in 10^14, by calculation, and the one on the later page is then left out.
 
 ## What failed
 
-The earlier fix wrote this loss into the manual as a limit. Longer hashes would not fit in a URL, and a list kept on the node would not outlive a takeover.
+The earlier fix wrote this loss into the manual as a limit. A list kept on the node would not outlive a takeover. The first hashes had 42 bits, to fit in 8 KiB, and so lost a row in one large search of nine million. `aCursorTellsApartRowsWhoseHashesBeginAlike` has two keys that collided.

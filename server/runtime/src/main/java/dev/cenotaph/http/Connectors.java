@@ -35,7 +35,7 @@ final class Connectors {
   static ServerConnector create(
       NodeConfig config, Server server, HttpConfiguration http, AcceptedSockets sockets) {
     http.setUriCompliance(IDS_AS_TEXT);
-    // A search's longest query and cursor take about 10 KiB together.
+    // A search's longest query and cursor take about 14 KiB together.
     http.setRequestHeaderSize(16 << 10);
     // The cache would otherwise hand back an earlier token that differs only in letter case.
     http.setHeaderCacheCaseSensitive(true);

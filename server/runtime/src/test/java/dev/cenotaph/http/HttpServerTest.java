@@ -317,7 +317,7 @@ class HttpServerTest {
 
   @Test
   void aUrlHasRoomForASearchsLongestQueryAndCursor() throws IOException {
-    String query = "?q=" + "%E5%A5%91".repeat(256) + "&cursor=" + "x".repeat(7_000);
+    String query = "?q=" + "%E5%A5%91".repeat(256) + "&cursor=" + "x".repeat(11_000);
     assertThat(exchange("GET /me" + query + " HTTP/1.1", "op")).startsWith("HTTP/1.1 200");
   }
 

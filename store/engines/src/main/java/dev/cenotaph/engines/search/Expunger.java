@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.lucene.index.FilterMergePolicy;
 import org.apache.lucene.index.IndexFileNames;
@@ -38,6 +39,7 @@ final class Expunger extends FilterMergePolicy {
       List<SegmentCommitInfo> dirty =
           saved.asList().stream().filter(s -> isOld(s) && s.hasDeletions()).toList();
       if (dirty.isEmpty() && !hasOldFilesBesides(saved, writer)) {
+        requireDeleted(writer.getDirectory());
         return;
       }
       long largest = 0;
@@ -91,6 +93,17 @@ final class Expunger extends FilterMergePolicy {
         .filter(IndexFileNames.CODEC_FILE_PATTERN.asMatchPredicate())
         .map(IndexFileNames::parseSegmentName)
         .anyMatch(name -> isOld(name) && !live.contains(name));
+  }
+
+  /**
+   * Lucene takes a failed delete for done, and leaves that file out of its listings. Asking for
+   * such files also makes it try again.
+   */
+  private static void requireDeleted(Directory files) throws IOException {
+    Set<String> left = files.getPendingDeletions();
+    if (!left.isEmpty()) {
+      throw new IOException("Cannot delete these files of the text index: " + new TreeSet<>(left));
+    }
   }
 
   private boolean isOld(SegmentCommitInfo segment) {

@@ -12,10 +12,11 @@ import java.util.List;
 
 /**
  * The rows that a search has given. A write can change any row's rank, and its own row's offset, so
- * each is known by a hash of its subject and key, short enough for a thousand to fit in a URL.
+ * each is known by a hash of its subject and key, short enough for a thousand to fit in a URL. With
+ * 66 bits, two of a thousand share one in about one search of 10^14.
  */
 record SearchCursor(ImmutableSet<String> given) {
-  private static final int HASH_CHARS = 7;
+  private static final int HASH_CHARS = 11;
 
   static SearchCursor parse(String text) {
     String hashes = text.substring(text.indexOf('.') + 1);

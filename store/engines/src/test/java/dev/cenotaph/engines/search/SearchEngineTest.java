@@ -4,21 +4,27 @@ import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.base.Splitter;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
+import dev.cenotaph.engines.Rows;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.TextSearch;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -216,6 +222,36 @@ class SearchEngineTest extends RowEngineContract {
             .isThrownBy(() -> engine.search("contract", bad, 10, SHOW_ALL))
             .withMessageContaining("not one that a search gave");
       }
+    }
+  }
+
+  /** The hashes of these two keys begin with the same 42 bits. */
+  @Test
+  void aCursorTellsApartRowsWhoseHashesBeginAlike() {
+    var given = new StoredRow(1, "ann", 1, "k891574", put(1, "ann", 1, "", "").value(), 0);
+    SearchCursor cursor = SearchCursor.parse("").after(List.of(given));
+
+    assertThat(cursor.awaits(new Documents.Source("ann", "k980324", 1, 2))).isTrue();
+  }
+
+  @Test
+  void aPurgeFailsWhileAnOldFileCannotBeDeleted() throws IOException {
+    try (SearchEngine engine = new SearchEngine(root)) {
+      engine.apply(List.of(put(1, "ann", 1, "k", "zqmarker")));
+      engine.flush();
+      // Not even root can delete a folder that is not empty.
+      Path segment = root.resolve("text/_0.cfs");
+      Path aside = Files.move(segment, root.resolve("aside"));
+      Path blocker = Files.move(aside, Files.createDirectory(segment).resolve("bytes"));
+      engine.sweep(everyRowOf("ann"), 10);
+      engine.flush();
+      Purge purge = new Purge(1, Rows.tombstones(Map.of("ann", 2L)), Throttle.NONE);
+
+      assertThatIOException().isThrownBy(() -> engine.purge(purge)).withMessageContaining("_0.cfs");
+
+      Files.delete(blocker);
+      engine.purge(purge);
+      assertThat(segment).doesNotExist();
     }
   }
 
