@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -280,12 +281,7 @@ public final class StoreClient {
               if (reply.getUnknownJobIdsCount() > 0) {
                 throw Status.NOT_FOUND
                     .withDescription(
-                        "Shard %d of %s never handed out %d of these jobs, such as %d"
-                            .formatted(
-                                shard,
-                                name,
-                                reply.getUnknownJobIdsCount(),
-                                reply.getUnknownJobIds(0)))
+                        String.format(Locale.ROOT, "Shard %d of %s never handed out %d of these jobs, such as %d", shard, name, reply.getUnknownJobIdsCount(), reply.getUnknownJobIds(0)))
                     .asRuntimeException();
               }
             });

@@ -11,6 +11,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,10 +130,10 @@ public final class ExportCheck {
     Point claimed = Point.of(checkpoint);
     require(
         claimed.checkpoint == previous.checkpoint + 1,
-        "checkpoint %d follows checkpoint %d".formatted(claimed.checkpoint, previous.checkpoint));
+        String.format(Locale.ROOT, "checkpoint %d follows checkpoint %d", claimed.checkpoint, previous.checkpoint));
     require(
         claimed.hash.equals(link.hash()),
-        "an entry from line %d on was changed, moved, added or removed".formatted(firstLine));
+        String.format(Locale.ROOT, "an entry from line %d on was changed, moved, added or removed", firstLine));
     return checkpoint;
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for subject ids and row keys. */
@@ -20,8 +21,7 @@ public final class Ids {
     for (int i = 0; i < id.length(); i++) {
       char c = id.charAt(i);
       if (c <= ' ' || c > '~') {
-        return "must be printable ASCII with no space, but character %d is U+%04X"
-            .formatted(i + 1, id.codePointAt(i));
+        return String.format(Locale.ROOT, "must be printable ASCII with no space, but character %d is U+%04X", i + 1, id.codePointAt(i));
       }
     }
     return null;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class KeyPattern {
     prefix = parts.group(1);
     separator = parts.group(2);
     stop = separator.substring(0, 1);
-    encodedStop = "%%%02X".formatted((int) stop.charAt(0));
+    encodedStop = String.format(Locale.ROOT, "%%%02X", (int) stop.charAt(0));
     checkArgument(
         !prefix.startsWith(Script.OWN_PREFIX) && !Script.OWN_PREFIX.startsWith(prefix),
         "pattern must not match keys that begin with %s",

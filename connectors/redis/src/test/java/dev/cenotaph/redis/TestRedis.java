@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -118,7 +119,7 @@ public final class TestRedis implements AutoCloseable {
     // Uncompressed, so that a test can search the files.
     Files.writeString(
         settings,
-        """
+        String.format(Locale.ROOT, """
         bind %s
         port %d
         save ""
@@ -127,8 +128,7 @@ public final class TestRedis implements AutoCloseable {
         appendfsync always
         enable-debug-command local
         repl-diskless-sync-delay 0
-        """
-            .formatted(HOST, port, withLog ? "yes" : "no"));
+        """, HOST, port, withLog ? "yes" : "no"));
     Process started =
         new ProcessBuilder(program().orElseThrow().toString(), settings.toString())
             .directory(data().toFile())

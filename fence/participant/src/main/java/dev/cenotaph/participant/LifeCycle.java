@@ -23,6 +23,7 @@ import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -208,9 +209,8 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   private void misconfigured(StartReply reply) {
     misconfiguration =
-        ("Its configuration gives %s %d shards, but the authority's registry has %d."
-                + " Correct the node's configuration and restart it")
-            .formatted(identity.store().name(), identity.store().shards(), reply.getShards());
+        String.format(Locale.ROOT, ("Its configuration gives %s %d shards, but the authority's registry has %d."
+                + " Correct the node's configuration and restart it"), identity.store().name(), identity.store().shards(), reply.getShards());
     LOG.error("{} is refused. {}", identity.node(), misconfiguration);
     stand(Standing.MISCONFIGURED);
   }

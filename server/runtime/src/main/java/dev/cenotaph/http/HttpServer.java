@@ -9,6 +9,7 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.util.JavalinException;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,11 +73,7 @@ public final class HttpServer implements AutoCloseable {
       return new HttpServer(javalin.start(), admission);
     } catch (JavalinException e) {
       throw new IOException(
-          "Cannot listen on %s:%d: %s"
-              .formatted(
-                  node.config().bind(),
-                  Connectors.port(node.config()),
-                  Throwables.getRootCause(e).getMessage()),
+          String.format(Locale.ROOT, "Cannot listen on %s:%d: %s", node.config().bind(), Connectors.port(node.config()), Throwables.getRootCause(e).getMessage()),
           e);
     }
   }

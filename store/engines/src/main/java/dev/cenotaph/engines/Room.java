@@ -1,6 +1,7 @@
 package dev.cenotaph.engines;
 
 import java.io.IOException;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -59,6 +60,6 @@ public final class Room {
   }
 
   public static IOException lacking(long needed, String purpose) {
-    return new IOException("No space left to %s (%d MiB)".formatted(purpose, needed >> 20));
+    return new IOException(String.format(Locale.ROOT, "No space left to %s (%d MiB)", purpose, needed >> 20));
   }
 }

@@ -1,6 +1,7 @@
 package dev.cenotaph.store;
 
 import dev.cenotaph.protocol.config.NodeSpec;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A call that only another node can answer. An answer from this one might be a wrong one. */
@@ -30,10 +31,7 @@ public final class MisdirectedException extends RuntimeException {
   }
 
   public static String describe(int shard, @Nullable NodeSpec primary) {
-    return "This node is not the primary of shard %d. %s"
-        .formatted(
-            shard,
-            primary == null
+    return String.format(Locale.ROOT, "This node is not the primary of shard %d. %s", shard, primary == null
                 ? "It knows of none just now"
                 : "That is %s, with gRPC at %s".formatted(primary.name(), primary.rpc()));
   }

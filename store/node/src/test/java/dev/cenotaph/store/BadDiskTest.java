@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,7 +55,7 @@ class BadDiskTest {
     primary.put("ann", 5, 10);
     for (int number = 2; number < 100; number++) {
       Files.createDirectories(
-          primary.layout().backups().resolve("%010d/in-the-way".formatted(number)));
+          primary.layout().backups().resolve(String.format(Locale.ROOT, "%010d/in-the-way", number)));
     }
     assertThatThrownBy(() -> primary.store().backup().get()).hasMessageContaining("0000000002");
 

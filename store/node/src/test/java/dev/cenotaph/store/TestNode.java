@@ -49,6 +49,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -400,7 +401,7 @@ final class TestNode implements AutoCloseable {
   }
 
   static List<String> keys(int from, int to) {
-    return IntStream.range(from, to).mapToObj(i -> "%05d".formatted(i)).toList();
+    return IntStream.range(from, to).mapToObj(i -> String.format(Locale.ROOT, "%05d", i)).toList();
   }
 
   static Value text(String value) {

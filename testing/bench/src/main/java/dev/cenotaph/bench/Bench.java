@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -117,8 +118,7 @@ public final class Bench {
     Findings findings = Checker.check(history);
     findings.examples().forEach(progress::say);
     progress.say(
-        "%,d events, %s"
-            .formatted(findings.events(), findings.clean() ? "no violation" : "VIOLATIONS"));
+        String.format(Locale.ROOT, "%,d events, %s", findings.events(), findings.clean() ? "no violation" : "VIOLATIONS"));
     return findings;
   }
 

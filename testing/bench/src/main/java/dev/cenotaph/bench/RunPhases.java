@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -102,8 +103,7 @@ final class RunPhases {
     }
     if (environment.fresh()) {
       progress.phase(
-          "starting %d nodes in %s"
-              .formatted(machine.cluster().nodes().size(), environment.folder()));
+          String.format(Locale.ROOT, "starting %d nodes in %s", machine.cluster().nodes().size(), environment.folder()));
       machine.cluster().up();
       processes = new ProcessMeter(machine.cluster().nodes());
       run.tasks.start(processes::keepSampling);
@@ -117,12 +117,12 @@ final class RunPhases {
     int erased = run.workload.subjects().alreadyErased();
     long startUs = run.clock.nowUs();
     progress.phase(
-        "erasing %,d subjects".formatted(erased), () -> "%,d complete".formatted(preloader.done()));
+        String.format(Locale.ROOT, "erasing %,d subjects", erased), () -> String.format(Locale.ROOT, "%,d complete", preloader.done()));
     preloader.erase();
     long erasedUs = run.clock.nowUs();
     progress.phase(
-        "writing %,d rows".formatted(run.setUpRows),
-        () -> "%,d written".formatted(preloader.done()));
+        String.format(Locale.ROOT, "writing %,d rows", run.setUpRows),
+        () -> String.format(Locale.ROOT, "%,d written", preloader.done()));
     preloader.write();
     report.put("set_up_erasures_per_s", erased * US_PER_S / Math.max(1, erasedUs - startUs));
     report.put(
@@ -198,7 +198,7 @@ final class RunPhases {
 
   private void inspect() throws IOException, InterruptedException {
     FinalScan scan = new FinalScan(run, clients, !environment.fresh());
-    progress.phase("scanning every store", () -> "%,d rows".formatted(scan.rows()));
+    progress.phase("scanning every store", () -> String.format(Locale.ROOT, "%,d rows", scan.rows()));
     scan.scan();
     progress.phase("looking up the erased subjects");
     new FinalLookups(run, clients, probes, operator).lookUp();
@@ -233,15 +233,7 @@ final class RunPhases {
     long perS = (accepted - lastAccepted) * US_PER_S / Math.max(1, nowUs - lastStatusUs);
     lastAccepted = accepted;
     lastStatusUs = nowUs;
-    return "at %d s: %,d writes/s, %,d retries, %,d refusals; erasures: %,d complete, %,d pending%s"
-        .formatted(
-            (nowUs - run.clock.atUs(0)) / US_PER_S,
-            perS,
-            run.meters.retries.sum(),
-            run.meters.refused.sum(),
-            erasures.completed(),
-            erasures.pending(),
-            replicas.stream().flatMap(replica -> replica.delay().stream()).collect(joining()));
+    return String.format(Locale.ROOT, "at %d s: %,d writes/s, %,d retries, %,d refusals; erasures: %,d complete, %,d pending%s", (nowUs - run.clock.atUs(0)) / US_PER_S, perS, run.meters.retries.sum(), run.meters.refused.sum(), erasures.completed(), erasures.pending(), replicas.stream().flatMap(replica -> replica.delay().stream()).collect(joining()));
   }
 
   private static Duration ownCpu() {

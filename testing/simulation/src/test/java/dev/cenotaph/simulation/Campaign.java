@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.simulation.world.Violation;
 import dev.cenotaph.simulation.world.World;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -17,12 +18,7 @@ final class Campaign {
   record Failure(boolean copies, long seed, Throwable cause) {
     @Override
     public String toString() {
-      return "Seed %d broke %s%nReplay it with: testing/simulation/run %s--trace %d"
-          .formatted(
-              seed,
-              cause instanceof Violation ? cause.getMessage() : cause,
-              copies ? "--copies " : "",
-              seed);
+      return String.format(Locale.ROOT, "Seed %d broke %s%nReplay it with: testing/simulation/run %s--trace %d", seed, cause instanceof Violation ? cause.getMessage() : cause, copies ? "--copies " : "", seed);
     }
   }
 
@@ -75,10 +71,9 @@ final class Campaign {
   synchronized String report() {
     StringBuilder text = new StringBuilder("%14s %8s%n".formatted("times", "seeds"));
     times.forEach(
-        (kind, count) -> text.append("%,14d %,8d  %s%n".formatted(count, seedsWith(kind), kind)));
+        (kind, count) -> text.append(String.format(Locale.ROOT, "%,14d %,8d  %s%n", count, seedsWith(kind), kind)));
     return text
-        + "%,d seeds passed: %,d events in %,d simulated seconds"
-            .formatted(seeds, events, simulatedSeconds);
+        + String.format(Locale.ROOT, "%,d seeds passed: %,d events in %,d simulated seconds", seeds, events, simulatedSeconds);
   }
 
   private void runSeed(long seed, Consumer<String> tracer) {

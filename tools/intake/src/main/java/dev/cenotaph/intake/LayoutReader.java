@@ -9,6 +9,7 @@ import dev.cenotaph.intake.Rows.Row;
 import dev.cenotaph.protocol.Ids;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -121,7 +122,7 @@ final class LayoutReader {
     String first =
         names.stream().limit(NAMES_QUOTED).map(Findings::quote).collect(Collectors.joining(", "));
     return names.size() > NAMES_QUOTED
-        ? "%s and %d more".formatted(first, names.size() - NAMES_QUOTED)
+        ? String.format(Locale.ROOT, "%s and %d more", first, names.size() - NAMES_QUOTED)
         : first;
   }
 
@@ -141,8 +142,7 @@ final class LayoutReader {
     } else {
       found.flaw(
           row.line(),
-          "%s is above the header on line %d, but could be an id; move it below or delete it"
-              .formatted(quote(id), header.line()));
+          String.format(Locale.ROOT, "%s is above the header on line %d, but could be an id; move it below or delete it", quote(id), header.line()));
     }
   }
 
@@ -195,7 +195,7 @@ final class LayoutReader {
       }
     }
     if (rows.broken()) {
-      found.flaw(rows.line(), UNPAIRED + " within %,d characters".formatted(Rows.MAX_CHARS));
+      found.flaw(rows.line(), UNPAIRED + String.format(Locale.ROOT, " within %,d characters", Rows.MAX_CHARS));
     }
   }
 
@@ -211,8 +211,7 @@ final class LayoutReader {
         continue;
       }
       String where =
-          "%s is inside the quotes that span lines %d to %d"
-              .formatted(quote(id), row.line(), row.lastLine());
+          String.format(Locale.ROOT, "%s is inside the quotes that span lines %d to %d", quote(id), row.line(), row.lastLine());
       if (fullWidth && SuspectIds.alike(id, own)) {
         found.flaw(
             n, where + ", but looks like a row's id; remove those quotes, or their line breaks");
@@ -243,17 +242,15 @@ final class LayoutReader {
       // Even an empty extra cell: it may be the last column, pushed out by a stray delimiter.
       found.flaw(
           n,
-          ("%d cells under a header of %d; put text that holds the delimiter in double quotes,"
-                  + " or give the header as many cells")
-              .formatted(cells.size(), width));
+          String.format(Locale.ROOT, ("%d cells under a header of %d; put text that holds the delimiter in double quotes,"
+                  + " or give the header as many cells"), cells.size(), width));
     } else if (id.isEmpty()) {
       found.flaw(n, "the subject cell is empty; enter the id or delete the line");
     } else if (cells.size() < width && SuspectIds.isIdLike(cell(cells, table.idColumn() - 1))) {
       // Programs leave out empty cells at the end, but here the missing one may be to the left.
       found.flaw(
           n,
-          "%d cells under a header of %d, so the id may have moved; add the missing cells"
-              .formatted(cells.size(), width));
+          String.format(Locale.ROOT, "%d cells under a header of %d, so the id may have moved; add the missing cells", cells.size(), width));
     } else if (!label.equals(id) && SuspectIds.labelsTotal(label, id)) {
       found.doubtful(n, id, "may be a total, since its row starts with " + quote(label));
     } else if (table.markColumn() >= 0) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -179,13 +180,7 @@ final class HostChooser {
         Integer other = host == null ? null : seen.put(host, node);
         if (host != null && other != null) {
           return new IllegalArgumentException(
-              "%s and %s both hold a copy of shard %d of %s, so they cannot both be on %s"
-                  .formatted(
-                      store.nodeName(other),
-                      store.nodeName(node),
-                      shard,
-                      store.name(),
-                      host.address()));
+              String.format(Locale.ROOT, "%s and %s both hold a copy of shard %d of %s, so they cannot both be on %s", store.nodeName(other), store.nodeName(node), shard, store.name(), host.address()));
         }
       }
     }
@@ -198,13 +193,8 @@ final class HostChooser {
       return unplaced(PlannedNode.of(store, node));
     }
     return new IllegalArgumentException(
-        ("the %d nodes of %s do not fit on the %d hosts that have no list of nodes without two copies"
-                + " of a shard on one host; add a host%s")
-            .formatted(
-                store.nodeCount(),
-                store.name(),
-                open.size(),
-                file.saysNodesOf(store.name()) ? ", or leave it out of \"nodes\"" : ""));
+        String.format(Locale.ROOT, ("the %d nodes of %s do not fit on the %d hosts that have no list of nodes without two copies"
+                + " of a shard on one host; add a host%s"), store.nodeCount(), store.name(), open.size(), file.saysNodesOf(store.name()) ? ", or leave it out of \"nodes\"" : ""));
   }
 
   private void placeStandby(PlannedNode node) {

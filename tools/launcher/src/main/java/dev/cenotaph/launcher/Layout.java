@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -54,8 +55,7 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
     OptionalInt taken = Ports.firstTaken(plan.basePort(), count);
     if (taken.isPresent()) {
       throw new IOException(
-          "Port %d is in use or not allowed, and the cluster needs %d to %d; choose another base port"
-              .formatted(taken.getAsInt(), plan.basePort(), plan.basePort() + count - 1));
+          String.format(Locale.ROOT, "Port %d is in use or not allowed, and the cluster needs %d to %d; choose another base port", taken.getAsInt(), plan.basePort(), plan.basePort() + count - 1));
     }
     DurableFiles.createFolder(dir);
     LayoutWriter.of(dir.toRealPath(), plan).write();

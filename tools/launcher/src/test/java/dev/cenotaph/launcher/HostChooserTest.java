@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,7 @@ class HostChooserTest {
           ClusterMap map = init(ledger(shards) + hosts(hosts, zones), NEW);
           for (int shard = 0; shard < shards; shard++) {
             List<NodeSpec> copies = map.copiesOf("ledger", shard);
-            String what = "%d hosts, %d zones, %d shards".formatted(hosts, zones, shards);
+            String what = String.format(Locale.ROOT, "%d hosts, %d zones, %d shards", hosts, zones, shards);
             assertThat(copies).as(what).map(this::host).hasSize(3).doesNotHaveDuplicates();
             assertThat(copies.stream().map(this::zone).distinct())
                 .as(what)
@@ -206,8 +207,7 @@ class HostChooserTest {
         .mapToObj(
             host -> {
               String zone = "z" + host % Math.max(zones, 1);
-              return "{`address`: `h%d.%s.example`%s}"
-                  .formatted(host, zone, zones == 0 ? "" : ", `zone`: `" + zone + "`");
+              return String.format(Locale.ROOT, "{`address`: `h%d.%s.example`%s}", host, zone, zones == 0 ? "" : ", `zone`: `" + zone + "`");
             })
         .collect(joining(", ", "`hosts`: [", "]"));
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -296,7 +297,7 @@ final class HoldMerge {
   private void keep(Found<Hold> found, boolean isNew, Salvage.Builder salvage) {
     Hold hold = found.record;
     String which =
-        "%s's hold %d on %s".formatted(found.in.name(), hold.getNumber(), hold.getSubject());
+        String.format(Locale.ROOT, "%s's hold %d on %s", found.in.name(), hold.getNumber(), hold.getSubject());
     Optional<String> endedIn = endedIn(found);
     if (overtaken(hold.getSubject(), found.generation).isPresent()) {
       notes.add(which + " has ended, because another source has the subject's erasure.");

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
@@ -49,9 +50,7 @@ final class Merge {
       long shared = copy.sharedWith(longest);
       if (shared < copy.length()) {
         problems.add(
-            "the fence logs of %s (%d entries) and %s (%d) disagree from entry %d"
-                .formatted(
-                    copy.name(), copy.length(), longest.name(), longest.length(), shared + 1));
+            String.format(Locale.ROOT, "the fence logs of %s (%d entries) and %s (%d) disagree from entry %d", copy.name(), copy.length(), longest.name(), longest.length(), shared + 1));
       }
     }
     if (!problems.isEmpty()) {
@@ -159,8 +158,7 @@ final class Merge {
     Lists.partition(fences, Chain.PAGE).forEach(page -> append(image, page));
     if (!fences.isEmpty()) {
       notes.add(
-          "Only %s's store had %d of the fences. Their ids may have changed."
-              .formatted(store.name(), fences.size()));
+          String.format(Locale.ROOT, "Only %s's store had %d of the fences. Their ids may have changed.", store.name(), fences.size()));
     }
     return deferred;
   }
@@ -184,8 +182,7 @@ final class Merge {
       }
       if (fences > MOST_FROM_A_MIRROR) {
         throw new RecoveryRefusedException(
-            "%s's store has over %d fences that no other source has; use a newer backup, or give them up with --overrule %1$s"
-                .formatted(store.name(), MOST_FROM_A_MIRROR));
+            String.format(Locale.ROOT, "%s's store has over %d fences that no other source has; use a newer backup, or give them up with --overrule %1$s", store.name(), MOST_FROM_A_MIRROR));
       }
       cursor = page.getNext();
     } while (!cursor.isEmpty());

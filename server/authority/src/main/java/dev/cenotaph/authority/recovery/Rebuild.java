@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -238,10 +239,7 @@ final class Rebuild {
         .forEach(
             last ->
                 notes.add(
-                    "The chain of checkpoints that reached number %d, with the hash %s, ends there. No later export extends it."
-                        .formatted(
-                            last.getNumber(),
-                            HexFormat.of().formatHex(last.getHash().toByteArray()))));
+                    String.format(Locale.ROOT, "The chain of checkpoints that reached number %d, with the hash %s, ends there. No later export extends it.", last.getNumber(), HexFormat.of().formatHex(last.getHash().toByteArray()))));
     for (Image other : histories.images()) {
       if (!other.equals(audit)) {
         audit.takeAuditTrail(other, followed(other));

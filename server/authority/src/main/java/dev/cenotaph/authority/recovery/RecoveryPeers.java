@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -123,8 +124,7 @@ final class RecoveryPeers implements Closeable {
     int majority = config.cluster().authority().size() / 2 + 1;
     if (survey.members.size() + 1 < majority) {
       problems.add(
-          "the authority needs %d nodes; start empty ones under the names of those that are gone"
-              .formatted(majority));
+          String.format(Locale.ROOT, "the authority needs %d nodes; start empty ones under the names of those that are gone", majority));
     }
     RecoveryRefusedException.throwIfAny(problems);
     // An agent that did not answer may be the one in charge.

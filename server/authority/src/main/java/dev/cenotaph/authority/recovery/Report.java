@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.cenotaph.authority.audit.Action;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,14 +34,7 @@ public record Report(
           + " A new key signs from now on: keep your old key file.";
 
   public String summary() {
-    return "Fences kept from %s and the other sources: %d. Recovered with no requester: %d.%n%s%n%s%s"
-        .formatted(
-            stateFrom,
-            fencesKept,
-            fencesRecovered,
-            GAP,
-            CONTROLS,
-            notes.stream().map("%n  %s"::formatted).collect(joining()));
+    return String.format(Locale.ROOT, "Fences kept from %s and the other sources: %d. Recovered with no requester: %d.%n%s%n%s%s", stateFrom, fencesKept, fencesRecovered, GAP, CONTROLS, notes.stream().map("%n  %s"::formatted).collect(joining()));
   }
 
   Action toAction(String by, AuthorityRecovery.Order order) {

@@ -30,6 +30,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -71,8 +72,7 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
           && result.getErasureId() == 0
           && result.getHeldRequest() == 0) {
         throw new ConflictException(
-            "%s was reopened after an earlier erasure, and is NOT erased. If they have asked again, expect generation %d. Subjects that were never reopened are erased or held"
-                .formatted(asked.get(i).getSubject(), result.getGeneration()));
+            String.format(Locale.ROOT, "%s was reopened after an earlier erasure, and is NOT erased. If they have asked again, expect generation %d. Subjects that were never reopened are erased or held", asked.get(i).getSubject(), result.getGeneration()));
       }
     }
     return EraseReply.newBuilder().addAllResults(results).build();

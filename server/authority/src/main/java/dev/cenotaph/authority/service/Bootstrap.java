@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -72,8 +73,7 @@ final class Bootstrap {
         // A node with another shard map would skip some of its own subjects as belonging to other
         // shards, and still confirm them.
         obstacle =
-            "Store %s is configured with %d shards but registered with %d, which is fixed"
-                .formatted(store.name(), store.shards(), known);
+            String.format(Locale.ROOT, "Store %s is configured with %d shards but registered with %d, which is fixed", store.name(), store.shards(), known);
         LOG.error("{}. Put the configuration back and restart.", obstacle);
         return;
       }

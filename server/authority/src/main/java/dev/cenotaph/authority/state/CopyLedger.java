@@ -17,6 +17,7 @@ import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -73,8 +74,7 @@ record CopyLedger(
         .findFirst()
         .map(
             last ->
-                "%s holds the last copy of shard %d that is in sync. Wait until another is, or start the node on a new disk"
-                    .formatted(last.name(), last.shard()));
+                String.format(Locale.ROOT, "%s holds the last copy of shard %d that is in sync. Wait until another is, or start the node on a new disk", last.name(), last.shard()));
   }
 
   private static Optional<String> lastCopy(StoreCopies copies, List<Member> members) {
@@ -83,8 +83,7 @@ record CopyLedger(
         .findFirst()
         .map(
             last ->
-                "%s holds the last copy of shard %d. Start it on a new disk, or retire the store %s"
-                    .formatted(last.name(), last.shard(), last.store().getStore()));
+                String.format(Locale.ROOT, "%s holds the last copy of shard %d. Start it on a new disk, or retire the store %s", last.name(), last.shard(), last.store().getStore()));
   }
 
   /** For an operator, once there is no {@link #obstacle}. */

@@ -38,6 +38,7 @@ import dev.cenotaph.protocol.v1.SubjectChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -318,8 +319,7 @@ public final class FenceState {
     Registration known = registry.store(request.getStore());
     if (known == null || known.hasRetired() || known.getShards() != request.getShards()) {
       return conflict(
-          "No store in service is named %s and has %d shards"
-              .formatted(request.getStore(), request.getShards()));
+          String.format(Locale.ROOT, "No store in service is named %s and has %d shards", request.getStore(), request.getShards()));
     }
     CopyRaise raise = new CopyRaise(registry.copiesOf(known), request);
     Optional<String> obstacle = raise.obstacle(controls.view().saved().getTokenList());

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -137,8 +138,7 @@ final class HoldLedger {
     int maxActive = maxHolds == 0 ? DEFAULT_MAX_ACTIVE : maxHolds;
     if (others.size() >= HOLDS_PER_SUBJECT || activeBySubject.size() >= maxActive) {
       return conflict(
-          "There can be %d holds on a subject and %d in all; lift one first"
-              .formatted(HOLDS_PER_SUBJECT, maxActive));
+          String.format(Locale.ROOT, "There can be %d holds on a subject and %d in all; lift one first", HOLDS_PER_SUBJECT, maxActive));
     }
     Hold hold =
         wanted.toBuilder()

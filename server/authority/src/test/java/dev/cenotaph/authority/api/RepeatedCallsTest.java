@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -296,7 +297,6 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   private static String request(String path, String headers, String body) {
-    return "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer OPERATOR\r\n%sContent-Length: %d\r\n\r\n%s"
-        .formatted(path, headers, body.length(), body);
+    return String.format(Locale.ROOT, "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer OPERATOR\r\n%sContent-Length: %d\r\n\r\n%s", path, headers, body.length(), body);
   }
 }

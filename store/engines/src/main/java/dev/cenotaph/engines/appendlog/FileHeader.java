@@ -3,6 +3,7 @@ package dev.cenotaph.engines.appendlog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Locale;
 
 /** The first bytes of each of the append log's files: its kind and the version of its format. */
 enum FileHeader {
@@ -31,7 +32,7 @@ enum FileHeader {
     int version = in.getInt();
     if (version != VERSION) {
       throw new IOException(
-          "%s has format %d; this release reads %d".formatted(file, version, VERSION));
+          String.format(Locale.ROOT, "%s has format %d; this release reads %d", file, version, VERSION));
     }
   }
 

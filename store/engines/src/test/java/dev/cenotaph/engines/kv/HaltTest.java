@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,7 +111,7 @@ class HaltTest {
   private static void blockTables(Path data) throws IOException {
     for (int number = 1; number < 100; number++) {
       Files.createSymbolicLink(
-          data.resolve("%06d.sst".formatted(number)), data.resolve("no/such/folder"));
+          data.resolve(String.format(Locale.ROOT, "%06d.sst", number)), data.resolve("no/such/folder"));
     }
   }
 

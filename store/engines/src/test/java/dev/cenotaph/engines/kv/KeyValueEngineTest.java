@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -57,7 +58,7 @@ class KeyValueEngineTest extends RowEngineContract {
     List<Change> changes = new ArrayList<>();
     List<Change.Put> kept = new ArrayList<>();
     for (int i = 1; i <= 5000; i++) {
-      String key = "k%05d".formatted(i);
+      String key = String.format(Locale.ROOT, "k%05d", i);
       Change.Put row = put(i, i % 7 == 0 ? "ann2" : "ann", i % 900 == 0 ? 3 : 1, key, "text");
       changes.add(row);
       if (row.generation() == 3 || row.subject().equals("ann2")) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -283,8 +284,7 @@ final class Election {
               .setLogEnd(each.stance().getLedEnd())
               .build();
       if (BY_LOG.compare(log.stance(), led) < 0) {
-        return "%s had confirmed writes up to offset %d, and no copy that answers has them all. Their disks may have been put back"
-            .formatted(each.from().getNode(), led.getLogEnd());
+        return String.format(Locale.ROOT, "%s had confirmed writes up to offset %d, and no copy that answers has them all. Their disks may have been put back", each.from().getNode(), led.getLogEnd());
       }
     }
     return null;

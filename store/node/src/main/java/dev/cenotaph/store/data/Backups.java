@@ -26,6 +26,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -261,7 +262,7 @@ public final class Backups implements BackupCatalog {
   }
 
   private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
-    Path folder = root.resolve("%010d".formatted(++lastNumber));
+    Path folder = root.resolve(String.format(Locale.ROOT, "%010d", ++lastNumber));
     long takenAtMs = System.currentTimeMillis();
     String id = folder.getFileName().toString();
     long expiresAtMs = takenAtMs + retention.toMillis();

@@ -17,6 +17,7 @@ import dev.cenotaph.protocol.v1.StoreShards;
 import io.grpc.Status;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -228,7 +229,7 @@ public final class Peers {
     String caller = Callers.require(Role.NODE).name();
     if (!isOtherCopy(caller, shard)) {
       throw denied(
-          "%s holds no other copy of shard %d of %s".formatted(caller, shard, store.name()));
+          String.format(Locale.ROOT, "%s holds no other copy of shard %d of %s", caller, shard, store.name()));
     }
     return caller;
   }

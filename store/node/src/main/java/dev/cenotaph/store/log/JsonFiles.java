@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.Json;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +86,7 @@ public final class JsonFiles {
   }
 
   private static byte[] head(byte[] fields) {
-    return HEAD.formatted(Checksum.of(ByteBuffer.wrap(fields))).getBytes(US_ASCII);
+    return String.format(Locale.ROOT, HEAD, Checksum.of(ByteBuffer.wrap(fields))).getBytes(US_ASCII);
   }
 
   private static byte[] from(int start, byte[] bytes) {

@@ -10,6 +10,7 @@ import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.LogMark;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
@@ -69,8 +70,7 @@ public final class WriteLog implements AutoCloseable {
     tailDamage =
         tail.damage() == null && tail.offset() < history.newest().after()
             ? new LogDamagedException(
-                "%s ends at offset %d, but once reached %d"
-                    .formatted(folder, tail.offset(), history.newest().after()))
+                String.format(Locale.ROOT, "%s ends at offset %d, but once reached %d", folder, tail.offset(), history.newest().after()))
             : tail.damage();
     files = new ValueFiles(folder.folder(LogFolder.VALUES), place.values());
   }

@@ -6,6 +6,7 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.log.WriteLog;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,8 @@ final class LogWitness {
     if (mark == null) {
       return null;
     }
-    return ("this node has run before, with a log that reached offset %d at least. This log ends"
-            + " at %d, and is an older copy or another log")
-        .formatted(mark.offset(), log.durableOffset());
+    return String.format(Locale.ROOT, ("this node has run before, with a log that reached offset %d at least. This log ends"
+            + " at %d, and is an older copy or another log"), mark.offset(), log.durableOffset());
   }
 
   /** Completes when the authority knows of the log's present end. */

@@ -13,6 +13,7 @@ import dev.cenotaph.store.log.WriteLog.Fit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,7 @@ public final class Recovery {
       case FOLLOWS -> null;
       case DIVERGED -> "the data folder, at offset " + data.offset() + "," + holds;
       case TOO_OLD ->
-          "the data ends at offset %d, the log starts after %d, and no backup covers the gap"
-              .formatted(data.offset(), log.startOffset());
+          String.format(Locale.ROOT, "the data ends at offset %d, the log starts after %d, and no backup covers the gap", data.offset(), log.startOffset());
     };
   }
 

@@ -7,6 +7,7 @@ import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.StoreIncarnation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -42,8 +43,7 @@ public final class ConfirmedBackup {
     Backup partial = same == null ? store.backup() : same;
     throw new GateClosedException(
         GateClosedException.Kind.UNVERIFIED,
-        ("No primary confirms that this copy has every write. What it has, up to offset %d, is"
-                + " backed up in %s. Ask again once it follows a primary that serves")
-            .formatted(partial.marker().offset(), partial.folder()));
+        String.format(Locale.ROOT, ("No primary confirms that this copy has every write. What it has, up to offset %d, is"
+                + " backed up in %s. Ask again once it follows a primary that serves"), partial.marker().offset(), partial.folder()));
   }
 }

@@ -11,6 +11,7 @@ import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Turns away the writes that the gate need not judge. */
@@ -61,8 +62,7 @@ record WriteChecks(Identity identity) {
     if (write.value() instanceof Value.InMemory value && value.size() > Limits.VALUE_BYTES) {
       return new Flaw(
           Cause.TOO_LARGE,
-          "A value may have %d bytes, not %d, unless it is uploaded to a blob store"
-              .formatted(Limits.VALUE_BYTES, value.size()));
+          String.format(Locale.ROOT, "A value may have %d bytes, not %d, unless it is uploaded to a blob store", Limits.VALUE_BYTES, value.size()));
     }
     return null;
   }

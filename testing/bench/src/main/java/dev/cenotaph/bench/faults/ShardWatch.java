@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -144,9 +145,7 @@ public final class ShardWatch {
     }
     if (!look.state.equals(last.state)) {
       say.accept(
-          "%s: epoch %d, primary %s, in sync %s"
-              .formatted(
-                  run.stores.name(shard), look.state.epoch, look.state.primary, look.state.inSync));
+          String.format(Locale.ROOT, "%s: epoch %d, primary %s, in sync %s", run.stores.name(shard), look.state.epoch, look.state.primary, look.state.inSync));
     }
     lastLooks.put(shard, look);
     return look.state;

@@ -8,6 +8,7 @@ import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.client.Outcome;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -83,7 +84,7 @@ public final class ReplicaWatch {
     long waitedS = (run.clock.nowUs() - waitingSinceUs) / US_PER_S;
     return waitedS < NOTABLE_LAG_S
         ? Optional.empty()
-        : Optional.of("; %s is %d s behind".formatted(name(), waitedS));
+        : Optional.of(String.format(Locale.ROOT, "; %s is %d s behind", name(), waitedS));
   }
 
   private CompletableFuture<Boolean> write(Draft marker) {

@@ -5,6 +5,7 @@ import dev.cenotaph.core.Io;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Locale;
 
 /** The time and CPU that one kind of call takes on its own thread. */
 final class Stopwatch {
@@ -28,12 +29,6 @@ final class Stopwatch {
 
   @Override
   public String toString() {
-    return "calls=%d cpu_us=%.0f p50_ms=%s p99_ms=%s max_ms=%s"
-        .formatted(
-            calls,
-            cpuNanos / 1e3 / calls,
-            latencies.percentileMs(50),
-            latencies.percentileMs(99),
-            latencies.percentileMs(100));
+    return String.format(Locale.ROOT, "calls=%d cpu_us=%.0f p50_ms=%s p99_ms=%s max_ms=%s", calls, cpuNanos / 1e3 / calls, latencies.percentileMs(50), latencies.percentileMs(99), latencies.percentileMs(100));
   }
 }

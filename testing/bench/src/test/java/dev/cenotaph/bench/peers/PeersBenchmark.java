@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -105,8 +106,6 @@ public final class PeersBenchmark implements Callable<Integer> {
   /** The geometric mean, and two standard errors either side. */
   private static String ratio(StatsAccumulator logs) {
     double error = 2 * logs.sampleStandardDeviation() / Math.sqrt((double) logs.count());
-    return "%.2f(%.2f-%.2f)"
-        .formatted(
-            Math.exp(logs.mean()), Math.exp(logs.mean() - error), Math.exp(logs.mean() + error));
+    return String.format(Locale.ROOT, "%.2f(%.2f-%.2f)", Math.exp(logs.mean()), Math.exp(logs.mean() - error), Math.exp(logs.mean() + error));
   }
 }

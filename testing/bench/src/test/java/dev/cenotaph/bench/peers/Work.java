@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Row;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
@@ -115,8 +116,7 @@ final class Work {
     LongAdder audited = new LongAdder();
     authority.refusals("", batch -> audited.add(batch.getRefusalsCount()));
     verify(audited.sum() == refusals.sum(), "%s refusals, %s audited", refusals, audited);
-    return "read_back=%d counted_zero=%d audited=%s"
-        .formatted(toReadBack.size(), refusedSubjects.size(), audited);
+    return String.format(Locale.ROOT, "read_back=%d counted_zero=%d audited=%s", toReadBack.size(), refusedSubjects.size(), audited);
   }
 
   private boolean erased(long id) {

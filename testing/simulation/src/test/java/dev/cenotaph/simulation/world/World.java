@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -189,7 +190,7 @@ public final class World {
   public void trace(String kind, Object... details) {
     if (tracer != null) {
       String text = Stream.of(details).map(String::valueOf).collect(Collectors.joining(" "));
-      tracer.accept(String.format("%11.6f %s %s", now / 1e9, kind, text.replace('\n', ' ')));
+      tracer.accept(String.format(Locale.ROOT, "%11.6f %s %s", now / 1e9, kind, text.replace('\n', ' ')));
     }
   }
 

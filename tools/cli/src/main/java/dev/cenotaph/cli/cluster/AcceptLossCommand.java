@@ -11,6 +11,7 @@ import dev.cenotaph.store.RepairReport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -98,8 +99,7 @@ public final class AcceptLossCommand extends NodeCommand {
       } else {
         lines.add(
             report.recordedOffset() > kept.offset()
-                ? "The log had reached offset %d at least. The writes after offset %d are lost."
-                    .formatted(report.recordedOffset(), kept.offset())
+                ? String.format(Locale.ROOT, "The log had reached offset %d at least. The writes after offset %d are lost.", report.recordedOffset(), kept.offset())
                 : "No write that the authority knew of is lost. The log's last moments may be.");
       }
     }

@@ -6,6 +6,7 @@ import dev.cenotaph.launcher.Deployment.Bundle;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -65,7 +66,7 @@ public final class InitCommand extends ClusterCommand {
       if (store.copies() > 1) {
         remarks()
             .printf(
-                "%s has three copies of each shard, on %d nodes.%n",
+                Locale.ROOT, "%s has three copies of each shard, on %d nodes.%n",
                 store.name(), store.nodeCount());
       } else if (store.mayHaveCopies()) {
         remarks().printf("%s has one copy of each shard.%n", store.name());

@@ -11,6 +11,7 @@ import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -70,8 +71,7 @@ public final class UpCommand extends ClusterCommand {
             layout.cluster().map().authority().get(0).http());
     print(
         result,
-        "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s%s"
-            .formatted(result.nodes(), result.authority(), result.clusterFile(), agents(layout)));
+        String.format(Locale.ROOT, "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s%s", result.nodes(), result.authority(), result.clusterFile(), agents(layout)));
   }
 
   private void mention(Set<String> retiredStores) {

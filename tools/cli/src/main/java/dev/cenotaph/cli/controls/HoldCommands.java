@@ -5,6 +5,7 @@ import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -150,7 +151,7 @@ public final class HoldCommands {
               : "";
       print(
           hold,
-          "Hold %d on %s is %s.%s".formatted(id, subject, hold.path("state").asText(), started));
+          String.format(Locale.ROOT, "Hold %d on %s is %s.%s", id, subject, hold.path("state").asText(), started));
     }
   }
 }

@@ -35,7 +35,7 @@ final class Narrator {
 
   void chapter(String title) {
     chapters++;
-    out.printf("%n%d. %s%n", chapters, title);
+    out.printf(Locale.ROOT, "%n%d. %s%n", chapters, title);
   }
 
   @FormatMethod
@@ -83,7 +83,7 @@ final class Narrator {
 
   void finish() {
     out.printf(
-        "%nAll %d checks passed, in %d s. The cluster is stopped.%n",
+        Locale.ROOT, "%nAll %d checks passed, in %d s. The cluster is stopped.%n",
         checks, elapsed.elapsed().toSeconds());
   }
 }

@@ -31,6 +31,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -189,13 +190,13 @@ public final class EraseCommand extends ClusterCommand {
         .limit(PREVIEWS_SHOWN)
         .forEach(counts -> remarks().println(counts.describe()));
     if (all.size() > PREVIEWS_SHOWN) {
-      remarks().printf("... and %,d more; --dry-run shows all.%n", all.size() - PREVIEWS_SHOWN);
+      remarks().printf(Locale.ROOT, "... and %,d more; --dry-run shows all.%n", all.size() - PREVIEWS_SHOWN);
     }
     if (all.size() > 1) {
       remarks().println(RowCounts.summarise(all));
     }
     if (all.size() < subjects.size()) {
-      remarks().printf("The other %,d were NOT counted.%n", subjects.size() - all.size());
+      remarks().printf(Locale.ROOT, "The other %,d were NOT counted.%n", subjects.size() - all.size());
     }
     confirm(
         "Erase %s from every store? This cannot be undone."
@@ -232,18 +233,16 @@ public final class EraseCommand extends ClusterCommand {
     int held = states.count("held");
     int partial = states.count("partial");
     String tally =
-        "%,d complete, %,d partial, %,d held.".formatted(states.count("complete"), partial, held);
+        String.format(Locale.ROOT, "%,d complete, %,d partial, %,d held.", states.count("complete"), partial, held);
     if (foundNowhere.get() > 0) {
       tally +=
-          " %,d had no row in any store that was checked; look for a typo."
-              .formatted(foundNowhere.get());
+          String.format(Locale.ROOT, " %,d had no row in any store that was checked; look for a typo.", foundNowhere.get());
     }
     int reopened = states.count("reopened");
     if (reopened > 0) {
       throw new Failure(
           Failure.Kind.REFUSED,
-          "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, add --include-reopened."
-              .formatted(tally, reopened));
+          String.format(Locale.ROOT, "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, add --include-reopened.", tally, reopened));
     }
     if (held > 0) {
       throw new Failure(Failure.Kind.HELD, tally + " A held subject is not erased.");

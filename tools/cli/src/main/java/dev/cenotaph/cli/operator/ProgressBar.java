@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.operator;
 
 import java.io.PrintWriter;
+import java.util.Locale;
 
 /** Shows how far a long job is: redrawn in place on a terminal, and by tenths in a log. */
 final class ProgressBar {
@@ -33,7 +34,7 @@ final class ProgressBar {
     }
     int filled = (int) (done * WIDTH / total);
     out.printf(
-        "[%s%s] %,d of %,d %s%s",
+        Locale.ROOT, "[%s%s] %,d of %,d %s%s",
         "#".repeat(filled),
         ".".repeat(WIDTH - filled),
         done,

@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -63,11 +64,7 @@ public final class StatusCommand extends ClusterCommand {
   private void showSubject(HttpApi api, String id) throws IOException {
     ObjectNode state = (ObjectNode) api.subject(id);
     String text =
-        "%s is %s, at generation %d."
-            .formatted(
-                id,
-                state.path("erased").asBoolean() ? "erased" : "live",
-                state.path("generation").asLong());
+        String.format(Locale.ROOT, "%s is %s, at generation %d.", id, state.path("erased").asBoolean() ? "erased" : "live", state.path("generation").asLong());
     JsonNode erasure = api.latestOf(id);
     print(
         state.set("erasure", erasure),

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -128,12 +129,7 @@ public final class VerifyCommand implements Callable<Integer> {
     long after = header.path("after").path("checkpoint").asLong();
     return Verdict.of(
         header,
-        "audit export, made at %s: %d entries from %s to checkpoint %s, with no gap or change."
-            .formatted(
-                header.path("at").asText(),
-                result.entries(),
-                after == 0 ? "the beginning" : "after checkpoint " + after,
-                header.path("checkpoint")));
+        String.format(Locale.ROOT, "audit export, made at %s: %d entries from %s to checkpoint %s, with no gap or change.", header.path("at").asText(), result.entries(), after == 0 ? "the beginning" : "after checkpoint " + after, header.path("checkpoint")));
   }
 
   private void report(Verdict verdict) throws IOException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Puts into words what stores say beyond a count: faults, kept rows and other spellings. */
 public final class InspectionText {
@@ -108,7 +109,7 @@ public final class InspectionText {
   }
 
   private static String rows(long count) {
-    return "%,d %s".formatted(count, count == 1 ? "row" : "rows");
+    return String.format(Locale.ROOT, "%,d %s", count, count == 1 ? "row" : "rows");
   }
 
   private static String text(JsonNode object, String member) {

@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.Generations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -74,12 +75,11 @@ public record RowCounts(
   public static String summarise(List<RowCounts> all) {
     StringBuilder text =
         new StringBuilder(
-            "%,d subjects, %,d rows."
-                .formatted(all.size(), all.stream().mapToLong(RowCounts::total).sum()));
+            String.format(Locale.ROOT, "%,d subjects, %,d rows.", all.size(), all.stream().mapToLong(RowCounts::total).sum()));
     all.stream()
         .flatMap(counts -> counts.warnings.stream())
         .collect(Collectors.groupingBy(RowCounts::inWords, TreeMap::new, Collectors.counting()))
-        .forEach((warning, count) -> text.append("\n  %,d %s".formatted(count, warning)));
+        .forEach((warning, count) -> text.append(String.format(Locale.ROOT, "\n  %,d %s", count, warning)));
     return text.toString();
   }
 
