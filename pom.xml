@@ -51,8 +51,9 @@
     <!-- The libraries that other projects use turn this off. -->
     <maven.javadoc.skip>true</maven.javadoc.skip>
     <ratis.version>3.3.1</ratis.version>
+    <locale.check>ERROR</locale.check>
     <!-- Futures here report failure through the callbacks chained on them, so most are not kept. -->
-    <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:AnnotatedPackages=dev.cenotaph</errorprone>
+    <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF -Xep:DefaultLocale:${locale.check} -XepOpt:NullAway:AnnotatedPackages=dev.cenotaph</errorprone>
   </properties>
 
   <dependencyManagement>

@@ -281,7 +281,13 @@ public final class StoreClient {
               if (reply.getUnknownJobIdsCount() > 0) {
                 throw Status.NOT_FOUND
                     .withDescription(
-                        String.format(Locale.ROOT, "Shard %d of %s never handed out %d of these jobs, such as %d", shard, name, reply.getUnknownJobIdsCount(), reply.getUnknownJobIds(0)))
+                        String.format(
+                            Locale.ROOT,
+                            "Shard %d of %s never handed out %d of these jobs, such as %d",
+                            shard,
+                            name,
+                            reply.getUnknownJobIdsCount(),
+                            reply.getUnknownJobIds(0)))
                     .asRuntimeException();
               }
             });

@@ -130,10 +130,17 @@ public final class ExportCheck {
     Point claimed = Point.of(checkpoint);
     require(
         claimed.checkpoint == previous.checkpoint + 1,
-        String.format(Locale.ROOT, "checkpoint %d follows checkpoint %d", claimed.checkpoint, previous.checkpoint));
+        String.format(
+            Locale.ROOT,
+            "checkpoint %d follows checkpoint %d",
+            claimed.checkpoint,
+            previous.checkpoint));
     require(
         claimed.hash.equals(link.hash()),
-        String.format(Locale.ROOT, "an entry from line %d on was changed, moved, added or removed", firstLine));
+        String.format(
+            Locale.ROOT,
+            "an entry from line %d on was changed, moved, added or removed",
+            firstLine));
     return checkpoint;
   }
 

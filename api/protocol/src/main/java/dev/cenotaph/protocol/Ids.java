@@ -21,7 +21,11 @@ public final class Ids {
     for (int i = 0; i < id.length(); i++) {
       char c = id.charAt(i);
       if (c <= ' ' || c > '~') {
-        return String.format(Locale.ROOT, "must be printable ASCII with no space, but character %d is U+%04X", i + 1, id.codePointAt(i));
+        return String.format(
+            Locale.ROOT,
+            "must be printable ASCII with no space, but character %d is U+%04X",
+            i + 1,
+            id.codePointAt(i));
       }
     }
     return null;

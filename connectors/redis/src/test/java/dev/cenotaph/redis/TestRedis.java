@@ -119,7 +119,9 @@ public final class TestRedis implements AutoCloseable {
     // Uncompressed, so that a test can search the files.
     Files.writeString(
         settings,
-        String.format(Locale.ROOT, """
+        String.format(
+            Locale.ROOT,
+            """
         bind %s
         port %d
         save ""
@@ -128,7 +130,10 @@ public final class TestRedis implements AutoCloseable {
         appendfsync always
         enable-debug-command local
         repl-diskless-sync-delay 0
-        """, HOST, port, withLog ? "yes" : "no"));
+        """,
+            HOST,
+            port,
+            withLog ? "yes" : "no"));
     Process started =
         new ProcessBuilder(program().orElseThrow().toString(), settings.toString())
             .directory(data().toFile())

@@ -209,8 +209,13 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   private void misconfigured(StartReply reply) {
     misconfiguration =
-        String.format(Locale.ROOT, ("Its configuration gives %s %d shards, but the authority's registry has %d."
-                + " Correct the node's configuration and restart it"), identity.store().name(), identity.store().shards(), reply.getShards());
+        String.format(
+            Locale.ROOT,
+            ("Its configuration gives %s %d shards, but the authority's registry has %d."
+                + " Correct the node's configuration and restart it"),
+            identity.store().name(),
+            identity.store().shards(),
+            reply.getShards());
     LOG.error("{} is refused. {}", identity.node(), misconfiguration);
     stand(Standing.MISCONFIGURED);
   }

@@ -73,7 +73,12 @@ public final class HttpServer implements AutoCloseable {
       return new HttpServer(javalin.start(), admission);
     } catch (JavalinException e) {
       throw new IOException(
-          String.format(Locale.ROOT, "Cannot listen on %s:%d: %s", node.config().bind(), Connectors.port(node.config()), Throwables.getRootCause(e).getMessage()),
+          String.format(
+              Locale.ROOT,
+              "Cannot listen on %s:%d: %s",
+              node.config().bind(),
+              Connectors.port(node.config()),
+              Throwables.getRootCause(e).getMessage()),
           e);
     }
   }

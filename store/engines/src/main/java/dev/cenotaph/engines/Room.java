@@ -60,6 +60,7 @@ public final class Room {
   }
 
   public static IOException lacking(long needed, String purpose) {
-    return new IOException(String.format(Locale.ROOT, "No space left to %s (%d MiB)", purpose, needed >> 20));
+    return new IOException(
+        String.format(Locale.ROOT, "No space left to %s (%d MiB)", purpose, needed >> 20));
   }
 }

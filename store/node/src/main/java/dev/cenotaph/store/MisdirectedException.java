@@ -31,9 +31,13 @@ public final class MisdirectedException extends RuntimeException {
   }
 
   public static String describe(int shard, @Nullable NodeSpec primary) {
-    return String.format(Locale.ROOT, "This node is not the primary of shard %d. %s", shard, primary == null
-                ? "It knows of none just now"
-                : "That is %s, with gRPC at %s".formatted(primary.name(), primary.rpc()));
+    return String.format(
+        Locale.ROOT,
+        "This node is not the primary of shard %d. %s",
+        shard,
+        primary == null
+            ? "It knows of none just now"
+            : "That is %s, with gRPC at %s".formatted(primary.name(), primary.rpc()));
   }
 
   /** Whether this node can never come to lead the shard. */

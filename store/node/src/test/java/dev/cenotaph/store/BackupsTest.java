@@ -15,6 +15,7 @@ import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.engines.RowEngine;
+import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.participant.BackupCatalog.Entry;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.contract.Residue;
@@ -28,7 +29,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -117,6 +120,32 @@ class BackupsTest {
     backups.heardTime(fast.millis());
     backups.prune();
     assertThat(aside).doesNotExist();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "sun.jnu.encoding", matches = "UTF-8")
+  void backupsAreFoundWhateverDigitsTheLocaleHasOrHad() throws Exception {
+    Locale usual = Locale.getDefault();
+    Locale.setDefault(Locale.forLanguageTag("ar-EG"));
+    try (TestNode node = new TestNode(dir, StoreKind.KEY_VALUE)) {
+      node.serve(NO_TRIMMING);
+      interleave(node, 0, 5);
+      Path older = Path.of(node.store().backup().get().path());
+      interleave(node, 5, 10);
+      Path newer = Path.of(node.store().backup().get().path());
+      assertThat(newer.getFileName().toString()).matches("[0-9]{10}");
+      String asReleased = String.format(Locale.getDefault(), "%010d", 7);
+      Files.move(older, older.resolveSibling(asReleased));
+
+      var found = new Backups(node.config().cluster().store("main"), node.layout());
+
+      assertThat(found.backups())
+          .extracting(BackupCatalog.Entry::id)
+          .containsExactlyInAnyOrder(asReleased, newer.getFileName().toString());
+      assertThat(found.newest().orElseThrow().folder()).isEqualTo(newer);
+    } finally {
+      Locale.setDefault(usual);
+    }
   }
 
   @ParameterizedTest(name = "after the switch: {0}")

@@ -55,7 +55,10 @@ class BadDiskTest {
     primary.put("ann", 5, 10);
     for (int number = 2; number < 100; number++) {
       Files.createDirectories(
-          primary.layout().backups().resolve(String.format(Locale.ROOT, "%010d/in-the-way", number)));
+          primary
+              .layout()
+              .backups()
+              .resolve(String.format(Locale.ROOT, "%010d/in-the-way", number)));
     }
     assertThatThrownBy(() -> primary.store().backup().get()).hasMessageContaining("0000000002");
 

@@ -118,7 +118,11 @@ public final class Bench {
     Findings findings = Checker.check(history);
     findings.examples().forEach(progress::say);
     progress.say(
-        String.format(Locale.ROOT, "%,d events, %s", findings.events(), findings.clean() ? "no violation" : "VIOLATIONS"));
+        String.format(
+            Locale.ROOT,
+            "%,d events, %s",
+            findings.events(),
+            findings.clean() ? "no violation" : "VIOLATIONS"));
     return findings;
   }
 

@@ -103,7 +103,11 @@ final class RunPhases {
     }
     if (environment.fresh()) {
       progress.phase(
-          String.format(Locale.ROOT, "starting %d nodes in %s", machine.cluster().nodes().size(), environment.folder()));
+          String.format(
+              Locale.ROOT,
+              "starting %d nodes in %s",
+              machine.cluster().nodes().size(),
+              environment.folder()));
       machine.cluster().up();
       processes = new ProcessMeter(machine.cluster().nodes());
       run.tasks.start(processes::keepSampling);
@@ -117,7 +121,8 @@ final class RunPhases {
     int erased = run.workload.subjects().alreadyErased();
     long startUs = run.clock.nowUs();
     progress.phase(
-        String.format(Locale.ROOT, "erasing %,d subjects", erased), () -> String.format(Locale.ROOT, "%,d complete", preloader.done()));
+        String.format(Locale.ROOT, "erasing %,d subjects", erased),
+        () -> String.format(Locale.ROOT, "%,d complete", preloader.done()));
     preloader.erase();
     long erasedUs = run.clock.nowUs();
     progress.phase(
@@ -198,7 +203,8 @@ final class RunPhases {
 
   private void inspect() throws IOException, InterruptedException {
     FinalScan scan = new FinalScan(run, clients, !environment.fresh());
-    progress.phase("scanning every store", () -> String.format(Locale.ROOT, "%,d rows", scan.rows()));
+    progress.phase(
+        "scanning every store", () -> String.format(Locale.ROOT, "%,d rows", scan.rows()));
     scan.scan();
     progress.phase("looking up the erased subjects");
     new FinalLookups(run, clients, probes, operator).lookUp();
@@ -233,7 +239,16 @@ final class RunPhases {
     long perS = (accepted - lastAccepted) * US_PER_S / Math.max(1, nowUs - lastStatusUs);
     lastAccepted = accepted;
     lastStatusUs = nowUs;
-    return String.format(Locale.ROOT, "at %d s: %,d writes/s, %,d retries, %,d refusals; erasures: %,d complete, %,d pending%s", (nowUs - run.clock.atUs(0)) / US_PER_S, perS, run.meters.retries.sum(), run.meters.refused.sum(), erasures.completed(), erasures.pending(), replicas.stream().flatMap(replica -> replica.delay().stream()).collect(joining()));
+    return String.format(
+        Locale.ROOT,
+        "at %d s: %,d writes/s, %,d retries, %,d refusals; erasures: %,d complete, %,d pending%s",
+        (nowUs - run.clock.atUs(0)) / US_PER_S,
+        perS,
+        run.meters.retries.sum(),
+        run.meters.refused.sum(),
+        erasures.completed(),
+        erasures.pending(),
+        replicas.stream().flatMap(replica -> replica.delay().stream()).collect(joining()));
   }
 
   private static Duration ownCpu() {

@@ -18,7 +18,13 @@ final class Campaign {
   record Failure(boolean copies, long seed, Throwable cause) {
     @Override
     public String toString() {
-      return String.format(Locale.ROOT, "Seed %d broke %s%nReplay it with: testing/simulation/run %s--trace %d", seed, cause instanceof Violation ? cause.getMessage() : cause, copies ? "--copies " : "", seed);
+      return String.format(
+          Locale.ROOT,
+          "Seed %d broke %s%nReplay it with: testing/simulation/run %s--trace %d",
+          seed,
+          cause instanceof Violation ? cause.getMessage() : cause,
+          copies ? "--copies " : "",
+          seed);
     }
   }
 
@@ -71,9 +77,16 @@ final class Campaign {
   synchronized String report() {
     StringBuilder text = new StringBuilder("%14s %8s%n".formatted("times", "seeds"));
     times.forEach(
-        (kind, count) -> text.append(String.format(Locale.ROOT, "%,14d %,8d  %s%n", count, seedsWith(kind), kind)));
+        (kind, count) ->
+            text.append(
+                String.format(Locale.ROOT, "%,14d %,8d  %s%n", count, seedsWith(kind), kind)));
     return text
-        + String.format(Locale.ROOT, "%,d seeds passed: %,d events in %,d simulated seconds", seeds, events, simulatedSeconds);
+        + String.format(
+            Locale.ROOT,
+            "%,d seeds passed: %,d events in %,d simulated seconds",
+            seeds,
+            events,
+            simulatedSeconds);
   }
 
   private void runSeed(long seed, Consumer<String> tracer) {

@@ -129,7 +129,7 @@ public final class Cenotaph {
   boolean version;
 
   public static void main(String[] args) {
-    System.exit(commandLine(args).execute(args));
+    System.exit(StandardStreams.execute(commandLine(args), args));
   }
 
   /** The parser for these arguments. With none, it knows every command. */

@@ -15,6 +15,7 @@ import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -224,6 +225,33 @@ class CenotaphTest {
   }
 
   @Test
+  void outputThatCannotBeWrittenFailsTheCommand() throws Exception {
+    Process full =
+        process(Map.of(), "", "token", "list", "--json")
+            .redirectOutput(new File("/dev/full"))
+            .start();
+
+    assertThat(full.waitFor()).isEqualTo(1);
+    assertThat(dir.resolve("stderr")).content().contains("could not be written");
+  }
+
+  @Test
+  void withNoUtf8LocaleTextIsPrintedWholeAndIsNeverStoredGarbled() throws Exception {
+    ClusterFile cluster = Layout.readClusterFile(dir);
+    try (CenotaphClient operator = new CenotaphClient(cluster, cluster.tokens().operator())) {
+      operator.authority().eraseAll(List.of("accent"), "Löschung-8", null).get();
+    }
+    Map<String, String> ascii = Map.of("LC_ALL", "C");
+    assertThat(runWith(ascii, "", "erasures", "--json").expect(0).out()).contains("Löschung-8");
+
+    ProcessBuilder hold = process(ascii, "", "hold", "place", "garbled");
+    hold.command().addAll(0, List.of("bash", "-c", "\"$@\" --reason $'K\\xc3\\xb6ln'", "bash"));
+    assertThat(hold.start().waitFor()).isEqualTo(2);
+    assertThat(dir.resolve("stderr")).content().contains("UTF-8");
+    assertThat(run("hold", "list").expect(0).out()).doesNotContain("garbled");
+  }
+
+  @Test
   void mistakesGetOneLine() throws Exception {
     assertThat(run("start", "nobody-0").expect(2).err()).hasLineCount(1).contains("nobody-0");
     assertThat(run("accept-loss", "authority-0", "--yes").expect(2).err()).hasLineCount(1);
@@ -250,6 +278,13 @@ class CenotaphTest {
 
   private Run runWith(Map<String, String> environment, String input, String... args)
       throws Exception {
+    Process process = process(environment, input, args).start();
+    String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new Run(process.waitFor(), out, Files.readString(dir.resolve("stderr")));
+  }
+
+  private ProcessBuilder process(Map<String, String> environment, String input, String... args)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -263,15 +298,10 @@ class CenotaphTest {
                 Cenotaph.class.getName()));
     command.addAll(List.of(args));
     command.addAll(List.of("--dir", dir.toString()));
-    Path err = dir.resolve("stderr");
     var builder = new ProcessBuilder(command);
     builder.environment().putAll(environment);
-    Process process =
-        builder
-            .redirectInput(Files.writeString(dir.resolve("stdin"), input).toFile())
-            .redirectError(Redirect.to(err.toFile()))
-            .start();
-    String out = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return new Run(process.waitFor(), out, Files.readString(err));
+    return builder
+        .redirectInput(Files.writeString(dir.resolve("stdin"), input).toFile())
+        .redirectError(Redirect.to(dir.resolve("stderr").toFile()));
   }
 }

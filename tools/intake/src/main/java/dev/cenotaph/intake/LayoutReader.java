@@ -142,7 +142,11 @@ final class LayoutReader {
     } else {
       found.flaw(
           row.line(),
-          String.format(Locale.ROOT, "%s is above the header on line %d, but could be an id; move it below or delete it", quote(id), header.line()));
+          String.format(
+              Locale.ROOT,
+              "%s is above the header on line %d, but could be an id; move it below or delete it",
+              quote(id),
+              header.line()));
     }
   }
 
@@ -195,7 +199,9 @@ final class LayoutReader {
       }
     }
     if (rows.broken()) {
-      found.flaw(rows.line(), UNPAIRED + String.format(Locale.ROOT, " within %,d characters", Rows.MAX_CHARS));
+      found.flaw(
+          rows.line(),
+          UNPAIRED + String.format(Locale.ROOT, " within %,d characters", Rows.MAX_CHARS));
     }
   }
 
@@ -211,7 +217,12 @@ final class LayoutReader {
         continue;
       }
       String where =
-          String.format(Locale.ROOT, "%s is inside the quotes that span lines %d to %d", quote(id), row.line(), row.lastLine());
+          String.format(
+              Locale.ROOT,
+              "%s is inside the quotes that span lines %d to %d",
+              quote(id),
+              row.line(),
+              row.lastLine());
       if (fullWidth && SuspectIds.alike(id, own)) {
         found.flaw(
             n, where + ", but looks like a row's id; remove those quotes, or their line breaks");
@@ -242,15 +253,23 @@ final class LayoutReader {
       // Even an empty extra cell: it may be the last column, pushed out by a stray delimiter.
       found.flaw(
           n,
-          String.format(Locale.ROOT, ("%d cells under a header of %d; put text that holds the delimiter in double quotes,"
-                  + " or give the header as many cells"), cells.size(), width));
+          String.format(
+              Locale.ROOT,
+              ("%d cells under a header of %d; put text that holds the delimiter in double quotes,"
+                  + " or give the header as many cells"),
+              cells.size(),
+              width));
     } else if (id.isEmpty()) {
       found.flaw(n, "the subject cell is empty; enter the id or delete the line");
     } else if (cells.size() < width && SuspectIds.isIdLike(cell(cells, table.idColumn() - 1))) {
       // Programs leave out empty cells at the end, but here the missing one may be to the left.
       found.flaw(
           n,
-          String.format(Locale.ROOT, "%d cells under a header of %d, so the id may have moved; add the missing cells", cells.size(), width));
+          String.format(
+              Locale.ROOT,
+              "%d cells under a header of %d, so the id may have moved; add the missing cells",
+              cells.size(),
+              width));
     } else if (!label.equals(id) && SuspectIds.labelsTotal(label, id)) {
       found.doubtful(n, id, "may be a total, since its row starts with " + quote(label));
     } else if (table.markColumn() >= 0) {

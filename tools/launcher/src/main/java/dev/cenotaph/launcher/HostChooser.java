@@ -180,7 +180,14 @@ final class HostChooser {
         Integer other = host == null ? null : seen.put(host, node);
         if (host != null && other != null) {
           return new IllegalArgumentException(
-              String.format(Locale.ROOT, "%s and %s both hold a copy of shard %d of %s, so they cannot both be on %s", store.nodeName(other), store.nodeName(node), shard, store.name(), host.address()));
+              String.format(
+                  Locale.ROOT,
+                  "%s and %s both hold a copy of shard %d of %s, so they cannot both be on %s",
+                  store.nodeName(other),
+                  store.nodeName(node),
+                  shard,
+                  store.name(),
+                  host.address()));
         }
       }
     }
@@ -193,8 +200,14 @@ final class HostChooser {
       return unplaced(PlannedNode.of(store, node));
     }
     return new IllegalArgumentException(
-        String.format(Locale.ROOT, ("the %d nodes of %s do not fit on the %d hosts that have no list of nodes without two copies"
-                + " of a shard on one host; add a host%s"), store.nodeCount(), store.name(), open.size(), file.saysNodesOf(store.name()) ? ", or leave it out of \"nodes\"" : ""));
+        String.format(
+            Locale.ROOT,
+            ("the %d nodes of %s do not fit on the %d hosts that have no list of nodes without two copies"
+                + " of a shard on one host; add a host%s"),
+            store.nodeCount(),
+            store.name(),
+            open.size(),
+            file.saysNodesOf(store.name()) ? ", or leave it out of \"nodes\"" : ""));
   }
 
   private void placeStandby(PlannedNode node) {

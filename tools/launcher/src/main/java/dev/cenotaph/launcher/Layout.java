@@ -55,7 +55,12 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
     OptionalInt taken = Ports.firstTaken(plan.basePort(), count);
     if (taken.isPresent()) {
       throw new IOException(
-          String.format(Locale.ROOT, "Port %d is in use or not allowed, and the cluster needs %d to %d; choose another base port", taken.getAsInt(), plan.basePort(), plan.basePort() + count - 1));
+          String.format(
+              Locale.ROOT,
+              "Port %d is in use or not allowed, and the cluster needs %d to %d; choose another base port",
+              taken.getAsInt(),
+              plan.basePort(),
+              plan.basePort() + count - 1));
     }
     DurableFiles.createFolder(dir);
     LayoutWriter.of(dir.toRealPath(), plan).write();

@@ -51,7 +51,8 @@ class HostChooserTest {
           ClusterMap map = init(ledger(shards) + hosts(hosts, zones), NEW);
           for (int shard = 0; shard < shards; shard++) {
             List<NodeSpec> copies = map.copiesOf("ledger", shard);
-            String what = String.format(Locale.ROOT, "%d hosts, %d zones, %d shards", hosts, zones, shards);
+            String what =
+                String.format(Locale.ROOT, "%d hosts, %d zones, %d shards", hosts, zones, shards);
             assertThat(copies).as(what).map(this::host).hasSize(3).doesNotHaveDuplicates();
             assertThat(copies.stream().map(this::zone).distinct())
                 .as(what)
@@ -207,7 +208,12 @@ class HostChooserTest {
         .mapToObj(
             host -> {
               String zone = "z" + host % Math.max(zones, 1);
-              return String.format(Locale.ROOT, "{`address`: `h%d.%s.example`%s}", host, zone, zones == 0 ? "" : ", `zone`: `" + zone + "`");
+              return String.format(
+                  Locale.ROOT,
+                  "{`address`: `h%d.%s.example`%s}",
+                  host,
+                  zone,
+                  zones == 0 ? "" : ", `zone`: `" + zone + "`");
             })
         .collect(joining(", ", "`hosts`: [", "]"));
   }

@@ -297,7 +297,12 @@ final class HoldMerge {
   private void keep(Found<Hold> found, boolean isNew, Salvage.Builder salvage) {
     Hold hold = found.record;
     String which =
-        String.format(Locale.ROOT, "%s's hold %d on %s", found.in.name(), hold.getNumber(), hold.getSubject());
+        String.format(
+            Locale.ROOT,
+            "%s's hold %d on %s",
+            found.in.name(),
+            hold.getNumber(),
+            hold.getSubject());
     Optional<String> endedIn = endedIn(found);
     if (overtaken(hold.getSubject(), found.generation).isPresent()) {
       notes.add(which + " has ended, because another source has the subject's erasure.");

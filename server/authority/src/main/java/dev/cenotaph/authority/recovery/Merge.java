@@ -50,7 +50,14 @@ final class Merge {
       long shared = copy.sharedWith(longest);
       if (shared < copy.length()) {
         problems.add(
-            String.format(Locale.ROOT, "the fence logs of %s (%d entries) and %s (%d) disagree from entry %d", copy.name(), copy.length(), longest.name(), longest.length(), shared + 1));
+            String.format(
+                Locale.ROOT,
+                "the fence logs of %s (%d entries) and %s (%d) disagree from entry %d",
+                copy.name(),
+                copy.length(),
+                longest.name(),
+                longest.length(),
+                shared + 1));
       }
     }
     if (!problems.isEmpty()) {
@@ -158,7 +165,11 @@ final class Merge {
     Lists.partition(fences, Chain.PAGE).forEach(page -> append(image, page));
     if (!fences.isEmpty()) {
       notes.add(
-          String.format(Locale.ROOT, "Only %s's store had %d of the fences. Their ids may have changed.", store.name(), fences.size()));
+          String.format(
+              Locale.ROOT,
+              "Only %s's store had %d of the fences. Their ids may have changed.",
+              store.name(),
+              fences.size()));
     }
     return deferred;
   }
@@ -182,7 +193,11 @@ final class Merge {
       }
       if (fences > MOST_FROM_A_MIRROR) {
         throw new RecoveryRefusedException(
-            String.format(Locale.ROOT, "%s's store has over %d fences that no other source has; use a newer backup, or give them up with --overrule %1$s", store.name(), MOST_FROM_A_MIRROR));
+            String.format(
+                Locale.ROOT,
+                "%s's store has over %d fences that no other source has; use a newer backup, or give them up with --overrule %1$s",
+                store.name(),
+                MOST_FROM_A_MIRROR));
       }
       cursor = page.getNext();
     } while (!cursor.isEmpty());

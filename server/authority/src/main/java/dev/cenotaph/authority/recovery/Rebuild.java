@@ -239,7 +239,11 @@ final class Rebuild {
         .forEach(
             last ->
                 notes.add(
-                    String.format(Locale.ROOT, "The chain of checkpoints that reached number %d, with the hash %s, ends there. No later export extends it.", last.getNumber(), HexFormat.of().formatHex(last.getHash().toByteArray()))));
+                    String.format(
+                        Locale.ROOT,
+                        "The chain of checkpoints that reached number %d, with the hash %s, ends there. No later export extends it.",
+                        last.getNumber(),
+                        HexFormat.of().formatHex(last.getHash().toByteArray()))));
     for (Image other : histories.images()) {
       if (!other.equals(audit)) {
         audit.takeAuditTrail(other, followed(other));

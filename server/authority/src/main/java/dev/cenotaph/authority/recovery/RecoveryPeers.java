@@ -124,7 +124,10 @@ final class RecoveryPeers implements Closeable {
     int majority = config.cluster().authority().size() / 2 + 1;
     if (survey.members.size() + 1 < majority) {
       problems.add(
-          String.format(Locale.ROOT, "the authority needs %d nodes; start empty ones under the names of those that are gone", majority));
+          String.format(
+              Locale.ROOT,
+              "the authority needs %d nodes; start empty ones under the names of those that are gone",
+              majority));
     }
     RecoveryRefusedException.throwIfAny(problems);
     // An agent that did not answer may be the one in charge.

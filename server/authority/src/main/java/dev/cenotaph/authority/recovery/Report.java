@@ -34,7 +34,15 @@ public record Report(
           + " A new key signs from now on: keep your old key file.";
 
   public String summary() {
-    return String.format(Locale.ROOT, "Fences kept from %s and the other sources: %d. Recovered with no requester: %d.%n%s%n%s%s", stateFrom, fencesKept, fencesRecovered, GAP, CONTROLS, notes.stream().map("%n  %s"::formatted).collect(joining()));
+    return String.format(
+        Locale.ROOT,
+        "Fences kept from %s and the other sources: %d. Recovered with no requester: %d.%n%s%n%s%s",
+        stateFrom,
+        fencesKept,
+        fencesRecovered,
+        GAP,
+        CONTROLS,
+        notes.stream().map("%n  %s"::formatted).collect(joining()));
   }
 
   Action toAction(String by, AuthorityRecovery.Order order) {

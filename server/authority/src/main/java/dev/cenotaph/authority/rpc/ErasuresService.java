@@ -72,7 +72,11 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
           && result.getErasureId() == 0
           && result.getHeldRequest() == 0) {
         throw new ConflictException(
-            String.format(Locale.ROOT, "%s was reopened after an earlier erasure, and is NOT erased. If they have asked again, expect generation %d. Subjects that were never reopened are erased or held", asked.get(i).getSubject(), result.getGeneration()));
+            String.format(
+                Locale.ROOT,
+                "%s was reopened after an earlier erasure, and is NOT erased. If they have asked again, expect generation %d. Subjects that were never reopened are erased or held",
+                asked.get(i).getSubject(),
+                result.getGeneration()));
       }
     }
     return EraseReply.newBuilder().addAllResults(results).build();

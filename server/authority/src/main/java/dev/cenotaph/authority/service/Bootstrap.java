@@ -73,7 +73,12 @@ final class Bootstrap {
         // A node with another shard map would skip some of its own subjects as belonging to other
         // shards, and still confirm them.
         obstacle =
-            String.format(Locale.ROOT, "Store %s is configured with %d shards but registered with %d, which is fixed", store.name(), store.shards(), known);
+            String.format(
+                Locale.ROOT,
+                "Store %s is configured with %d shards but registered with %d, which is fixed",
+                store.name(),
+                store.shards(),
+                known);
         LOG.error("{}. Put the configuration back and restart.", obstacle);
         return;
       }

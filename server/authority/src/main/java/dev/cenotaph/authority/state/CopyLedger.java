@@ -74,7 +74,11 @@ record CopyLedger(
         .findFirst()
         .map(
             last ->
-                String.format(Locale.ROOT, "%s holds the last copy of shard %d that is in sync. Wait until another is, or start the node on a new disk", last.name(), last.shard()));
+                String.format(
+                    Locale.ROOT,
+                    "%s holds the last copy of shard %d that is in sync. Wait until another is, or start the node on a new disk",
+                    last.name(),
+                    last.shard()));
   }
 
   private static Optional<String> lastCopy(StoreCopies copies, List<Member> members) {
@@ -83,7 +87,12 @@ record CopyLedger(
         .findFirst()
         .map(
             last ->
-                String.format(Locale.ROOT, "%s holds the last copy of shard %d. Start it on a new disk, or retire the store %s", last.name(), last.shard(), last.store().getStore()));
+                String.format(
+                    Locale.ROOT,
+                    "%s holds the last copy of shard %d. Start it on a new disk, or retire the store %s",
+                    last.name(),
+                    last.shard(),
+                    last.store().getStore()));
   }
 
   /** For an operator, once there is no {@link #obstacle}. */

@@ -319,7 +319,11 @@ public final class FenceState {
     Registration known = registry.store(request.getStore());
     if (known == null || known.hasRetired() || known.getShards() != request.getShards()) {
       return conflict(
-          String.format(Locale.ROOT, "No store in service is named %s and has %d shards", request.getStore(), request.getShards()));
+          String.format(
+              Locale.ROOT,
+              "No store in service is named %s and has %d shards",
+              request.getStore(),
+              request.getShards()));
     }
     CopyRaise raise = new CopyRaise(registry.copiesOf(known), request);
     Optional<String> obstacle = raise.obstacle(controls.view().saved().getTokenList());

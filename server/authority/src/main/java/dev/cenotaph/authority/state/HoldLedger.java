@@ -138,7 +138,11 @@ final class HoldLedger {
     int maxActive = maxHolds == 0 ? DEFAULT_MAX_ACTIVE : maxHolds;
     if (others.size() >= HOLDS_PER_SUBJECT || activeBySubject.size() >= maxActive) {
       return conflict(
-          String.format(Locale.ROOT, "There can be %d holds on a subject and %d in all; lift one first", HOLDS_PER_SUBJECT, maxActive));
+          String.format(
+              Locale.ROOT,
+              "There can be %d holds on a subject and %d in all; lift one first",
+              HOLDS_PER_SUBJECT,
+              maxActive));
     }
     Hold hold =
         wanted.toBuilder()

@@ -297,6 +297,12 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   private static String request(String path, String headers, String body) {
-    return String.format(Locale.ROOT, "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer OPERATOR\r\n%sContent-Length: %d\r\n\r\n%s", path, headers, body.length(), body);
+    return String.format(
+        Locale.ROOT,
+        "POST %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer OPERATOR\r\n%sContent-Length: %d\r\n\r\n%s",
+        path,
+        headers,
+        body.length(),
+        body);
   }
 }

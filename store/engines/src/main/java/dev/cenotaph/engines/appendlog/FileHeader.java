@@ -32,7 +32,8 @@ enum FileHeader {
     int version = in.getInt();
     if (version != VERSION) {
       throw new IOException(
-          String.format(Locale.ROOT, "%s has format %d; this release reads %d", file, version, VERSION));
+          String.format(
+              Locale.ROOT, "%s has format %d; this release reads %d", file, version, VERSION));
     }
   }
 

@@ -111,7 +111,8 @@ class HaltTest {
   private static void blockTables(Path data) throws IOException {
     for (int number = 1; number < 100; number++) {
       Files.createSymbolicLink(
-          data.resolve(String.format(Locale.ROOT, "%06d.sst", number)), data.resolve("no/such/folder"));
+          data.resolve(String.format(Locale.ROOT, "%06d.sst", number)),
+          data.resolve("no/such/folder"));
     }
   }
 

@@ -284,7 +284,11 @@ final class Election {
               .setLogEnd(each.stance().getLedEnd())
               .build();
       if (BY_LOG.compare(log.stance(), led) < 0) {
-        return String.format(Locale.ROOT, "%s had confirmed writes up to offset %d, and no copy that answers has them all. Their disks may have been put back", each.from().getNode(), led.getLogEnd());
+        return String.format(
+            Locale.ROOT,
+            "%s had confirmed writes up to offset %d, and no copy that answers has them all. Their disks may have been put back",
+            each.from().getNode(),
+            led.getLogEnd());
       }
     }
     return null;

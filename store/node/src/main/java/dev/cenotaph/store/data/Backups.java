@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -101,22 +102,31 @@ public final class Backups implements BackupCatalog {
     needsOne = store.primary() == null;
     DurableFiles.createFolder(root);
     Folders.retire(draft());
+    List<Backup> found = new ArrayList<>();
     for (Path folder : MoreFiles.listFiles(root).stream().sorted().toList()) {
       String name = folder.getFileName().toString();
-      if (name.matches("\\d{10}")) {
-        Backup backup = Backup.read(folder, retention);
-        // A scrub that a crash cut short leaves its copy, or the snapshot that it had replaced.
-        for (Path other : MoreFiles.listFiles(folder)) {
-          if (other.getFileName().toString().matches("data(-\\d+)?")
-              && !other.equals(backup.data())) {
-            DurableFiles.sync(folder);
-            FileTrees.delete(other);
-          }
-        }
-        add(backup);
-        lastNumber = Long.parseLong(name);
+      if (name.matches("\\p{Nd}{10}")) {
+        found.add(readAndTidy(folder));
+        lastNumber = Math.max(lastNumber, Long.parseLong(name));
       }
     }
+    // Up to 0.3.0 the names had the locale's own digits, and such numbers could be given twice.
+    if (!found.stream().allMatch(backup -> backup.entry().id().matches("\\d+"))) {
+      found.sort(Comparator.comparingLong(backup -> backup.entry().takenAtMs()));
+    }
+    found.forEach(this::add);
+  }
+
+  /** A scrub that a crash cut short leaves its copy, or the snapshot that it had replaced. */
+  private Backup readAndTidy(Path folder) throws IOException {
+    Backup backup = Backup.read(folder, retention);
+    for (Path other : MoreFiles.listFiles(folder)) {
+      if (other.getFileName().toString().matches("data(-\\d+)?") && !other.equals(backup.data())) {
+        DurableFiles.sync(folder);
+        FileTrees.delete(other);
+      }
+    }
+    return backup;
   }
 
   private synchronized void add(Backup backup) {

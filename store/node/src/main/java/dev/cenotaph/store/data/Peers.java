@@ -229,7 +229,12 @@ public final class Peers {
     String caller = Callers.require(Role.NODE).name();
     if (!isOtherCopy(caller, shard)) {
       throw denied(
-          String.format(Locale.ROOT, "%s holds no other copy of shard %d of %s", caller, shard, store.name()));
+          String.format(
+              Locale.ROOT,
+              "%s holds no other copy of shard %d of %s",
+              caller,
+              shard,
+              store.name()));
     }
     return caller;
   }

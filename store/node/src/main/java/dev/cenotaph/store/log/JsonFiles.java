@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
  * unknown field, so damage cannot make a file pass for one of theirs.
  */
 public final class JsonFiles {
-  private static final String HEAD = "{\"crc32c\":\"%08x\",";
   private static final int HEAD_BYTES = head(new byte[0]).length;
 
   /** A file that is not as it was written. */
@@ -86,7 +85,8 @@ public final class JsonFiles {
   }
 
   private static byte[] head(byte[] fields) {
-    return String.format(Locale.ROOT, HEAD, Checksum.of(ByteBuffer.wrap(fields))).getBytes(US_ASCII);
+    return String.format(Locale.ROOT, "{\"crc32c\":\"%08x\",", Checksum.of(ByteBuffer.wrap(fields)))
+        .getBytes(US_ASCII);
   }
 
   private static byte[] from(int start, byte[] bytes) {

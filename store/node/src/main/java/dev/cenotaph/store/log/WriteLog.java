@@ -70,7 +70,12 @@ public final class WriteLog implements AutoCloseable {
     tailDamage =
         tail.damage() == null && tail.offset() < history.newest().after()
             ? new LogDamagedException(
-                String.format(Locale.ROOT, "%s ends at offset %d, but once reached %d", folder, tail.offset(), history.newest().after()))
+                String.format(
+                    Locale.ROOT,
+                    "%s ends at offset %d, but once reached %d",
+                    folder,
+                    tail.offset(),
+                    history.newest().after()))
             : tail.damage();
     files = new ValueFiles(folder.folder(LogFolder.VALUES), place.values());
   }

@@ -45,8 +45,12 @@ final class LogWitness {
     if (mark == null) {
       return null;
     }
-    return String.format(Locale.ROOT, ("this node has run before, with a log that reached offset %d at least. This log ends"
-            + " at %d, and is an older copy or another log"), mark.offset(), log.durableOffset());
+    return String.format(
+        Locale.ROOT,
+        ("this node has run before, with a log that reached offset %d at least. This log ends"
+            + " at %d, and is an older copy or another log"),
+        mark.offset(),
+        log.durableOffset());
   }
 
   /** Completes when the authority knows of the log's present end. */

@@ -72,7 +72,11 @@ public final class Recovery {
       case FOLLOWS -> null;
       case DIVERGED -> "the data folder, at offset " + data.offset() + "," + holds;
       case TOO_OLD ->
-          String.format(Locale.ROOT, "the data ends at offset %d, the log starts after %d, and no backup covers the gap", data.offset(), log.startOffset());
+          String.format(
+              Locale.ROOT,
+              "the data ends at offset %d, the log starts after %d, and no backup covers the gap",
+              data.offset(),
+              log.startOffset());
     };
   }
 

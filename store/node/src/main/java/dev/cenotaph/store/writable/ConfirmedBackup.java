@@ -43,7 +43,11 @@ public final class ConfirmedBackup {
     Backup partial = same == null ? store.backup() : same;
     throw new GateClosedException(
         GateClosedException.Kind.UNVERIFIED,
-        String.format(Locale.ROOT, ("No primary confirms that this copy has every write. What it has, up to offset %d, is"
-                + " backed up in %s. Ask again once it follows a primary that serves"), partial.marker().offset(), partial.folder()));
+        String.format(
+            Locale.ROOT,
+            ("No primary confirms that this copy has every write. What it has, up to offset %d, is"
+                + " backed up in %s. Ask again once it follows a primary that serves"),
+            partial.marker().offset(),
+            partial.folder()));
   }
 }

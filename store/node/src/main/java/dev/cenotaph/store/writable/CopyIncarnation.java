@@ -131,9 +131,13 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private void alertIfDropped(Lineage lineage, LogMark known, String witness) {
     if (List.of().equals(context.warnings().get()) && lineage.dropped(known)) {
       String detail =
-          String.format(Locale.ROOT, ("%s knows of confirmed writes up to offset %d, and the shard has gone on without the last"
+          String.format(
+              Locale.ROOT,
+              ("%s knows of confirmed writes up to offset %d, and the shard has gone on without the last"
                   + " of them. Its disks were put back. Have the apps repeat their writes from just"
-                  + " before that, and restart this node to end the alert"), witness, known.getOffset());
+                  + " before that, and restart this node to end the alert"),
+              witness,
+              known.getOffset());
       LoggerFactory.getLogger(CopyIncarnation.class).error("Writes are lost. {}", detail);
       StoreFault.Builder fault = StoreFault.newBuilder().setKind(StoreFault.Kind.WRITES_LOST);
       fault.setName("shard " + context.identity().shard()).setDetail(detail);

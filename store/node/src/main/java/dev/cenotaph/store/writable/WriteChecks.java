@@ -62,7 +62,11 @@ record WriteChecks(Identity identity) {
     if (write.value() instanceof Value.InMemory value && value.size() > Limits.VALUE_BYTES) {
       return new Flaw(
           Cause.TOO_LARGE,
-          String.format(Locale.ROOT, "A value may have %d bytes, not %d, unless it is uploaded to a blob store", Limits.VALUE_BYTES, value.size()));
+          String.format(
+              Locale.ROOT,
+              "A value may have %d bytes, not %d, unless it is uploaded to a blob store",
+              Limits.VALUE_BYTES,
+              value.size()));
     }
     return null;
   }

@@ -145,7 +145,13 @@ public final class ShardWatch {
     }
     if (!look.state.equals(last.state)) {
       say.accept(
-          String.format(Locale.ROOT, "%s: epoch %d, primary %s, in sync %s", run.stores.name(shard), look.state.epoch, look.state.primary, look.state.inSync));
+          String.format(
+              Locale.ROOT,
+              "%s: epoch %d, primary %s, in sync %s",
+              run.stores.name(shard),
+              look.state.epoch,
+              look.state.primary,
+              look.state.inSync));
     }
     lastLooks.put(shard, look);
     return look.state;

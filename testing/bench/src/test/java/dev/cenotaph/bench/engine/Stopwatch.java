@@ -29,6 +29,13 @@ final class Stopwatch {
 
   @Override
   public String toString() {
-    return String.format(Locale.ROOT, "calls=%d cpu_us=%.0f p50_ms=%s p99_ms=%s max_ms=%s", calls, cpuNanos / 1e3 / calls, latencies.percentileMs(50), latencies.percentileMs(99), latencies.percentileMs(100));
+    return String.format(
+        Locale.ROOT,
+        "calls=%d cpu_us=%.0f p50_ms=%s p99_ms=%s max_ms=%s",
+        calls,
+        cpuNanos / 1e3 / calls,
+        latencies.percentileMs(50),
+        latencies.percentileMs(99),
+        latencies.percentileMs(100));
   }
 }

@@ -106,6 +106,11 @@ public final class PeersBenchmark implements Callable<Integer> {
   /** The geometric mean, and two standard errors either side. */
   private static String ratio(StatsAccumulator logs) {
     double error = 2 * logs.sampleStandardDeviation() / Math.sqrt((double) logs.count());
-    return String.format(Locale.ROOT, "%.2f(%.2f-%.2f)", Math.exp(logs.mean()), Math.exp(logs.mean() - error), Math.exp(logs.mean() + error));
+    return String.format(
+        Locale.ROOT,
+        "%.2f(%.2f-%.2f)",
+        Math.exp(logs.mean()),
+        Math.exp(logs.mean() - error),
+        Math.exp(logs.mean() + error));
   }
 }

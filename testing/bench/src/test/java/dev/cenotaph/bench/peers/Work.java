@@ -116,7 +116,12 @@ final class Work {
     LongAdder audited = new LongAdder();
     authority.refusals("", batch -> audited.add(batch.getRefusalsCount()));
     verify(audited.sum() == refusals.sum(), "%s refusals, %s audited", refusals, audited);
-    return String.format(Locale.ROOT, "read_back=%d counted_zero=%d audited=%s", toReadBack.size(), refusedSubjects.size(), audited);
+    return String.format(
+        Locale.ROOT,
+        "read_back=%d counted_zero=%d audited=%s",
+        toReadBack.size(),
+        refusedSubjects.size(),
+        audited);
   }
 
   private boolean erased(long id) {

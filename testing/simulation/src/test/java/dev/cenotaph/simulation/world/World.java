@@ -190,7 +190,8 @@ public final class World {
   public void trace(String kind, Object... details) {
     if (tracer != null) {
       String text = Stream.of(details).map(String::valueOf).collect(Collectors.joining(" "));
-      tracer.accept(String.format(Locale.ROOT, "%11.6f %s %s", now / 1e9, kind, text.replace('\n', ' ')));
+      tracer.accept(
+          String.format(Locale.ROOT, "%11.6f %s %s", now / 1e9, kind, text.replace('\n', ' ')));
     }
   }
 

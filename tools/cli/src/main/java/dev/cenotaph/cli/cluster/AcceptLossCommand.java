@@ -99,7 +99,11 @@ public final class AcceptLossCommand extends NodeCommand {
       } else {
         lines.add(
             report.recordedOffset() > kept.offset()
-                ? String.format(Locale.ROOT, "The log had reached offset %d at least. The writes after offset %d are lost.", report.recordedOffset(), kept.offset())
+                ? String.format(
+                    Locale.ROOT,
+                    "The log had reached offset %d at least. The writes after offset %d are lost.",
+                    report.recordedOffset(),
+                    kept.offset())
                 : "No write that the authority knew of is lost. The log's last moments may be.");
       }
     }

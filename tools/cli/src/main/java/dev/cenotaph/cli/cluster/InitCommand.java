@@ -66,8 +66,10 @@ public final class InitCommand extends ClusterCommand {
       if (store.copies() > 1) {
         remarks()
             .printf(
-                Locale.ROOT, "%s has three copies of each shard, on %d nodes.%n",
-                store.name(), store.nodeCount());
+                Locale.ROOT,
+                "%s has three copies of each shard, on %d nodes.%n",
+                store.name(),
+                store.nodeCount());
       } else if (store.mayHaveCopies()) {
         remarks().printf("%s has one copy of each shard.%n", store.name());
       }

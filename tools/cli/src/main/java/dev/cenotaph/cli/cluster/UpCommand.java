@@ -71,7 +71,13 @@ public final class UpCommand extends ClusterCommand {
             layout.cluster().map().authority().get(0).http());
     print(
         result,
-        String.format(Locale.ROOT, "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s%s", result.nodes(), result.authority(), result.clusterFile(), agents(layout)));
+        String.format(
+            Locale.ROOT,
+            "%d nodes are serving, the authority at %s.%nAddresses and tokens: %s%s",
+            result.nodes(),
+            result.authority(),
+            result.clusterFile(),
+            agents(layout)));
   }
 
   private void mention(Set<String> retiredStores) {

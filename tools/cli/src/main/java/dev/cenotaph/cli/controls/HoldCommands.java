@@ -151,7 +151,13 @@ public final class HoldCommands {
               : "";
       print(
           hold,
-          String.format(Locale.ROOT, "Hold %d on %s is %s.%s", id, subject, hold.path("state").asText(), started));
+          String.format(
+              Locale.ROOT,
+              "Hold %d on %s is %s.%s",
+              id,
+              subject,
+              hold.path("state").asText(),
+              started));
     }
   }
 }

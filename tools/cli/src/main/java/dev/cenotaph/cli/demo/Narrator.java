@@ -83,7 +83,9 @@ final class Narrator {
 
   void finish() {
     out.printf(
-        Locale.ROOT, "%nAll %d checks passed, in %d s. The cluster is stopped.%n",
-        checks, elapsed.elapsed().toSeconds());
+        Locale.ROOT,
+        "%nAll %d checks passed, in %d s. The cluster is stopped.%n",
+        checks,
+        elapsed.elapsed().toSeconds());
   }
 }

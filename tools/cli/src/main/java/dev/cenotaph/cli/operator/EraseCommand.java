@@ -190,13 +190,16 @@ public final class EraseCommand extends ClusterCommand {
         .limit(PREVIEWS_SHOWN)
         .forEach(counts -> remarks().println(counts.describe()));
     if (all.size() > PREVIEWS_SHOWN) {
-      remarks().printf(Locale.ROOT, "... and %,d more; --dry-run shows all.%n", all.size() - PREVIEWS_SHOWN);
+      remarks()
+          .printf(
+              Locale.ROOT, "... and %,d more; --dry-run shows all.%n", all.size() - PREVIEWS_SHOWN);
     }
     if (all.size() > 1) {
       remarks().println(RowCounts.summarise(all));
     }
     if (all.size() < subjects.size()) {
-      remarks().printf(Locale.ROOT, "The other %,d were NOT counted.%n", subjects.size() - all.size());
+      remarks()
+          .printf(Locale.ROOT, "The other %,d were NOT counted.%n", subjects.size() - all.size());
     }
     confirm(
         "Erase %s from every store? This cannot be undone."
@@ -233,16 +236,28 @@ public final class EraseCommand extends ClusterCommand {
     int held = states.count("held");
     int partial = states.count("partial");
     String tally =
-        String.format(Locale.ROOT, "%,d complete, %,d partial, %,d held.", states.count("complete"), partial, held);
+        String.format(
+            Locale.ROOT,
+            "%,d complete, %,d partial, %,d held.",
+            states.count("complete"),
+            partial,
+            held);
     if (foundNowhere.get() > 0) {
       tally +=
-          String.format(Locale.ROOT, " %,d had no row in any store that was checked; look for a typo.", foundNowhere.get());
+          String.format(
+              Locale.ROOT,
+              " %,d had no row in any store that was checked; look for a typo.",
+              foundNowhere.get());
     }
     int reopened = states.count("reopened");
     if (reopened > 0) {
       throw new Failure(
           Failure.Kind.REFUSED,
-          String.format(Locale.ROOT, "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, add --include-reopened.", tally, reopened));
+          String.format(
+              Locale.ROOT,
+              "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, add --include-reopened.",
+              tally,
+              reopened));
     }
     if (held > 0) {
       throw new Failure(Failure.Kind.HELD, tally + " A held subject is not erased.");

@@ -34,7 +34,8 @@ final class ProgressBar {
     }
     int filled = (int) (done * WIDTH / total);
     out.printf(
-        Locale.ROOT, "[%s%s] %,d of %,d %s%s",
+        Locale.ROOT,
+        "[%s%s] %,d of %,d %s%s",
         "#".repeat(filled),
         ".".repeat(WIDTH - filled),
         done,

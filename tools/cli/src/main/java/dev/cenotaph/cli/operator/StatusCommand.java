@@ -64,7 +64,12 @@ public final class StatusCommand extends ClusterCommand {
   private void showSubject(HttpApi api, String id) throws IOException {
     ObjectNode state = (ObjectNode) api.subject(id);
     String text =
-        String.format(Locale.ROOT, "%s is %s, at generation %d.", id, state.path("erased").asBoolean() ? "erased" : "live", state.path("generation").asLong());
+        String.format(
+            Locale.ROOT,
+            "%s is %s, at generation %d.",
+            id,
+            state.path("erased").asBoolean() ? "erased" : "live",
+            state.path("generation").asLong());
     JsonNode erasure = api.latestOf(id);
     print(
         state.set("erasure", erasure),

@@ -129,7 +129,13 @@ public final class VerifyCommand implements Callable<Integer> {
     long after = header.path("after").path("checkpoint").asLong();
     return Verdict.of(
         header,
-        String.format(Locale.ROOT, "audit export, made at %s: %d entries from %s to checkpoint %s, with no gap or change.", header.path("at").asText(), result.entries(), after == 0 ? "the beginning" : "after checkpoint " + after, header.path("checkpoint")));
+        String.format(
+            Locale.ROOT,
+            "audit export, made at %s: %d entries from %s to checkpoint %s, with no gap or change.",
+            header.path("at").asText(),
+            result.entries(),
+            after == 0 ? "the beginning" : "after checkpoint " + after,
+            header.path("checkpoint")));
   }
 
   private void report(Verdict verdict) throws IOException {

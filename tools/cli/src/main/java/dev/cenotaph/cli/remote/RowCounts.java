@@ -75,11 +75,17 @@ public record RowCounts(
   public static String summarise(List<RowCounts> all) {
     StringBuilder text =
         new StringBuilder(
-            String.format(Locale.ROOT, "%,d subjects, %,d rows.", all.size(), all.stream().mapToLong(RowCounts::total).sum()));
+            String.format(
+                Locale.ROOT,
+                "%,d subjects, %,d rows.",
+                all.size(),
+                all.stream().mapToLong(RowCounts::total).sum()));
     all.stream()
         .flatMap(counts -> counts.warnings.stream())
         .collect(Collectors.groupingBy(RowCounts::inWords, TreeMap::new, Collectors.counting()))
-        .forEach((warning, count) -> text.append(String.format(Locale.ROOT, "\n  %,d %s", count, warning)));
+        .forEach(
+            (warning, count) ->
+                text.append(String.format(Locale.ROOT, "\n  %,d %s", count, warning)));
     return text.toString();
   }
 
