@@ -54,6 +54,9 @@ public record Entry(long position, long atMs, Map<String, @Nullable Object> json
             .with("node", event.node())
             .with("boot_id", HexFormat.of().toHexDigits(event.bootId()))
             .with("sequence", refusal.getSequence());
+    if (!refusal.getTable().isEmpty()) {
+      entry = entry.with("table", refusal.getTable());
+    }
     return (replay ? entry.with("records", refusal.getReplayedRecords()) : entry).in(Log.REFUSALS);
   }
 

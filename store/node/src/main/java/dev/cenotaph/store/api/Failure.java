@@ -100,7 +100,7 @@ enum Failure {
           case STALE_GENERATION -> "The data is from before an erasure; drop this write";
           case FUTURE_GENERATION -> "The subject has not reached this generation";
           case MISSING_GENERATION -> "Send the generation under which the data was first read";
-          case UNVERIFIED, KEY_IN_USE, REASON_UNSPECIFIED, UNRECOGNIZED ->
+          case UNVERIFIED, KEY_IN_USE, NO_OWNER, OWNER_CHANGED, REASON_UNSPECIFIED, UNRECOGNIZED ->
               "The generation could not be verified; nothing was stored, and retrying is safe";
         };
     Problem problem;
