@@ -481,7 +481,7 @@ paths:
           description: In force
           content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
         "409": {$ref: "#/components/responses/Problem", description: The tombstone exists}
-        "503": {$ref: "#/components/responses/Problem", description: "It may be in force, but is not confirmed, as while half of the store nodes are down"}
+        "503": {$ref: "#/components/responses/Problem", description: "It may be in force, but is not confirmed, as while most store nodes are down"}
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: listHolds
@@ -491,6 +491,7 @@ paths:
       parameters:
         - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: state, in: query, schema: {type: string, enum: [active, all]}}
+        - {name: unchecked, in: query, schema: {type: boolean}, description: "Answer even if the authority's disks may be old. The list can then lack holds"}
         - {name: cursor, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer}}
       responses:
@@ -1509,7 +1510,7 @@ components:
       properties:
         holds: {type: integer}
         held_requests: {type: integer}
-        confirmed: {type: boolean, description: "False from a recovery until confirmHolds; nobody is erased meanwhile"}
+        confirmed: {type: boolean, description: "False from a recovery until confirmHolds, and while the store nodes have yet to vouch for a restarted authority; nobody is erased meanwhile"}
         rollback: {type: [string, "null"], description: "Set while the authority is on old disks, which only a recovery mends"}
     Hold:
       type: object

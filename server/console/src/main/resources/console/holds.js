@@ -95,7 +95,7 @@ function recoveryNotice(signal, operator) {
               h(
                 "p",
                 null,
-                "The authority was recovered and may have lost holds. Nobody is erased until an operator confirms them. First place each missing hold again, and cancel again each request that was withdrawn.",
+                "The authority was recovered, or has restarted and waits for its store nodes, so it may have lost holds. Nobody is erased until an operator confirms them. First place each missing hold again, and cancel again each request that was withdrawn.",
               ),
               row(
                 h("a", { href: "#/erasures?state=held" }, "Held requests"),

@@ -77,7 +77,8 @@ public final class AuthorityServer implements AutoCloseable {
             new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));
     Authority authority = logic.operations();
     AuditLog audit =
-        new AuditLog(refusals, replication.audit(), own(new ThreadLoop("audit-reads")));
+        new AuditLog(
+            refusals, replication.audit(), own(new ThreadLoop("audit-reads")), logic::checkCurrent);
 
     Server rpc =
         Servers.start(
@@ -90,7 +91,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new TokensService(
                     node, own(new ThreadLoop("token-list")), fences, authority.controls()),
                 new ShardsService(config.cluster(), own(new ThreadLoop("shard-map")), replica),
-                new SurvivorService(config, replication),
+                new SurvivorService(config, replication, logic.witnesses()::recovered),
                 new ParticipationService(logic, new NodeEvents(audit)::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);

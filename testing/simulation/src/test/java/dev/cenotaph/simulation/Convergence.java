@@ -4,6 +4,9 @@ import com.google.common.collect.Lists;
 import dev.cenotaph.authority.audit.AuditEvent;
 import dev.cenotaph.authority.service.Custodian.Rechecked;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.participant.barrier.Witness;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -86,9 +89,24 @@ final class Convergence {
     long deadline = world.now() + PATIENCE.toNanos();
     for (Optional<String> what = amiss.get(); what.isPresent(); what = amiss.get()) {
       world.require(world.now() < deadline, promise, "After %s: %s", PATIENCE, what.get());
+      if (deadline - world.now() < PATIENCE.toNanos() / 2 && aMarkWasLost()) {
+        Control.Builder confirm = Control.newBuilder().setConfirmHolds(true);
+        operator.ask(authority -> authority.controls().change(confirm, Operator.NAME), done -> {});
+      }
       world.pass(RETRY);
     }
     world.throwIfBroken();
+  }
+
+  /**
+   * Whether a node's first mark went to its duplicate's copy of the disks alone. It then cannot
+   * vouch for a restart of the whole authority, which rightly waits for an operator.
+   */
+  private boolean aMarkWasLost() {
+    return run.cluster().stores().stream()
+        .filter(node -> !node.abandoned().isEmpty())
+        .map(node -> Io.call(() -> Witness.savedIn(node.disks().spool(), node.identity())))
+        .anyMatch(mark -> mark.getNumber() == 0);
   }
 
   /** Runs the cluster until a request is answered, or for a short while. */

@@ -16,6 +16,7 @@ import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.world.Promise;
 import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
@@ -24,8 +25,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /**
- * The whole authority stops just after it has acknowledged a hold, while a client keeps asking it
- * to erase the held subject. Stores restart or stay down around it.
+ * The whole authority stops just after it has acknowledged a hold or an erasure, and starts on
+ * older disks. Stores restart or stay down around it.
  */
 class OldDisksTest {
   private static final int SEEDS = 150;
@@ -40,7 +41,7 @@ class OldDisksTest {
       Authorities authorities = run.cluster().authorities();
       authorities.takeImages();
       List<StoreHost> stores = run.cluster().stores();
-      some(run, (stores.size() - 1) / 2).forEach(node -> node.crash(world.between(1000, 6000)));
+      some(run, stores.size() / 2).forEach(node -> node.crash(world.between(1000, 6000)));
       control(run, Control.newBuilder().setPlace(Hold.newBuilder().setSubject("ann")));
 
       run.history().expectAlarm();
@@ -59,12 +60,49 @@ class OldDisksTest {
     }
   }
 
+  /** The nodes that missed the erasure return first. */
   @Test
-  void currentDisksEraseAgainWithHalfTheStoresDown() {
+  void disksThatLackAnErasureServeNobody() {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      Simulation run = settled(seed);
+      World world = run.world();
+      run.cluster().authorities().takeImages();
+      List<StoreHost> stores = run.cluster().stores();
+      List<StoreHost> away = some(run, stores.size() / 2);
+      away.forEach(node -> node.crash(DOWN_FOR_GOOD));
+      assertThat(erased(run, "ann")).as("seed %d", seed).isPresent();
+
+      run.history().expectAlarm();
+      run.cluster().authorities().rollBack(world.between(10, 500));
+      for (StoreHost node : stores) {
+        if (away.contains(node)) {
+          node.start();
+        } else {
+          node.crash(world.between(10, 8000));
+        }
+      }
+
+      List<Object> served = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        run.operator().ask(authority -> authority.subject("ann"), served::add);
+        for (StoreHost node : run.cluster().owners("ann")) {
+          run.apps().read(node, "ann", () -> served.add(node));
+        }
+        world.pass(Duration.ofMillis(120));
+      }
+      assertThat(served).as("seed %d", seed).isEmpty();
+      assertThat(run.cluster().authorities().hosts())
+          .as("seed %d", seed)
+          .allMatch(OldDisksTest::alarmed);
+    }
+  }
+
+  @Test
+  void currentDisksEraseAgainWithFewerThanHalfOfTheStoresDown() {
     for (long seed = 1; seed <= SEEDS / 5; seed++) {
       Simulation run = settled(seed);
       List<StoreHost> stores = run.cluster().stores();
-      stores.subList(0, stores.size() / 2).forEach(node -> node.crash(DOWN_FOR_GOOD));
+      stores.subList(0, (stores.size() - 1) / 2).forEach(node -> node.crash(DOWN_FOR_GOOD));
       control(run, Control.newBuilder().setPlace(Hold.newBuilder().setSubject("ann")));
 
       run.cluster().authorities().hosts().forEach(host -> host.crash(Duration.ofMillis(100)));

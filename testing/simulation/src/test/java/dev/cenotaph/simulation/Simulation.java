@@ -94,7 +94,7 @@ final class Simulation {
   }
 
   /**
-   * An authority that has restarted whole erases nobody until half of the store nodes have vouched
+   * An authority that has restarted whole serves nothing until most of the store nodes have vouched
    * for its disks. An outage of the only store must begin after that, or it rightly stops erasures.
    */
   private void awaitFirstErasure() {

@@ -34,7 +34,7 @@ class OldAuthorityDisksTest extends RecoveryFixture {
           cluster.awaitComplete(cluster.erase("ann"));
           hold("cy");
         });
-    soon().until(() -> !events("authority_rolled_back").isEmpty());
+    awaitExposed();
     cluster.wipe(COPY);
     for (String other : List.of("log", "spool")) {
       MoreFiles.deleteRecursively(

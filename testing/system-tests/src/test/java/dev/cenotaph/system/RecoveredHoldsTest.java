@@ -71,12 +71,13 @@ class RecoveredHoldsTest extends RecoveryFixture {
     assertThat(cluster.operate("POST", "/v1/erasures", Map.of("subject", "ann")).expect(409).body())
         .contains("cenotaph recover");
     cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(409);
-    assertThat(events("authority_rolled_back")).hasSize(1);
+
     assertThatThrownBy(cluster.processes::up).hasMessageContaining("disks are old");
     assertThat(cluster.send(LEDGER, "", "GET", "/readyz", "").body()).contains(": diverged");
 
     bringToGates();
     run(0, "recover", "authority-0");
+    assertThat(events("authority_rolled_back")).hasSize(1);
     hold("ann");
     run(0, "hold", "confirm");
     cluster.operate("POST", "/v1/erasures", Map.of("subject", "ann")).expect(423);

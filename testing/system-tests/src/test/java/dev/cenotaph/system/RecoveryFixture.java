@@ -56,6 +56,17 @@ abstract class RecoveryFixture {
     }
   }
 
+  /** Waits until the authority's status says that its disks are old. */
+  void awaitExposed() {
+    soon()
+        .until(
+            () ->
+                cluster
+                    .send(AUTHORITY.get(0), cluster.tokens.auditor(), "GET", "/v1/holds/counts", "")
+                    .body()
+                    .contains("cenotaph recover"));
+  }
+
   void awaitDiverged() {
     for (String store : List.of(LEDGER, COPY)) {
       soon().until(() -> status(store).contains("diverged"));

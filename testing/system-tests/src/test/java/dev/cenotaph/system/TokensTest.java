@@ -121,7 +121,7 @@ class TokensTest {
         CompletableFuture.supplyAsync(
             () ->
                 soon().until(() -> put("ledger-0", cluster.tokens.writer()), code -> code != 503));
-    List.of("authority-0", "authority-1", "authority-2")
+    List.of("authority-0", "authority-1", "authority-2", "notes-0")
         .forEach(name -> Io.run(cluster.node(name)::start));
     assertThat(revoked.join()).isEqualTo(401);
     assertThat(cluster.firstCount("ledger-0", "probe")).isZero();

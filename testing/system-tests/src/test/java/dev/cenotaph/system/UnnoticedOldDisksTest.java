@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.protocol.Json;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The authority's disks are put back, and a node or a reader is not told so. */
+/** The authority's disks are put back, and some node or reader has no way to know it. */
 class UnnoticedOldDisksTest extends RecoveryFixture {
   @Test
   void aNodeThatMissedTheErasureDoesNotServeTheSubject() throws IOException {
@@ -24,37 +25,53 @@ class UnnoticedOldDisksTest extends RecoveryFixture {
           cluster.awaitCount(COPY, "ann", 0);
           cluster.node(COPY).kill();
         });
-    cluster.restart(LEDGER);
-    var answer = soon().until(() -> cluster.rows(LEDGER, "ann"), rows -> rows.status() == 200);
+    cluster.node(LEDGER).start();
+    awaitListening(LEDGER);
 
-    KnownBug.expectedToFail("store10-1", () -> assertThat(answer.items()).isEmpty());
+    soon()
+        .until(() -> ask("/v1/subjects/ann").body().contains("more than half of the store nodes"));
+    cluster.rows(LEDGER, "ann").expect(503);
+    assertThat(
+            Json.MAPPER.readTree(ask("/v1/holds/counts").body()).path("confirmed").asBoolean(true))
+        .isFalse();
+
+    cluster.node(COPY).start();
+    awaitExposed();
+    awaitDiverged();
   }
 
   @Test
-  void noReadOfErasuresDeniesAForgottenOne() throws IOException {
+  void noReadComesFromDisksThatAreKnownToBeOld() throws IOException {
     rollBackTheDisksAfter(
         () -> {
           cluster.awaitComplete(cluster.erase("ann"));
           hold("cy");
         });
-    soon().until(() -> !events("authority_rolled_back").isEmpty());
+    awaitExposed();
 
-    for (String read : List.of("", "?subject=ann", "/counts", "/1", "/1/certificate")) {
-      var answer =
-          cluster.send(
-              AUTHORITY.get(0), cluster.tokens.auditor(), "GET", "/v1/erasures" + read, "");
-      assertThat(answer.expect(503).body()).contains("cenotaph recover");
+    for (String read :
+        List.of(
+            "erasures",
+            "erasures?subject=ann",
+            "erasures/counts",
+            "erasures/1",
+            "erasures/1/certificate",
+            "subjects/ann",
+            "holds",
+            "tokens",
+            "stores",
+            "alerts",
+            "audit",
+            "audit?type=write_refused",
+            "audit/export",
+            "audit/checkpoint",
+            "public-key")) {
+      assertThat(ask("/v1/" + read).expect(503).body()).as(read).contains("cenotaph recover");
     }
-  }
-
-  @Test
-  void theListOfHoldsDoesNotOmitAForgottenOne() throws IOException {
-    rollBackTheDisksAfter(() -> hold("cy"));
-    soon().until(() -> !events("authority_rolled_back").isEmpty());
-    var holds = cluster.send(AUTHORITY.get(0), cluster.tokens.auditor(), "GET", "/v1/holds", "");
-
-    KnownBug.expectedToFail(
-        "store10-2", () -> assertThat(holds.body()).containsAnyOf("Case 7", "cenotaph recover"));
+    for (String status : List.of("cluster", "nodes", "me", "holds?unchecked=true")) {
+      ask("/v1/" + status).expect(200);
+    }
+    assertThat(Path.of(backup())).exists();
   }
 
   @Test
@@ -89,9 +106,12 @@ class UnnoticedOldDisksTest extends RecoveryFixture {
           RecursiveDeleteOption.ALLOW_INSECURE);
     }
     cluster.node(LEDGER).start();
-    soon().until(() -> status(LEDGER).contains("diverged") || acceptsLoss());
-    soon().until(() -> status(LEDGER).contains("diverged") || cluster.count(LEDGER, "ann") >= 0);
-
+    awaitListening(LEDGER);
+    soon()
+        .until(
+            () ->
+                acceptsLoss()
+                    || ask("/v1/stores").body().contains("more than half of the store nodes"));
     cluster.node(COPY).start();
     awaitListening(COPY);
     bringToGates();
@@ -99,6 +119,10 @@ class UnnoticedOldDisksTest extends RecoveryFixture {
     soon().until(() -> cluster.count(LEDGER, "ann") >= 0 || acceptsLoss());
 
     return cluster.firstCount(LEDGER, "ann");
+  }
+
+  private TestCluster.Answer ask(String path) {
+    return cluster.send(AUTHORITY.get(0), cluster.tokens.operator(), "GET", path, "");
   }
 
   private boolean acceptsLoss() {

@@ -1,7 +1,5 @@
 package dev.cenotaph.authority.api;
 
-import static dev.cenotaph.authority.service.UnavailableException.unlessRolledBack;
-
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.ErasureView.State;
@@ -228,6 +226,6 @@ final class ErasureListing {
   }
 
   private <T> T read(Function<View, T> reader) {
-    return Calls.await(controls.read(view -> reader.apply(unlessRolledBack(view))));
+    return Calls.await(controls.read(reader));
   }
 }

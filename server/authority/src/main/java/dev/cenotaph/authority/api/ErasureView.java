@@ -1,7 +1,5 @@
 package dev.cenotaph.authority.api;
 
-import static dev.cenotaph.authority.service.UnavailableException.unlessRolledBack;
-
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.state.Catalog;
@@ -96,7 +94,6 @@ record ErasureView(
 
   /** Takes either kind of id. That of a held request leads to its erasure once it has started. */
   static Optional<ErasureView> find(View view, String id) {
-    unlessRolledBack(view);
     if (!id.matches("h?[0-9]{1,18}")) {
       return Optional.empty();
     }

@@ -24,6 +24,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Places, lists, lifts and confirms legal holds. */
@@ -38,7 +39,8 @@ final class HoldRoutes {
   record Request(@Nullable String subject, @Nullable String reason, @Nullable String expiresAt) {}
 
   /**
-   * @param confirmed false from a recovery until an operator confirms the holds
+   * @param confirmed false from a recovery until an operator confirms the holds, and from a start
+   *     of the whole authority until that or the store nodes vouch for it
    * @param rollback what to do if the authority is on old disks, which no confirmation mends
    */
   record Counts(long holds, long heldRequests, boolean confirmed, @Nullable String rollback) {}
@@ -102,37 +104,40 @@ final class HoldRoutes {
   }
 
   private void counts(Context context) {
-    HoldBook book = Calls.await(controls.read(view -> view.controls().holds()));
+    HoldBook book = Calls.await(controls.readUnchecked(view -> view.controls().holds()));
     HoldBook.Numbers now = book.numbers();
     Bodies.write(
         context,
         new Counts(
             now.active().size(),
             now.waiting().size(),
-            !book.unconfirmed(),
+            !book.unconfirmed() && controls.cleared(),
             book.rollback().orElse(null)));
   }
 
   private void list(Context context) {
-    Calls.allowParameters(context, "subject", "state", "cursor", "limit");
+    Calls.allowParameters(context, "subject", "state", "unchecked", "cursor", "limit");
     String state = Objects.requireNonNullElse(context.queryParam("state"), "active");
     checkArgument(state.matches("active|all"), "The state must be active or all");
     String subject = Calls.subjectFilter(context);
     long cursor = Calls.cursor(context, 1)[0];
     int limit = Calls.limit(context);
+    String unchecked = Objects.requireNonNullElse(context.queryParam("unchecked"), "false");
+    checkArgument(unchecked.matches("true|false"), "\"unchecked\" must be true or false");
+    Function<View, Listing<HoldView>> reader =
+        view -> {
+          HoldBook book = view.controls().holds();
+          Positions all = book.numbers().allHolds();
+          Positions left =
+              (state.equals("all") ? all : book.numbers().active())
+                  .intersect(subject.isEmpty() ? all : book.holdsOf(subject))
+                  .intersect(cursor == 0 ? all : Positions.range(1, cursor));
+          return page(view, left, limit);
+        };
     Bodies.write(
         context,
         Calls.await(
-            controls.read(
-                view -> {
-                  HoldBook book = view.controls().holds();
-                  Positions all = book.numbers().allHolds();
-                  Positions left =
-                      (state.equals("all") ? all : book.numbers().active())
-                          .intersect(subject.isEmpty() ? all : book.holdsOf(subject))
-                          .intersect(cursor == 0 ? all : Positions.range(1, cursor));
-                  return page(view, left, limit);
-                })));
+            unchecked.equals("true") ? controls.readUnchecked(reader) : controls.read(reader)));
   }
 
   private static Listing<HoldView> page(View view, Positions left, int limit) {

@@ -73,7 +73,7 @@ public final class NodeRoutes implements Consumer<Routes> {
   }
 
   List<NodeView> all() {
-    Registered registered = Calls.await(controls.read(NodeRoutes::registered));
+    Registered registered = Calls.await(controls.readUnchecked(NodeRoutes::registered));
     long nowMs = System.currentTimeMillis();
     Map<String, CompletableFuture<Sightings>> asked = new LinkedHashMap<>();
     members.forEach((name, ask) -> asked.put(name, ask.get()));

@@ -1,7 +1,5 @@
 package dev.cenotaph.authority.api;
 
-import static dev.cenotaph.authority.service.UnavailableException.unlessRolledBack;
-
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -164,7 +162,7 @@ final class Previews {
   }
 
   private static Preview judge(View view, String subject, Map<String, Count> counts) {
-    SubjectState state = unlessRolledBack(view).subject(subject);
+    SubjectState state = view.subject(subject);
     boolean held = !view.controls().holds().activeOn(subject).isEmpty();
     long rows = counts.values().stream().mapToLong(c -> c.rows == null ? 0 : c.rows).sum();
     List<String> warnings = doubts(counts.values(), !state.getErased());

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The replicated log of refusals and actions, as any authority node offers it. Any thread may call,
@@ -30,9 +31,15 @@ public final class AuditLog {
   private final Group group;
   private final Executor readers;
   private final Recorder recorder;
+  private final Supplier<CompletableFuture<?>> current;
 
-  /** Reads run on {@code readers}, where they may wait for the disk. */
-  public AuditLog(AuditReader reader, Group group, Executor readers) {
+  /**
+   * @param readers runs the reads, which may wait for the disk
+   * @param current fails while the authority's disks may be old, and this log with them
+   */
+  public AuditLog(
+      AuditReader reader, Group group, Executor readers, Supplier<CompletableFuture<?>> current) {
+    this.current = current;
     this.reader = reader;
     this.group = group;
     this.readers = readers;
@@ -72,7 +79,10 @@ public final class AuditLog {
 
   /** Reads a state that holds everything recorded before the call. */
   public <T> CompletableFuture<T> latest(Function<AuditState, T> query) {
-    return orUnavailable(group.catchUp()).thenApplyAsync(caughtUp -> reader.look(query), readers);
+    return current
+        .get()
+        .thenCompose(checked -> orUnavailable(group.catchUp()))
+        .thenApplyAsync(caughtUp -> reader.look(query), readers);
   }
 
   /** This node's copy as it is, to be read on the caller's thread after {@link #latest}. */

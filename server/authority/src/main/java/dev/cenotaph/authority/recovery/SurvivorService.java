@@ -33,10 +33,13 @@ public final class SurvivorService extends SurvivorGrpc.SurvivorImplBase {
 
   private final NodeConfig config;
   private final Replication replication;
+  private final Runnable admitted;
   private final long bootId = new SecureRandom().nextLong();
   private final Semaphore fetches = new Semaphore(2);
 
-  public SurvivorService(NodeConfig config, Replication replication) {
+  /** {@code admitted} is run when a recovery has made this process part of the new authority. */
+  public SurvivorService(NodeConfig config, Replication replication, Runnable admitted) {
+    this.admitted = admitted;
     this.config = config;
     this.replication = replication;
   }
@@ -74,6 +77,7 @@ public final class SurvivorService extends SurvivorGrpc.SurvivorImplBase {
     require(request.getBootId() == bootId, Status.FAILED_PRECONDITION, "It has restarted");
     LOG.warn("A recovery on {} has replaced the authority's state", caller);
     replication.admit(new LogPosition(request.getTerm(), request.getIndex()));
+    admitted.run();
     reply.onNext(AdmitReply.getDefaultInstance());
     reply.onCompleted();
   }

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Loop;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
@@ -24,6 +25,7 @@ final class Access {
   private final Loop readLoop;
   private final Replica replica;
   private final Function<Change, CompletableFuture<Outcome>> proposer;
+  private final RollbackCheck check;
   private final Witnesses witnesses;
   private final Disclosure disclosure;
   private final Bootstrap bootstrap;
@@ -35,8 +37,10 @@ final class Access {
       Replica replica,
       Function<Change, CompletableFuture<Outcome>> proposer,
       Disclosure disclosure,
+      RollbackCheck check,
       Witnesses witnesses,
       Bootstrap bootstrap) {
+    this.check = check;
     this.witnesses = witnesses;
     this.readLoop = readLoop;
     this.replica = replica;
@@ -51,23 +55,31 @@ final class Access {
 
   /** Answers at the commit. Only for a change whose outcome reveals no fence. */
   CompletableFuture<Outcome> commit(Change change) {
-    return ifReady(() -> proposer.apply(change));
+    return ifReady(() -> check.admit(change, proposer));
   }
 
-  /** Answers once a majority has applied the change. A conflict waits too: it reveals a fence. */
+  /**
+   * Answers once a majority has applied the change, and an operator's once it is witnessed too. A
+   * conflict waits for that majority as well, since it reveals a fence.
+   */
   CompletableFuture<Outcome> acknowledge(Change change) {
     return commit(change)
         .thenCompose(
-            outcome -> disclosure.once(outcome.getRevision(), shown(change, outcome), outcome))
-        .thenCompose(
-            outcome -> {
-              if (outcome.hasConflict()) {
-                throw new ConflictException(outcome.getConflict());
-              }
-              return needsWitnesses(change, outcome)
-                  ? witnesses.await(outcome.getMark()).thenApply(held -> outcome)
-                  : CompletableFuture.completedFuture(outcome);
-            });
+            outcome ->
+                disclosure
+                    .once(outcome.getRevision(), shown(change, outcome), outcome)
+                    .thenCombine(
+                        needsWitnesses(change, outcome)
+                            ? witnesses.await(outcome.getMark())
+                            : CompletableFuture.completedFuture(null),
+                        (disclosed, witnessed) -> unlessConflict(outcome)));
+  }
+
+  private static Outcome unlessConflict(Outcome outcome) {
+    if (outcome.hasConflict()) {
+      throw new ConflictException(outcome.getConflict());
+    }
+    return outcome;
   }
 
   /** See {@link Witnesses#confirm}. */
@@ -83,22 +95,55 @@ final class Access {
     return mayFence || outcome.hasConflict() ? outcome.getPosition() : 0;
   }
 
-  /** Fences reach the stores by themselves, and no erasure may wait for a store. */
+  /** A store node's own changes need none, since that node would show their loss. */
   private static boolean needsWitnesses(Change change, Outcome outcome) {
     return switch (change.getKindCase()) {
-      case ERASE ->
-          outcome.getErased().getResultsList().stream()
-              .anyMatch(result -> result.getHeldRequest() != 0);
-      case CONTROL, REGISTER, ADD_COPIES, RETIRE, PURGE -> !outcome.getOvertaken();
+      case ERASE, REOPEN, CONTROL, REGISTER, ADD_COPIES, RETIRE, PURGE ->
+          !outcome.getOvertaken() && !outcome.hasConflict();
       default -> false;
     };
   }
 
   /**
    * Reads all that was committed before the call, and answers once a majority has applied it. It
-   * waits for lease holders only as far as the fences that the reader has looked at.
+   * waits for lease holders only as far as the fences that the reader has looked at. It fails
+   * unless the {@link RollbackCheck} has found the state current.
    */
   <T> CompletableFuture<T> read(Function<View, T> reader) {
+    return ifReady(
+        () -> check.onceSettled(0, () -> readUnchecked(view -> reader.apply(current(view)))));
+  }
+
+  private View current(View view) {
+    Optional<String> objection = check.objection(view);
+    if (objection.isPresent()) {
+      throw new UnavailableException(objection.get());
+    }
+    return view;
+  }
+
+  /** Ends as a {@link #read} would, but needs no leader. */
+  CompletableFuture<?> checkCurrent() {
+    return ifReady(
+        () ->
+            check.onceSettled(
+                0,
+                () ->
+                    CompletableFuture.supplyAsync(
+                        () ->
+                            replica
+                                .read(this::current)
+                                .orElseThrow(UnavailableException::loadingSnapshot),
+                        readLoop)));
+  }
+
+  /** See {@link RollbackCheck#cleared}. */
+  boolean cleared() {
+    return check.cleared();
+  }
+
+  /** Like {@link #read}, from a state that may be old. Only for the check itself and for status. */
+  <T> CompletableFuture<T> readUnchecked(Function<View, T> reader) {
     return reads.spend(1, () -> ifReady(() -> readLatest(reader)));
   }
 
@@ -116,7 +161,7 @@ final class Access {
     }
     return replica
         .read(view -> see(view, reader))
-        .orElseThrow(() -> new UnavailableException("This authority node is loading a snapshot"));
+        .orElseThrow(UnavailableException::loadingSnapshot);
   }
 
   private static <T> Seen<T> see(View view, Function<View, T> reader) {

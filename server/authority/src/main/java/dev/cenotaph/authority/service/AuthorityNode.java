@@ -23,6 +23,7 @@ public final class AuthorityNode {
   private final Witnesses witnesses;
   private final Participants participants;
   private final Authority operations;
+  private final Access access;
 
   /** {@code peers} are all the other authority nodes. */
   public AuthorityNode(
@@ -33,17 +34,12 @@ public final class AuthorityNode {
     Bootstrap bootstrap =
         new Bootstrap(loops.changes, replica, proposer, cluster.stores(), founding);
     presence = new Presence(loops.changes);
-    barriers = new Barriers(loops.changes, replica, leases, presence, disclosure::refresh);
-    Clearance clearance = new Clearance(loops.changes, replica, peers);
-    witnesses = new Witnesses(loops.changes, replica, clearance, presence, cluster.id(), founding);
-    Access access =
+    RollbackCheck check = new RollbackCheck(loops.changes, replica, peers);
+    barriers = new Barriers(loops.changes, replica, check, leases, presence, disclosure::refresh);
+    witnesses = new Witnesses(loops.changes, replica, check, presence, cluster.id(), founding);
+    access =
         new Access(
-            loops.reads,
-            replica,
-            change -> clearance.admit(change, proposer::propose),
-            disclosure,
-            witnesses,
-            bootstrap);
+            loops.reads, replica, proposer::propose, disclosure, check, witnesses, bootstrap);
     participants = new Participants(access, cluster.id());
     CallSender calls = new CallSender(replica, access);
     operations =
@@ -73,6 +69,11 @@ public final class AuthorityNode {
 
   public Witnesses witnesses() {
     return witnesses;
+  }
+
+  /** Fails while the authority's disks are, or may be, old. Any thread may call. */
+  public CompletableFuture<?> checkCurrent() {
+    return access.checkCurrent();
   }
 
   /** What this process has heard from the store nodes. */

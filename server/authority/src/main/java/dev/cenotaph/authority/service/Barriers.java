@@ -40,6 +40,7 @@ public final class Barriers {
 
   private final Loop loop;
   private final Replica replica;
+  private final RollbackCheck check;
   private final Leases leases;
   private final Runnable reported;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
@@ -49,7 +50,14 @@ public final class Barriers {
   private ShardBook announcedShards = ShardBook.EMPTY;
 
   /** {@code reported} is run on the loop when a report may free an acknowledgement. */
-  Barriers(Loop loop, Replica replica, Leases leases, Presence presence, Runnable reported) {
+  Barriers(
+      Loop loop,
+      Replica replica,
+      RollbackCheck check,
+      Leases leases,
+      Presence presence,
+      Runnable reported) {
+    this.check = check;
     this.presence = presence;
     this.loop = loop;
     this.leases = leases;
@@ -74,6 +82,11 @@ public final class Barriers {
     View before = replica.read(view -> view).orElse(null);
     if (before == null) {
       return Optional.empty();
+    }
+    if (!check.cleared()) {
+      return Optional.of(before)
+          .filter(view -> view.controls().holds().rollback().isPresent())
+          .map(view -> reply(view, request));
     }
     // The report of a node that must start again does not count towards any lease.
     if (!before.recoveredSince(request.getFrom())

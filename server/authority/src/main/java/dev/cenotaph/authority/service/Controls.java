@@ -90,8 +90,7 @@ public final class Controls {
 
   /**
    * For a change that spares a subject from erasure, whose loss must never pass unnoticed. It fails
-   * as unavailable, with the change in force, unless a majority of the store nodes have witnessed
-   * it.
+   * as unavailable, with the change in force, unless half of the store nodes have witnessed it.
    */
   public CompletableFuture<Outcome> confirmed(Outcome outcome, String what) {
     return access
@@ -101,7 +100,7 @@ public final class Controls {
               if (!witnessed) {
                 throw new UnavailableException(
                     what
-                        + " is in force, but not confirmed. Half or more of the store nodes are silent, so its loss with the"
+                        + " is in force, but not confirmed. More than half of the store nodes are silent, so its loss with the"
                         + " authority's disks could go unnoticed. Start them, and ask again. If they are running, see whether an alert asks for a recovery");
               }
               return outcome;
@@ -150,6 +149,16 @@ public final class Controls {
   /** Reads all that was acknowledged before the call. The reader must be quick. */
   public <T> CompletableFuture<T> read(Function<View, T> reader) {
     return access.read(reader);
+  }
+
+  /** Like {@link #read}, but it also answers from disks that are or may be old. Only for status. */
+  public <T> CompletableFuture<T> readUnchecked(Function<View, T> reader) {
+    return access.readUnchecked(reader);
+  }
+
+  /** False after a start of the whole authority, until the store nodes have vouched for it. */
+  public boolean cleared() {
+    return access.cleared();
   }
 
   /** Reads this node's own state, which may be behind or not yet acknowledged. */

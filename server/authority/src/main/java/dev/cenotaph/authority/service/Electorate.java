@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import com.google.common.collect.Sets;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps {@link View#electors} in step with the store nodes. Disks from before a node joined know
  * nothing of it, so only the nodes that they do know can expose them. The newcomers therefore
- * become electors once a majority of the earlier ones hold a mark from after the join. Until then,
- * confirmations and {@link Clearance} need the earlier ones too. Only for its loop.
+ * become electors once half of the earlier ones hold a mark from after the join, and each newcomer
+ * holds some mark. Until then, confirmations and {@link RollbackCheck} need the earlier ones too.
+ * Only for its loop.
  */
 final class Electorate {
   private static final Duration PACE = Duration.ofMillis(100);
@@ -26,32 +28,38 @@ final class Electorate {
 
   private final Loop loop;
   private final Replica replica;
-  private final ToLongFunction<Set<String>> byMajority;
+  private final ToLongFunction<Set<String>> byHalf;
+  private final ToLongFunction<String> holds;
   private final LongConsumer handOut;
   private @Nullable Candidates candidates;
   private boolean busy;
 
   /**
-   * @param byMajority gives the highest mark that a majority of some nodes hold
+   * @param byHalf gives the highest mark that half of some nodes hold
+   * @param holds gives the number of the mark that one node holds
    * @param handOut hurries a mark to the nodes
    */
   Electorate(
-      Loop loop, Replica replica, ToLongFunction<Set<String>> byMajority, LongConsumer handOut) {
+      Loop loop,
+      Replica replica,
+      ToLongFunction<Set<String>> byHalf,
+      ToLongFunction<String> holds,
+      LongConsumer handOut) {
+    this.holds = holds;
     this.loop = loop;
     this.replica = replica;
-    this.byMajority = byMajority;
+    this.byHalf = byHalf;
     this.handOut = handOut;
   }
 
   /** The highest mark whose loss is sure to be noticed. */
   long confirmed(View view) {
-    return Math.min(
-        byMajority.applyAsLong(view.startedNodes()), byMajority.applyAsLong(view.electors()));
+    return Math.min(byHalf.applyAsLong(view.startedNodes()), byHalf.applyAsLong(view.electors()));
   }
 
   /** For when a node has shown its mark. */
   void reviewSoon(Access access) {
-    if (!busy && replica.group().leads()) {
+    if (!busy && access.cleared() && replica.group().leads()) {
       busy = true;
       loop.schedule(
           PACE,
@@ -72,7 +80,10 @@ final class Electorate {
     if (candidates == null || !candidates.nodes.equals(started)) {
       candidates = new Candidates(started, view.controls().saved().getMark().getNumber());
     }
-    if (byMajority.applyAsLong(electors) < candidates.mark) {
+    // An elector with no mark is taken to have lost it, so each must have had one.
+    boolean marked =
+        Sets.difference(started, electors).stream().allMatch(node -> holds.applyAsLong(node) > 0);
+    if (!marked || byHalf.applyAsLong(electors) < candidates.mark) {
       handOut.accept(candidates.mark);
       return;
     }

@@ -82,7 +82,7 @@ final class EventCopier {
   /** The callers need not wait for the progress to be saved, but the next round does. */
   private CompletableFuture<Void> copy(long through, CompletableFuture<Void> round) {
     return access
-        .read(view -> backlog(view.controls(), through))
+        .readUnchecked(view -> backlog(view.controls(), through))
         .thenCompose(
             backlog -> {
               if (backlog.oldest.isEmpty()) {

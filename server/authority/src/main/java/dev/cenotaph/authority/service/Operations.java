@@ -1,7 +1,6 @@
 package dev.cenotaph.authority.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static dev.cenotaph.authority.service.UnavailableException.unlessRolledBack;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
@@ -124,7 +123,7 @@ final class Operations implements Authority {
   @Override
   public CompletableFuture<SubjectState> subject(String subject) {
     Ids.subject(subject);
-    return access.read(view -> unlessRolledBack(view).subject(subject));
+    return access.read(view -> view.subject(subject));
   }
 
   @Override
@@ -141,7 +140,7 @@ final class Operations implements Authority {
 
   @Override
   public CompletableFuture<Optional<Erasure>> erasure(long id) {
-    return access.read(view -> unlessRolledBack(view).erasure(id));
+    return access.read(view -> view.erasure(id));
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.Standing;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -31,9 +32,9 @@ import org.slf4j.LoggerFactory;
  * {@link Mark}, and each node keeps the newest that it has been given. A mark that the history
  * lacks proves that the authority's disks were put back, unless {@link Credence} finds it made up.
  *
- * <p>An operator's change is acknowledged once a majority of the store nodes have synced its mark.
- * Nodes that are down are not waited for, and get the mark when they return. All other marks reach
- * the nodes within a second.
+ * <p>An erasure, or any other change by an operator, is acknowledged once half of the store nodes
+ * have synced its mark. If fewer are up, those that are up will do, and the others get the mark
+ * when they return. All other marks reach the nodes within a second.
  */
 public final class Witnesses {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
@@ -64,13 +65,13 @@ public final class Witnesses {
 
   private final Loop loop;
   private final Replica replica;
-  private final Clearance clearance;
+  private final RollbackCheck check;
   private final Credence credence;
   private final Electorate electorate;
   private final Presence presence;
   private final String clusterId;
   private final long challenge;
-  private final Runnable settleSoon;
+  private final Runnable hurrySoon;
   private final Map<String, Node> nodes = new TreeMap<>();
   private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
   private @Nullable Access access;
@@ -80,37 +81,37 @@ public final class Witnesses {
   Witnesses(
       Loop loop,
       Replica replica,
-      Clearance clearance,
+      RollbackCheck check,
       Presence presence,
       String clusterId,
       Seals founding) {
     this.presence = presence;
     this.loop = loop;
     this.replica = replica;
-    this.clearance = clearance;
+    this.check = check;
     this.clusterId = clusterId;
     credence = new Credence(loop, replica, founding);
-    electorate = new Electorate(loop, replica, this::byMajority, this::awaitOnLoop);
+    electorate = new Electorate(loop, replica, this::byHalf, this::holds, this::awaitOnLoop);
     challenge = (Long.rotateLeft(loop.epochMillis(), 32) ^ loop.nanos()) | 1;
-    settleSoon = Replica.coalesced(loop, this::settle);
+    hurrySoon = Replica.coalesced(loop, this::hurry);
+    replica.watch(loop, this::hurry);
   }
 
   /** For when the node is ready. Only for the loop. */
   void begin(Access ready) {
-    replica
-        .read(view -> view)
-        .ifPresentOrElse(
-            view -> {
-              access = ready;
-              contactDueAt = loop.nanos() + Clearance.FIRST_CONTACT.toNanos();
-              clearance.begin(view);
-            },
-            () -> loop.schedule(PACE, () -> begin(ready)));
+    access = ready;
+    contactDueAt = loop.nanos() + RollbackCheck.FIRST_CONTACT.toNanos();
+    check.begin();
+  }
+
+  /** For when a recovery has admitted this process. Any thread may call. */
+  public void recovered() {
+    loop.execute(check::clear);
   }
 
   /** Answers another member's {@link Peer#cleared}. Any thread may call. */
   public boolean cleared() {
-    return clearance.cleared();
+    return check.cleared();
   }
 
   /** Any thread may call, having made sure that the node speaks as itself. */
@@ -129,8 +130,8 @@ public final class Witnesses {
   }
 
   /**
-   * Whether a majority of the store nodes hold a mark, or come to within seconds. Only then is its
-   * loss sure to be noticed. Any thread may call.
+   * Whether half of the store nodes hold a mark, or come to within seconds. Only then is its loss
+   * sure to be noticed. Any thread may call.
    */
   CompletableFuture<Boolean> confirm(long mark) {
     CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
@@ -159,13 +160,17 @@ public final class Witnesses {
       throw new ConflictException(request.getNode() + " is not in service in this cluster");
     }
     presence.attested(request);
+    if (view.controls().holds().rollback().isPresent()) {
+      // Every node is told, since one with no newer mark cannot know, and may be waiting to start.
+      return CompletableFuture.completedFuture(oldDisks());
+    }
     Mark mark = request.getMark();
     if (replica.read(now -> now.controls().remembers(mark)).orElse(false)) {
       return remembered(request, ready);
     }
     // The node may only be ahead of this member.
     return ready
-        .read(latest -> latest.controls().remembers(mark))
+        .readUnchecked(latest -> latest.controls().remembers(mark))
         .thenComposeAsync(
             known -> known ? remembered(request, ready) : forgotten(request, ready), loop);
   }
@@ -181,20 +186,20 @@ public final class Witnesses {
     node.holds = Math.max(node.holds, call.shown.getNumber());
     node.silentAt = loop.nanos() + SILENCE.toNanos();
     if (request.getChallenge() == challenge) {
-      clearance.vouchedBy(request.getNode());
+      check.heard(CopyId.of(request), call.shown);
       credence.agrees(CopyId.of(request), ready);
       loop.schedule(POLL, () -> answer(call));
     } else {
       answer(call);
     }
-    settleSoon.run();
+    hurrySoon.run();
     electorate.reviewSoon(ready);
     return call.reply;
   }
 
   private CompletableFuture<AttestReply> forgotten(Attestation request, Access ready) {
     nodes.remove(request.getNode());
-    AttestReply reply = AttestReply.newBuilder().setChallenge(challenge).setForgotten(true).build();
+    AttestReply reply = oldDisks();
     boolean news =
         replica
             .read(
@@ -206,12 +211,16 @@ public final class Witnesses {
       return CompletableFuture.completedFuture(reply);
     }
     LOG.error(
-        "{} has seen changes that the authority lacks, so its disks are old. Nobody is erased until \"cenotaph recover\" has run",
+        "{} has seen changes that the authority lacks, so its disks are old. It serves nothing until \"cenotaph recover\" has run",
         request.getNode());
     Control.Builder alarm = Control.newBuilder().setForgotten(request);
     return ready
         .commit(Change.newBuilder().setBy(request.getNode()).setControl(alarm).build())
         .thenApply(recorded -> reply);
+  }
+
+  private AttestReply oldDisks() {
+    return AttestReply.newBuilder().setChallenge(challenge).setForgotten(true).build();
   }
 
   private void answer(Call call) {
@@ -222,8 +231,14 @@ public final class Witnesses {
     }
   }
 
+  /**
+   * An unchecked history gives out no mark, or a node that has lost its own could vouch with it.
+   */
   private Optional<Mark> newest() {
-    return replica.read(view -> view.controls().seals().sealed(view.controls().saved().getMark()));
+    return replica
+        .read(view -> view)
+        .filter(view -> check.objection(view).isEmpty())
+        .map(view -> view.controls().seals().sealed(view.controls().saved().getMark()));
   }
 
   private CompletableFuture<Void> awaitOnLoop(long mark) {
@@ -232,53 +247,65 @@ public final class Witnesses {
       held = new CompletableFuture<>();
       awaited.put(mark, held);
       loop.schedule(SILENCE, () -> release(mark));
-      hurry();
+      lookAgain(mark);
     }
     return held;
   }
 
-  /** Hands the newest mark to the nodes that lack an awaited one, for as long as there is any. */
+  /**
+   * Hands the newest mark to the nodes that lack an awaited one, unless it has only just done so.
+   */
   private void hurry() {
-    settle();
+    if (awaited.isEmpty()) {
+      return;
+    }
+    replica.read(this::witnessed).ifPresent(this::release);
     if (pacing || awaited.isEmpty()) {
       return;
     }
-    long wanted = Math.min(awaited.lastKey(), newest().map(Mark::getNumber).orElse(0L));
-    nodes.values().stream()
-        .flatMap(node -> node.open.values().stream())
-        .filter(call -> call.shown.getNumber() < wanted)
-        .toList()
-        .forEach(this::answer);
-    pacing = true;
-    loop.schedule(
-        Comparators.max(PACE, PACE_PER_NODE.multipliedBy(nodes.size())),
-        () -> {
-          pacing = false;
-          hurry();
-        });
-  }
-
-  private void settle() {
-    if (!awaited.isEmpty()) {
-      replica.read(View::startedNodes).ifPresent(names -> release(witnessed(names)));
+    long newest = newest().map(Mark::getNumber).orElse(0L);
+    Long wanted = awaited.floorKey(newest);
+    List<Call> behind =
+        nodes.values().stream()
+            .flatMap(node -> node.open.values().stream())
+            .filter(
+                call -> wanted != null && !call.reply.isDone() && call.shown.getNumber() < wanted)
+            .toList();
+    behind.forEach(this::answer);
+    if (!behind.isEmpty()) {
+      pacing = true;
+      loop.schedule(
+          Comparators.max(PACE, PACE_PER_NODE.multipliedBy(nodes.size())),
+          () -> {
+            pacing = false;
+            hurry();
+          });
     }
   }
 
-  /** The highest mark that a majority of these nodes hold, or else all of them that are up. */
-  private long witnessed(Set<String> names) {
+  /** Nothing signals that a node has fallen silent. */
+  private void lookAgain(long mark) {
+    if (awaited.containsKey(mark)) {
+      hurrySoon.run();
+      loop.schedule(POLL.dividedBy(10), () -> lookAgain(mark));
+    }
+  }
+
+  /** The highest mark that half of the nodes hold, or else all of them that are up. */
+  private long witnessed(View view) {
     long byAllUp = Long.MAX_VALUE;
-    for (String name : names) {
+    for (String name : view.startedNodes()) {
       Node node = nodes.get(name);
       if (loop.nanos() - (node == null ? contactDueAt : node.silentAt) < 0) {
         byAllUp = Math.min(byAllUp, holds(name));
       }
     }
-    return Math.max(byAllUp, byMajority(names));
+    return Math.max(byAllUp, electorate.confirmed(view));
   }
 
-  private long byMajority(Set<String> names) {
+  private long byHalf(Set<String> names) {
     long[] holds = names.stream().mapToLong(this::holds).sorted().toArray();
-    return holds.length == 0 ? Long.MAX_VALUE : holds[(holds.length - 1) / 2];
+    return holds.length == 0 ? Long.MAX_VALUE : holds[holds.length / 2];
   }
 
   private long holds(String name) {

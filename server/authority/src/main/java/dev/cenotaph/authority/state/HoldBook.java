@@ -93,7 +93,7 @@ public final class HoldBook {
         : Optional.of(
             "The authority is on old disks: "
                 + contradictedBy
-                + " has seen changes that it lacks, which may include legal holds. It erases nobody until you run \"cenotaph recover\"");
+                + " has seen changes that it lacks, which may include erasures and legal holds. It serves nothing until you run \"cenotaph recover\"");
   }
 
   public Optional<Hold> hold(long number) {

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.state;
 
+import static java.util.stream.Collectors.toCollection;
+
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -338,18 +340,21 @@ public final class View {
 
   /** The nodes, in service and not written off, that have ever started. */
   public Set<String> startedNodes() {
-    Set<String> started = new HashSet<>();
-    for (Registration store : completion.registry().active().toList()) {
-      for (Member member : completion.registry().copiesOf(store).counted()) {
-        if (completion.nodes().get(member.number()).incarnation() > 0) {
-          started.add(member.name());
-        }
-      }
-    }
-    return started;
+    return startedCopies().stream().map(CopyId::node).collect(toCollection(HashSet::new));
   }
 
-  /** Those of them whose joining a majority of the earlier ones has witnessed. */
+  /** Those nodes' copies that have ever started. */
+  public List<CopyId> startedCopies() {
+    return completion
+        .registry()
+        .active()
+        .flatMap(store -> completion.registry().copiesOf(store).counted().stream())
+        .filter(member -> completion.nodes().get(member.number()).incarnation() > 0)
+        .map(Member::id)
+        .toList();
+  }
+
+  /** The started nodes whose joining half of the earlier ones have witnessed. */
   public Set<String> electors() {
     Set<String> electors = startedNodes();
     electors.retainAll(Set.copyOf(controls().saved().getElectors().getNodesList()));

@@ -24,6 +24,7 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.StartRequest;
@@ -91,13 +92,18 @@ final class ApiFixture implements AutoCloseable {
             new Replica(fenceGroup, fences),
             List.of(),
             new AuthorityNode.Loops(loop, loop));
-    audit = new AuditLog(refusals, auditGroup, loop);
+    audit = new AuditLog(refusals, auditGroup, loop, authority::checkCurrent);
     AuthorityApi api = own(new AuthorityApi(node.config(), authority.operations(), audit));
     proof = own(new ProofApi("test", authority.operations(), audit));
     port = own(HttpServer.start(node, authority.operations()::ready, api.andThen(proof))).port();
     while (!authority.operations().ready()) {
       Thread.sleep(10);
     }
+    // A new authority serves once a store node has called.
+    Attestation.Builder word = Attestation.newBuilder().setClusterId("test").setNode("documents-0");
+    word.setChallenge(authority.witnesses().attest(word.build()).join().getChallenge());
+    var unused = authority.witnesses().attest(word.build());
+    authority.checkCurrent().join();
   }
 
   Answer get(String path) throws IOException, InterruptedException {

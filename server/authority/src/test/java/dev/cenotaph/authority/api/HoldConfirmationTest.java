@@ -9,7 +9,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Either of the two store nodes can clear a restart, so both must have witnessed a hold. */
+/** Both store nodes must vouch for a restart, so one witness is enough for a hold. */
 class HoldConfirmationTest extends ApiTest {
   private static final String HOLD = "{'subject': 'ann', 'reason': 'Case 1'}";
 
@@ -19,20 +19,18 @@ class HoldConfirmationTest extends ApiTest {
   }
 
   @Test
-  void aHoldOrCancellationThatHalfOfTheNodesLackIsInForceButNotConfirmed() throws Exception {
-    ApiFixture.Answer hold = postWitnessedBy(List.of("ledger-0"), "/v1/holds", HOLD);
+  void aHoldOrCancellationThatMostNodesLackIsInForceButNotConfirmed() throws Exception {
+    ApiFixture.Answer hold = postWitnessedBy(List.of(), "/v1/holds", HOLD);
 
     assertThat(hold.status()).isEqualTo(503);
     assertThat(hold.text()).contains("Hold 1 is in force, but not confirmed");
     assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(423);
-    assertThat(postWitnessedBy(List.of("ledger-0"), "/v1/erasures/h1/cancel", "").status())
-        .isEqualTo(503);
+    assertThat(postWitnessedBy(List.of(), "/v1/erasures/h1/cancel", "").status()).isEqualTo(503);
   }
 
   @Test
-  void oneThatAMajorityHasIsConfirmed() throws Exception {
-    assertThat(postWitnessedBy(List.of("ledger-0", "documents-0"), "/v1/holds", HOLD).status())
-        .isEqualTo(201);
+  void oneThatHalfOfTheNodesHaveIsConfirmed() throws Exception {
+    assertThat(postWitnessedBy(List.of("documents-0"), "/v1/holds", HOLD).status()).isEqualTo(201);
   }
 
   private ApiFixture.Answer postWitnessedBy(List<String> nodes, String path, String body)

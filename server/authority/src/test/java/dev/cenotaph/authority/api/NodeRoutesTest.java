@@ -57,11 +57,16 @@ class NodeRoutesTest extends ApiTest {
   private Map<String, String> states(Sighting... bySecond) {
     Sightings second =
         Sightings.newBuilder().setReady(true).addAllCopies(List.of(bySecond)).build();
+    // The fixture's own call, as documents-0, is left out.
+    Sightings.Builder first = Sightings.newBuilder().setReady(true);
+    api.authority.sightings().getCopiesList().stream()
+        .filter(copy -> copy.getNode().equals("ledger-0"))
+        .forEach(first::addCopies);
     NodeRoutes routes =
         new NodeRoutes(
             api.authority.operations().controls(),
             Map.of(
-                "authority-0", () -> completedFuture(api.authority.sightings()),
+                "authority-0", () -> completedFuture(first.build()),
                 "authority-1", () -> completedFuture(second),
                 "authority-2", () -> failedFuture(new IOException())));
     return routes.all().stream().collect(toMap(NodeView::name, NodeView::state));

@@ -52,7 +52,12 @@ class AuditLogTest {
   void open() throws IOException {
     machine = new AuditMachine(folder.resolve("work"));
     group = new LocalGroup(machine);
-    log = new AuditLog(machine, group, ForkJoinPool.commonPool());
+    log =
+        new AuditLog(
+            machine,
+            group,
+            ForkJoinPool.commonPool(),
+            () -> CompletableFuture.completedFuture(null));
   }
 
   @AfterEach

@@ -90,7 +90,8 @@ final class Cluster implements AutoCloseable {
       ListMachine audit = new ListMachine();
       Replication replication = new Replication(config(member), fence, audit, snapshots);
       var services =
-          List.of(replication.service(), new SurvivorService(config(member), replication));
+          List.of(
+              replication.service(), new SurvivorService(config(member), replication, () -> {}));
       Server rpc = Servers.start(config(member), new Grants(grants), services);
       running.put(member, new Node(replication, rpc, fence, audit));
       replication.start();

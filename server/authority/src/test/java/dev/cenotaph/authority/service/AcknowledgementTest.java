@@ -42,7 +42,7 @@ class AcknowledgementTest extends AuthorityFixture {
   @Test
   void fiveNodesNeedThree(@TempDir Path folder) {
     try (MemoryCluster five = new MemoryCluster(MAP, 5, loop, folder)) {
-      loop.pass(Duration.ofSeconds(1));
+      five.open("search-0");
       five.members.subList(2, 5).forEach(MemoryCluster.Member::holdBack);
       CompletableFuture<?> call =
           five.members.get(0).node.operations().erase(List.of(change("a", 0)), "ann");

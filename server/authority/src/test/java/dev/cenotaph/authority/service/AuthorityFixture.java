@@ -39,7 +39,7 @@ abstract class AuthorityFixture {
     cluster = new MemoryCluster(MAP, 3, loop, folder);
     authority = node(0).operations();
     participants = node(0).participants();
-    loop.pass(Duration.ofSeconds(1));
+    cluster.open("search-0");
     List.of("ledger-0", "ledger-1", "search-0").forEach(node -> start(node, 1, 0));
   }
 

@@ -128,7 +128,7 @@ class CompletionTest extends AuthorityFixture {
     StoreStatus search = answer(authority.stores()).get(1);
     assertThat(search.retired())
         .extracting("by", "atMs", "position")
-        .containsExactly("bob", 1000L, 1L);
+        .containsExactly("bob", loop.epochMillis(), 1L);
     assertThat(search.retired().revision()).isGreaterThan(search.registered().revision());
     assertThat(erasure(erase("b")).getUnconfirmedStoresList()).containsExactly("search");
     assertThatThrownBy(() -> answer(authority.register("search", 1, "bob")))

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,9 +8,13 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
+import dev.cenotaph.protocol.v1.Mark;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +25,8 @@ import org.junit.jupiter.api.Test;
 class ElectorateTest extends AuthorityFixture {
   private static final List<String> EARLIER = List.of("ledger-0", "ledger-1", "search-0");
   private static final List<String> LATE = List.of("late-0", "late-1", "late-2", "late-3");
+
+  private final Map<String, Mark> marks = new HashMap<>();
 
   @BeforeEach
   void join() {
@@ -40,7 +47,7 @@ class ElectorateTest extends AuthorityFixture {
   @Test
   void theyDoOnceMostOfTheEarlierNodesHaveSeenThemJoin() {
     run(List.of("ledger-0", "search-0"), 1);
-
+    run(LATE, 1);
     CompletableFuture<?> hold = hold();
     run(LATE, 8);
 
@@ -55,7 +62,7 @@ class ElectorateTest extends AuthorityFixture {
 
     run(LATE, 1);
     assertThat(erasure).isNotDone();
-    run(List.of("ledger-0", "search-0"), 1);
+    run(List.of("ledger-0", "search-0"), 3);
 
     assertThat(erasure).isCompleted();
   }
@@ -73,7 +80,8 @@ class ElectorateTest extends AuthorityFixture {
       for (String name : nodes) {
         Attestation.Builder word = Attestation.newBuilder().setClusterId(MAP.id()).setNode(name);
         AttestReply reply = answer(node(0).witnesses().attest(word.build()));
-        word.setMark(reply.getNewest()).setChallenge(reply.getChallenge());
+        marks.merge(name, reply.getNewest(), BinaryOperator.maxBy(comparingLong(Mark::getNumber)));
+        word.setMark(marks.get(name)).setChallenge(reply.getChallenge());
         settled(node(0).witnesses().attest(word.build()));
       }
       loop.pass(Duration.ofMillis(200));

@@ -59,6 +59,7 @@ class GenerationsTest extends AuthorityFixture {
 
   @Test
   void keepsWhoAndWhenThroughErasingAndReopeningTwice() {
+    long start = loop.epochMillis();
     for (int round = 0; round < 2; round++) {
       complete(erase("a"), "a");
       loop.pass(Duration.ofSeconds(1));
@@ -67,10 +68,10 @@ class GenerationsTest extends AuthorityFixture {
 
     assertThat(answer(node(2).operations().history("a")))
         .containsExactly(
-            new Act(1, "a", 2, "ann", 1000),
-            new Act(2, "a", 3, "bob", 2000),
-            new Act(3, "a", 4, "ann", 2000),
-            new Act(4, "a", 5, "bob", 3000));
+            new Act(1, "a", 2, "ann", start),
+            new Act(2, "a", 3, "bob", start + 1000),
+            new Act(3, "a", 4, "ann", start + 1000),
+            new Act(4, "a", 5, "bob", start + 2000));
   }
 
   @Test

@@ -121,6 +121,7 @@ class LeasesTest extends AuthorityFixture {
     retire();
     loop.pass(Duration.ofMinutes(3));
     restartMembers();
+    loop.pass(RollbackCheck.FIRST_CONTACT);
 
     assertThat(request("a")).isCompleted();
   }

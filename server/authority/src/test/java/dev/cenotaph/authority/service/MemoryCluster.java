@@ -5,9 +5,12 @@ import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.v1.Attestation;
+import dev.cenotaph.protocol.v1.Mark;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +23,11 @@ import java.util.stream.IntStream;
 final class MemoryCluster implements AutoCloseable {
   final List<ByteString> committed = new ArrayList<>();
   final List<Member> members = new ArrayList<>();
-  private final Loop loop;
+  private final ManualLoop loop;
+  private final String clusterId;
 
-  MemoryCluster(ClusterMap map, int size, Loop loop, Path folder) {
+  MemoryCluster(ClusterMap map, int size, ManualLoop loop, Path folder) {
+    clusterId = map.id();
     this.loop = loop;
     for (int i = 0; i < size; i++) {
       members.add(new Member(new FenceMachine(folder.resolve("node-" + i), map.id())));
@@ -40,6 +45,29 @@ final class MemoryCluster implements AutoCloseable {
     committed.add(command);
     members.stream().skip(1).forEach(Member::apply);
     return members.get(0).apply();
+  }
+
+  /** Has these store nodes call node 0 once each, with a mark, so that they vouch for it. */
+  void vouch(Mark mark, String... nodes) {
+    for (String node : nodes) {
+      Attestation.Builder word =
+          Attestation.newBuilder().setClusterId(clusterId).setNode(node).setMark(mark);
+      Witnesses witnesses = members.get(0).node.witnesses();
+      var unused =
+          witnesses
+              .attest(word.build())
+              .thenCompose(
+                  reply -> witnesses.attest(word.setChallenge(reply.getChallenge()).build()));
+    }
+  }
+
+  /** Lets a cluster that has just started serve, and waits until its store nodes count as down. */
+  void open(String... nodes) {
+    loop.pass(Duration.ofSeconds(1));
+    vouch(
+        members.get(0).replica().read(view -> view.controls().saved().getMark()).orElseThrow(),
+        nodes);
+    loop.pass(Duration.ofSeconds(3));
   }
 
   @Override

@@ -14,9 +14,11 @@ import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Mark;
+import dev.cenotaph.protocol.v1.Standing;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,16 +31,75 @@ class WitnessesTest extends AuthorityFixture {
   private static final Seals FOUNDING = new Seals(MacKey.newSecret());
 
   @Test
-  void aHoldWaitsForAMajorityOfTheStoreNodesAndAnErasureForNone() {
+  void aHoldAndAnErasureWaitForHalfOfTheStoreNodes() {
     NODES.forEach(node -> greet(node, NONE));
-    CompletableFuture<?> hold = settled(hold());
-    erase("bo");
-
+    List<CompletableFuture<?>> changes = List.of(settled(hold()), erasure());
     Mark mark = greet("ledger-0", NONE).getNewest();
+
     greet("ledger-0", mark);
-    assertThat(hold).isNotDone();
+    assertThat(changes).noneMatch(CompletableFuture::isDone);
     greet("search-0", mark);
-    assertThat(hold).isCompleted();
+    changes.forEach(change -> assertThat(change).isCompleted());
+  }
+
+  @Test
+  void soDoesAReopening() {
+    complete(erase("bo"), "bo");
+    NODES.forEach(node -> greet(node, NONE));
+    CompletableFuture<?> reopening = settled(authority.reopen(change("bo", 2), "ann"));
+    assertThat(reopening).isNotDone();
+    attend();
+    assertThat(reopening).isCompleted();
+  }
+
+  @Test
+  void oneDeadNodeOfThreeDelaysNoErasure() {
+    NODES.forEach(node -> greet(node, NONE));
+    CompletableFuture<?> erasure = erasure();
+    List.of("ledger-0", "search-0").forEach(node -> greet(node, greet(node, NONE).getNewest()));
+    assertThat(erasure).isCompleted();
+  }
+
+  @Test
+  void afterAFullRestartNothingIsServedUntilMostNodesVouch() {
+    Mark mark = restartWithElectors();
+    List<CompletableFuture<?>> calls =
+        List.of(
+            authority.subject("bo"),
+            authority.stores(),
+            node(0).checkCurrent(),
+            node(0).participants().start(startRequest("search-0", 2, 1)),
+            hold());
+    cluster.vouch(mark, "ledger-0");
+    loop.pass(Duration.ofSeconds(1));
+    assertThat(calls).noneMatch(CompletableFuture::isDone);
+    assertThat(barrier("ledger-0")).isEmpty();
+    assertThat(greet("ledger-1", NONE).getNewest()).isEqualTo(NONE);
+
+    cluster.vouch(mark, "ledger-1");
+    loop.pass(Duration.ofSeconds(3));
+    calls.forEach(call -> assertThat(call).isCompleted());
+    assertThat(barrier("ledger-0").orElseThrow().getStanding()).isEqualTo(Standing.CURRENT);
+  }
+
+  @Test
+  void aNodeThatHasLostItsMarkDoesNotVouch() {
+    Mark mark = restartWithElectors();
+    cluster.vouch(mark, "ledger-0");
+    cluster.vouch(NONE, "ledger-1", "search-0");
+    CompletableFuture<?> lookUp = authority.subject("bo");
+    loop.pass(Duration.ofSeconds(6));
+    assertThatThrownBy(() -> answer(lookUp)).hasMessageContaining("cenotaph hold confirm");
+  }
+
+  @Test
+  void emptyDisksWaitForAStoreNodeHoweverLong(@TempDir Path folder) {
+    startEmpty(folder);
+    loop.pass(Duration.ofMinutes(1));
+    CompletableFuture<?> lookUp = settled(authority.subject("bo"));
+    assertThat(lookUp).isNotDone();
+    cluster.vouch(NONE, "search-0");
+    assertThat(settled(lookUp)).isCompleted();
   }
 
   @Test
@@ -55,30 +116,23 @@ class WitnessesTest extends AuthorityFixture {
   @Test
   void afterAFullRestartOnlyRequestsMadeSinceThenVouch() {
     long oldChallenge = greet("ledger-0", NONE).getChallenge();
-    cluster.members.forEach(member -> member.start(MAP));
-    loop.pass(Duration.ofSeconds(1));
-    CompletableFuture<?> erasure = node(0).operations().erase(List.of(change("bo", 0)), "ann");
+    Mark mark = restartWithElectors();
+    CompletableFuture<?> lookUp = authority.subject("bo");
 
-    NODES.forEach(node -> answer(attest(node, NONE, oldChallenge)));
-    long challenge = greet("ledger-0", NONE).getChallenge();
-    CompletableFuture<?> first = attest("ledger-0", NONE, challenge);
-    assertThat(List.of(erasure, first)).noneMatch(CompletableFuture::isDone);
-    CompletableFuture<?> second = attest("search-0", NONE, challenge);
-
-    assertThat(erasure).isCompleted();
-    assertThat(second).isNotDone();
+    NODES.forEach(node -> answer(attest(node, mark, oldChallenge)));
+    cluster.vouch(mark, "ledger-0");
+    assertThat(settled(lookUp)).isNotDone();
+    cluster.vouch(mark, "search-0");
+    assertThat(settled(lookUp)).isCompleted();
   }
 
   @Test
-  void afterAFullRestartAnErasureWaitsForNoStore() {
-    cluster.members.forEach(member -> member.start(MAP));
-    loop.pass(Duration.ofSeconds(1));
-    CompletableFuture<?> erasure = node(0).operations().erase(List.of(change("bo", 0)), "ann");
+  void anOperatorCanStandInForStoreNodesThatAreDown() {
+    restartWithElectors();
+    CompletableFuture<?> erasure = erasure();
     loop.pass(Duration.ofSeconds(3));
-
-    KnownBug.expectedToFail("known-24", () -> assertThat(erasure).isCompleted());
     assertThat(erasure).isNotDone();
-    enrol();
+    answer(authority.controls().change(Control.newBuilder().setConfirmHolds(true), "olga"));
     assertThat(erasure).isCompleted();
   }
 
@@ -97,6 +151,11 @@ class WitnessesTest extends AuthorityFixture {
           .hasCauseInstanceOf(ConflictException.class)
           .hasMessageContainingAll("ledger-0", "cenotaph recover");
     }
+    for (CompletableFuture<?> read :
+        List.of(node(1).operations().stores(), node(2).checkCurrent())) {
+      assertThatThrownBy(() -> answer(read)).hasMessageContaining("cenotaph recover");
+    }
+    assertThat(greet("search-0", NONE).getForgotten()).isTrue();
   }
 
   @Test
@@ -108,7 +167,7 @@ class WitnessesTest extends AuthorityFixture {
       assertThat(greet("ledger-1", madeUp).getForgotten()).isTrue();
     }
 
-    assertThat(erasure()).isCompleted();
+    assertThat(laterErasure()).isCompleted();
   }
 
   @Test
@@ -117,7 +176,7 @@ class WitnessesTest extends AuthorityFixture {
 
     NODES.forEach(node -> assertThat(greet(node, MADE_UP).getForgotten()).isTrue());
 
-    assertThat(erasure()).isCompleted();
+    assertThat(laterErasure()).isCompleted();
   }
 
   @Test
@@ -151,7 +210,7 @@ class WitnessesTest extends AuthorityFixture {
     Mark lost = greet("search-0", NONE).getNewest();
     putBack(snapshot, folder);
     enrol();
-    assertThat(erasure()).isCompleted();
+    assertThat(laterErasure()).isCompleted();
 
     greet("search-0", lost);
 
@@ -177,13 +236,7 @@ class WitnessesTest extends AuthorityFixture {
     assertThat(attest("search-0", madeUp, 0)).isCompletedExceptionally();
 
     erase("bo");
-    BarrierRequest.Builder barrier = BarrierRequest.newBuilder().setRound(1).setMaxFences(10);
-    BarrierReply reply =
-        node(0)
-            .barriers()
-            .answer(barrier.setFrom(incarnation("search-0", 1)).build())
-            .orElseThrow();
-    assertThat(reply.getFencesList()).isEmpty();
+    assertThat(barrier("search-0").orElseThrow().getFencesList()).isEmpty();
   }
 
   /** Has every node call as a running one does, and gives the newest mark. */
@@ -192,8 +245,36 @@ class WitnessesTest extends AuthorityFixture {
     return greet("ledger-0", NONE).getNewest();
   }
 
-  /** Starts on empty disks, with a seal key in the configuration. */
+  /** Has every node take the newest mark and show it. */
+  private Mark attend() {
+    Mark mark = greet("ledger-0", NONE).getNewest();
+    cluster.vouch(mark, NODES.toArray(String[]::new));
+    loop.pass(Duration.ZERO);
+    return mark;
+  }
+
+  /** Restarts every member once all three nodes are electors, and gives the mark that they hold. */
+  private Mark restartWithElectors() {
+    Mark mark = attend();
+    loop.pass(Duration.ofSeconds(1));
+    cluster.members.forEach(member -> member.start(MAP));
+    authority = node(0).operations();
+    loop.pass(Duration.ofSeconds(1));
+    return mark;
+  }
+
+  private Optional<BarrierReply> barrier(String node) {
+    BarrierRequest.Builder barrier = BarrierRequest.newBuilder().setRound(1).setMaxFences(10);
+    return node(0).barriers().answer(barrier.setFrom(incarnation(node, 1)).build());
+  }
+
   private void found(Path folder) {
+    startEmpty(folder);
+    cluster.open("search-0");
+  }
+
+  /** Starts on empty disks, with a seal key in the configuration. */
+  private void startEmpty(Path folder) {
     cluster.close();
     cluster = new MemoryCluster(MAP, 3, loop, folder);
     cluster.founding = FOUNDING;
@@ -212,6 +293,12 @@ class WitnessesTest extends AuthorityFixture {
 
   private CompletableFuture<?> erasure() {
     return settled(authority.erase(List.of(change("bo", 0)), "ann"));
+  }
+
+  /** An erasure's outcome once the store nodes have fallen silent. */
+  private CompletableFuture<?> laterErasure() {
+    loop.pass(Duration.ofSeconds(3));
+    return erasure();
   }
 
   private CompletableFuture<?> hold() {

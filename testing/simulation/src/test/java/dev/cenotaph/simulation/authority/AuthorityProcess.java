@@ -87,7 +87,7 @@ public final class AuthorityProcess implements Endpoint {
                       events.read("", refusals.position(), Integer.MAX_VALUE), Entry::of));
               return ByteString.EMPTY;
             });
-    audit = new AuditLog(events, auditGroup, reads);
+    audit = new AuditLog(events, auditGroup, reads, node::checkCurrent);
   }
 
   @Override

@@ -78,10 +78,23 @@ public final class HoldCommands {
     @Option(names = "--all", description = "Include those that have ended.")
     boolean all;
 
+    @Option(
+        names = "--unchecked",
+        description =
+            "Answer even if the authority's disks may be old. The list can then lack holds.")
+    boolean unchecked;
+
     @Override
     protected void run() throws IOException {
       list(
-          "/v1/holds" + query("subject", subject, "state", all ? "all" : null),
+          "/v1/holds"
+              + query(
+                  "subject",
+                  subject,
+                  "state",
+                  all ? "all" : null,
+                  "unchecked",
+                  unchecked ? "true" : null),
           Long.MAX_VALUE,
           "id",
           "subject",
@@ -96,7 +109,8 @@ public final class HoldCommands {
       name = "confirm",
       description = {
         "After a recovery of the authority, say that the holds are right. Nobody is erased until then.",
-        "First place again each hold, and cancel again each held request, that the recovery lost. This is audited."
+        "First place again each hold, and cancel again each held request, that the recovery lost. This is audited.",
+        "After a start of the whole authority, it also stands in for store nodes that cannot vouch for its disks. If those disks were put back, erased subjects can then be served."
       },
       footer = "  cenotaph hold confirm --dir run")
   static final class Confirm extends ClusterCommand {
@@ -105,7 +119,8 @@ public final class HoldCommands {
     @Override
     protected void run() throws IOException {
       if (!consent.given()) {
-        confirm("Does \"cenotaph hold list\" show every hold that should be in force?");
+        confirm(
+            "Does \"cenotaph hold list --unchecked\" show every hold that should be in force, and was the authority recovered after any disks were put back?");
       }
       JsonNode confirmed = httpApi().post("/v1/holds/confirm", Map.of());
       print(

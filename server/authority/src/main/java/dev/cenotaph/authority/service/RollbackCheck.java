@@ -1,0 +1,215 @@
+package dev.cenotaph.authority.service;
+
+import com.google.common.collect.Sets;
+import dev.cenotaph.authority.replication.Budget;
+import dev.cenotaph.authority.state.CopyId;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.Mark;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Keeps this process from serving until it knows that the authority has forgotten nothing. All of
+ * the authority's disks may have been put back while it was down, and nothing on them shows that.
+ *
+ * <p>The process is <em>cleared</em> in one of four ways:
+ *
+ * <ul>
+ *   <li>More than half of the store nodes, and of the {@link Electorate}, vouch for its history.
+ *       One of them is in any half that has {@link Witnesses witnessed} a change.
+ *   <li>Another member is cleared. The start-up gate lets no member fall behind a running one.
+ *   <li>A recovery admits it, having just heard from every store node that is not lost.
+ *   <li>An operator confirms the holds, and so stands in for the store nodes.
+ * </ul>
+ *
+ * <p>Once a store node has shown that the disks are old, no member serves until a recovery, cleared
+ * or not. Only for its loop, except where it says otherwise.
+ */
+final class RollbackCheck {
+  /** Running store nodes find a member that has just become ready well within this. */
+  static final Duration FIRST_CONTACT = Duration.ofMillis(500);
+
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final int MAX_WAITING_BYTES = 32 << 20;
+  private static final int OVERHEAD_BYTES = 1024;
+
+  private final Loop loop;
+  private final Replica replica;
+  private final List<Peer> peers;
+  private final Watermark settled;
+  private final Budget waiting =
+      new Budget(MAX_WAITING_BYTES, () -> UnavailableException.tooMany("calls"));
+
+  /** The copies that have shown a mark of this history since this process started. */
+  private final Set<CopyId> agreeing = new HashSet<>();
+
+  /** The copies that have called since then with no mark. */
+  private final Set<CopyId> blank = new HashSet<>();
+
+  private final Runnable countSoon;
+  private boolean contactDue;
+  private volatile boolean cleared;
+
+  RollbackCheck(Loop loop, Replica replica, List<Peer> peers) {
+    this.loop = loop;
+    this.replica = replica;
+    this.peers = peers;
+    countSoon = Replica.coalesced(loop, this::count);
+    settled =
+        new Watermark(
+            loop,
+            "The whole authority has started, and serves nothing until more than half of the store"
+                + " nodes have shown that its disks are not old. Start them. If you cannot, and you"
+                + " know that no disk was put back, run \"cenotaph hold confirm\"");
+  }
+
+  /** For when the node has caught up. */
+  void begin() {
+    loop.schedule(
+        FIRST_CONTACT,
+        () -> {
+          contactDue = true;
+          count();
+        });
+    peers.forEach(this::ask);
+    poll();
+  }
+
+  /** Any thread may call. */
+  boolean cleared() {
+    return cleared;
+  }
+
+  /** Runs work at once, or once this process is cleared or known to be old. Any thread may call. */
+  <T> CompletableFuture<T> onceSettled(int bytes, Supplier<CompletableFuture<T>> work) {
+    if (cleared) {
+      return work.get();
+    }
+    return waiting
+        .spend(
+            bytes + OVERHEAD_BYTES,
+            () ->
+                CompletableFuture.supplyAsync(() -> settled.await(0), loop)
+                    .thenCompose(wait -> wait))
+        .thenCompose(known -> work.get());
+  }
+
+  /** Why nothing may be served from a state, if that is so. Any thread may call. */
+  Optional<String> objection(View view) {
+    Optional<String> rollback = view.controls().holds().rollback();
+    return cleared ? rollback : rollback.or(() -> Optional.of("The authority is being recovered"));
+  }
+
+  /** Proposes a change at once, or once it is safe to. Any thread may call. */
+  CompletableFuture<Outcome> admit(
+      Change change, Function<Change, CompletableFuture<Outcome>> propose) {
+    Control control = change.getControl();
+    if (control.hasConfirmHolds()) {
+      Change.Builder confirmation = change.toBuilder();
+      confirmation.getControlBuilder().setUnwitnessed(!cleared);
+      return propose.apply(confirmation.build()).thenApplyAsync(this::confirmed, loop);
+    }
+    // These two record the finding of old disks, and that it has reached the audit log.
+    if (control.hasForgotten() || control.hasAudited()) {
+      return propose.apply(change);
+    }
+    return onceSettled(
+        change.getSerializedSize(),
+        () ->
+            replica
+                .read(this::objection)
+                .flatMap(why -> why)
+                .map(why -> CompletableFuture.<Outcome>failedFuture(new ConflictException(why)))
+                .orElseGet(
+                    () ->
+                        cleared
+                            ? propose.apply(change)
+                            : CompletableFuture.failedFuture(
+                                UnavailableException.loadingSnapshot())));
+  }
+
+  /** The copy's mark is in this history, and it said so after this process started. */
+  void heard(CopyId copy, Mark mark) {
+    if (!cleared && (mark.getNumber() == 0 ? blank : agreeing).add(copy)) {
+      countSoon.run();
+    }
+  }
+
+  private Outcome confirmed(Outcome outcome) {
+    if (!outcome.hasConflict() && !outcome.getOvertaken() && !outcome.getRevoked()) {
+      clear();
+    }
+    return outcome;
+  }
+
+  /** Notices that a member has recorded old disks, so that no caller waits in vain. */
+  private void poll() {
+    if (!cleared) {
+      if (replica.read(view -> view.controls().holds().rollback().isPresent()).orElse(false)) {
+        settled.advance(0);
+      }
+      count();
+      loop.schedule(POLL, this::poll);
+    }
+  }
+
+  private void count() {
+    if (!cleared && replica.read(this::vouchedFor).orElse(false)) {
+      clear();
+    }
+  }
+
+  private boolean vouchedFor(View view) {
+    Set<String> started = view.startedNodes();
+    if (started.isEmpty()) {
+      // The cluster is new, or its disks were wiped and the nodes that are up will expose that.
+      boolean anyCalled = !agreeing.isEmpty() || !blank.isEmpty();
+      return contactDue && (anyCalled || view.storesInService().isEmpty());
+    }
+    Set<String> electors = view.electors();
+    Set<String> silent = new HashSet<>();
+    for (CopyId copy : view.startedCopies()) {
+      // An elector with no mark has lost it, and with it whatever it witnessed.
+      boolean newcomer = blank.contains(copy) && !electors.contains(copy.node());
+      // Each copy keeps its own mark, and any one may be what made its node a witness.
+      if (!agreeing.contains(copy) && !newcomer) {
+        silent.add(copy.node());
+      }
+    }
+    return mostVouch(started, silent) && (electors.isEmpty() || mostVouch(electors, silent));
+  }
+
+  private static boolean mostVouch(Set<String> nodes, Set<String> silent) {
+    return 2 * Sets.difference(nodes, silent).size() > nodes.size();
+  }
+
+  private void ask(Peer peer) {
+    if (!cleared) {
+      peer.cleared()
+          .whenCompleteAsync(
+              (yes, failure) -> {
+                if (failure == null && yes) {
+                  clear();
+                } else {
+                  loop.schedule(POLL, () -> ask(peer));
+                }
+              },
+              loop);
+    }
+  }
+
+  void clear() {
+    cleared = true;
+    settled.advance(0);
+  }
+}
