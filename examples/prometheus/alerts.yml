@@ -63,7 +63,8 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.store }} owes {{ $value }} confirmations", runbook: An erasure is stuck}
       - alert: CenotaphErasedRowsCameBack
-        expr: min(delta(cenotaph_lapses_recorded[1h])) > 0
+        # The highest count is the current one, whichever nodes are dead, cut off or catching up.
+        expr: delta(max(cenotaph_lapses_recorded)[1h:30s]) > 0
         labels: {severity: page}
         annotations: {summary: Rows of an erased subject were found; search the audit trail for type lapse}
       - alert: CenotaphAuthorityRolledBack

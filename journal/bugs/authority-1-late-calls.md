@@ -59,11 +59,9 @@ Released programs that erase a reopened subject again must name the generation o
 Two ways to tell a repeat from a new request were rejected on paper. A quiet time after the reopening refuses a person who asks again soon, and misses a queue that retries for days.
 Counting a look-up of the first erasure as proof that its answer was heard would make reads write to the log, and an operator with the same token looks it up too.
 
-## Still open
+## The last exception, and its end
 
-A single HTTP call with no key, no generation and no earlier erasure's ticket still erases if the same token reopened the subject, or if a recovery has lost who did. Released programs, and the testers'
-scripts, erase a second time with exactly those requests: erase, reopen, erase. A repeat after a lost answer sends the same bytes, so no rule can serve both. Removing
-`ErasureRoutes.followsOwnReopening` closes it and breaks them. `RepeatedCallsTest.aRepeatWithNoKeySparesASubjectWhoWasReopenedMeanwhile` and the same-token halves of the two open-connection
-tests are expected to fail.
+In 0.3.0, a single HTTP call with no key, no generation and no earlier erasure's ticket still erased if the same token had reopened the subject. Released programs erase a second time with
+exactly those requests: erase, reopen, erase. A repeat after a lost answer sends the same bytes, so no rule can serve both. In 0.4.0 [every change names one generation](../naming-a-generation.md).
 
-The 0.2.0 client sends each generation that it is told, so the authority takes its repeat for a deliberate second erasure.
+The 0.2.0 client sends each generation that it is told, so the authority took its repeat for a deliberate second erasure. It is now told to upgrade.

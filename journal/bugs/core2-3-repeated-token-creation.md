@@ -32,7 +32,12 @@ The first fix kept the 409 and wrote it into the manual. Making the token from t
 
 The second left the key out, so the files and a revoked token were enough. Dropping the salts when their creator is revoked would have left them in the log and in backups.
 
-## Still open
+## What was left in 0.3.0
 
-A caller's own key that can be guessed, or that leaks too. `RepeatedCallsTest.norDoTheyIfTheCallsKeyIsGuessed` is expected to fail. While any node must answer a repeat, whoever has
+A caller's own key that can be guessed, or that leaks too. While any node must answer a repeat, whoever has
 the whole request and a node's files from before the revocation can start that node and ask it. Refusing short keys would not tell a random key from a long, guessable one.
+
+## The end of it
+
+The first fix was the right one. A secret that can be shown twice can be worked out by whoever holds the inputs, and two more fixes only changed what those were. In 0.4.0 a token is random again, the salts
+are gone, and a repeat gets 409 with what to do. A lost answer costs one revocation. The test is `RepeatedCallsTest.aTokenIsShownOnlyToTheSendingThatCreatedIt`.

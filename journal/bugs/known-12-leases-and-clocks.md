@@ -1,6 +1,6 @@
 # known-12: a lease trusts a clock
 
-**Narrowed to two cases that no lease can close.**
+**Narrowed to two cases that no lease can close. In 0.4.0 one is refused, and the other is [a stated choice](../redis-barrier.md).**
 
 ## Found by
 
@@ -41,7 +41,7 @@ PostgreSQL's apps use no library, so the server's time of day is the only clock 
 
 `ClockTest`, `RollbackTest.aLeaseThatTheClockHasLeftDoesNotReturnWithTheClock` and `FrozenClockTest.norDoesAFrozenClockIfTheTimeOfDayGoesOn`.
 
-Expected to fail: `FrozenClockTest.aFrozenClockMakesALeaseAcceptIt`, `ClockTest.orThatStartsAfterItsTimeOfDayWasSetBackWithTheServers`, `LeaseClockTest` for PostgreSQL, and `LeaseTest.aHolderThatIsCutOffAdmitsNothingOnceASecondProcessHasStarted`.
+`FrozenClockTest.aFrozenClockMakesALeaseAcceptIt` and two cases of `ClockTest` show the limit.
 
 ## Cost
 

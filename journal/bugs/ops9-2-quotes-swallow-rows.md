@@ -28,3 +28,10 @@ A true cell with such a line must lose its line breaks. Swallowed rows whose ids
 ## What failed
 
 The first version noted every one-word line of a cell, which an existing test caught.
+
+## Later
+
+A note above a hundred lines of results is not read, and the person keeps their rows. In 0.4.0 every line that could be a row refuses the file, and `--multiline-cells` turns the doubtful ones back into notes.
+
+A cell such as `70101;70102` was erased as one id, and both people kept their rows. Any semicolon or comma in an id now refuses the line, unless it is written as `="a;b"`. Refusing every bar too would have refused
+whole files of ids like `auth0|12345`, so a bar counts only between parts of one shape.

@@ -1543,9 +1543,10 @@ components:
         token: {type: string}
     Store:
       type: object
-      required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes, written_off_disks]
+      required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes, written_off_disks, longest_lease_ms]
       additionalProperties: false
       properties:
+        longest_lease_ms: {type: [integer, "null"], description: The longest lease that a copy has ever claimed}
         name: {type: string}
         kind: {type: [string, "null"]}
         state: {type: string, enum: [current, behind, faulty, retired]}
@@ -1676,6 +1677,7 @@ components:
         type: {type: string}
         format: {type: integer}
         cluster: {type: string}
+        longest_leases_ms: {type: object, additionalProperties: {type: integer}, description: "By store, for those that have ever claimed a lease"}
         authority_recovered: {type: boolean, description: "If so, a disk that joined in records which were lost is listed only if a node of its store remembered it"}
         erasure_id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}

@@ -107,6 +107,7 @@ function health(store, nodes) {
         : idle.length + quarantined.length === 0 && badge("good", "✓ No backlog"),
     store.patrol.open_lapses > 0 && badge("bad", count(store.patrol.open_lapses, "lapse")),
     store.paused && badge("hold", "Paused"),
+    store.longest_lease_ms && badge("plain", "Has used a lease"),
     store.rows_per_s && badge("plain", `${number(store.rows_per_s)} rows/s`),
   ];
 }

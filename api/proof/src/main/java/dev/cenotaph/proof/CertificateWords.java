@@ -59,6 +59,9 @@ public record CertificateWords(JsonNode certificate) {
       cautions.add(say("%s was retired without confirming. Its data is not covered.", store));
     }
     certificate.path("written_off_disks").forEach(disk -> cautions.add(writtenOff(disk)));
+    certificate
+        .path("longest_leases_ms")
+        .forEachEntry((store, leaseMs) -> cautions.add(lease(store, leaseMs)));
     if (certificate.path("authority_recovered").asBoolean()) {
       cautions.add(
           "The authority has been recovered. A disk that joined and left in records which were lost then may be missing here.");
@@ -150,6 +153,12 @@ public record CertificateWords(JsonNode certificate) {
     return store.getValue().path("copies").size() > 1
         ? record.path("node").asText()
         : store.getKey();
+  }
+
+  public static String lease(String store, JsonNode leaseMs) {
+    return say(
+        "%s has used a lease of up to %s ms. A call that relied on it could reach erased rows before their sweep only if the store's clocks stopped or went back.",
+        store, leaseMs);
   }
 
   /** What has happened since the erasure, other than the cautions. */

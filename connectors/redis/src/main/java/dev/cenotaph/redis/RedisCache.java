@@ -55,11 +55,16 @@ public final class RedisCache {
   private final @Nullable LeaseClock clock;
 
   /**
-   * Relies on the store's lease, which it also times itself, so keep one for the app's life. The
-   * caller keeps and closes {@code redis}.
+   * Each call first passes a quorum barrier, by way of the server and its agent, and so relies on
+   * no clock. Calls share barriers, so keep one for the app's life. The caller keeps and closes
+   * {@code redis}.
    */
   public RedisCache(UnifiedJedis redis, KeyPattern pattern) {
-    this(redis, pattern, new LeaseClock(Ticker.systemTicker(), System.currentTimeMillis()));
+    this(redis, pattern, new AppBarriers(new BarrierMail(redis)));
+  }
+
+  private RedisCache(UnifiedJedis redis, KeyPattern pattern, AppBarriers barriers) {
+    this(redis, pattern, subject -> barriers.pass(), null);
   }
 
   RedisCache(UnifiedJedis redis, KeyPattern pattern, LeaseClock clock) {
@@ -77,7 +82,17 @@ public final class RedisCache {
     this.leastPosition = leastPosition;
   }
 
-  /** The same cache, with a quorum barrier before each call, so that it relies on no clock. */
+  /**
+   * The same cache with no barrier, so that a call is one round trip to the server. It relies on
+   * the store's lease, which it also times itself, so keep one for the app's life. If the server's
+   * clock and the app's both stop or go back, it can serve an erased subject.
+   */
+  public RedisCache onLease() {
+    return new RedisCache(
+        redis, pattern, new LeaseClock(Ticker.systemTicker(), System.currentTimeMillis()));
+  }
+
+  /** The same cache, with each barrier asked of the agent directly and not through the server. */
   public RedisCache withBarrier(StoreClient store) {
     return new RedisCache(redis, pattern, subject -> store.catchUp(subject).join(), null);
   }
@@ -126,12 +141,11 @@ public final class RedisCache {
     try {
       answer = send(write, timeToLive);
     } catch (CompletionException e) {
-      return new Outcome.Unreachable("Cannot pass the barrier: " + e.getMessage());
+      return e.getCause() instanceof JedisDataException error
+          ? rejected(error)
+          : new Outcome.Unreachable("Cannot pass the barrier: " + e.getMessage());
     } catch (JedisDataException e) {
-      String error = String.valueOf(e.getMessage());
-      return PASSING.matcher(error).lookingAt()
-          ? new Outcome.Overloaded(error)
-          : new Outcome.Invalid(error);
+      return rejected(e);
     } catch (JedisException e) {
       return new Outcome.Unknown(e.toString());
     }
@@ -140,6 +154,13 @@ public final class RedisCache {
       case "FULL" -> new Outcome.Overloaded("Too many refusals wait for the agent");
       default -> refusal(write, answer);
     };
+  }
+
+  private static Outcome rejected(JedisDataException e) {
+    String error = String.valueOf(e.getMessage());
+    return PASSING.matcher(error).lookingAt()
+        ? new Outcome.Overloaded(error)
+        : new Outcome.Invalid(error);
   }
 
   private List<String> send(Write write, Duration timeToLive) throws InterruptedException {

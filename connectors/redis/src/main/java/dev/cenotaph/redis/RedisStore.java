@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.agent.Agent;
+import dev.cenotaph.agent.BarrierRequests;
 import dev.cenotaph.agent.SharedStore;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.participant.Custody;
@@ -24,7 +25,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A Redis or Valkey database, as its agent sees it. */
-public final class RedisStore implements SharedStore {
+public final class RedisStore implements SharedStore, BarrierRequests {
   /** So a page takes a fraction of a second, however large the database. */
   private static final int PAGE_STEPS = 100;
 
@@ -86,6 +87,20 @@ public final class RedisStore implements SharedStore {
   }
 
   @Override
+  public List<String> takeRequests() throws IOException {
+    return server.unguarded(redis -> new BarrierMail(redis).awaitRequests());
+  }
+
+  @Override
+  public void answerRequests(List<String> names, long position) throws IOException {
+    server.unguarded(
+        redis -> {
+          new BarrierMail(redis).answer(names, position);
+          return names;
+        });
+  }
+
+  @Override
   public void beat() throws IOException {
     server.step("beat");
   }
@@ -118,10 +133,10 @@ public final class RedisStore implements SharedStore {
     ListedKeys.Walk walk = listedKeys.from(subject, cursor.isEmpty() ? Server.START : cursor);
     do {
       for (String name : walk.next(Server.stride(limit, steps))) {
-        Row row = row(subject, name).orElse(null);
+        Row row = row(subject, name, Limits.VALUE_BYTES - bytes).orElse(null);
         if (row != null) {
           bytes += row.getSize();
-          rows.addRows(bytes > Limits.VALUE_BYTES ? row.toBuilder().clearValue().build() : row);
+          rows.addRows(row);
         }
       }
     } while (!walk.ended() && rows.getRowsCount() <= limit / 2 && ++steps < PAGE_STEPS);
@@ -133,11 +148,12 @@ public final class RedisStore implements SharedStore {
 
   @Override
   public Optional<Row> get(String subject, String key) throws IOException {
-    return row(subject, pattern.nameOf(subject, key));
+    return row(subject, pattern.nameOf(subject, key), Long.MAX_VALUE);
   }
 
-  private Optional<Row> row(String subject, String name) throws IOException {
-    List<String> found = server.step("value", List.of(name), List.of());
+  /** A value of more than {@code room} bytes stays on the server, and the row has only its size. */
+  private Optional<Row> row(String subject, String name, long room) throws IOException {
+    List<String> found = server.step("value", List.of(name), List.of(Long.toString(room)));
     return found.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -145,8 +161,8 @@ public final class RedisStore implements SharedStore {
                 .setSubject(subject)
                 .setKey(pattern.keyOf(subject, name))
                 .setGeneration(Long.parseLong(found.get(0)))
-                .setValue(ByteString.copyFrom(found.get(1), ISO_8859_1))
-                .setSize(found.get(1).length())
+                .setValue(ByteString.copyFrom(found.get(2), ISO_8859_1))
+                .setSize(Long.parseLong(found.get(1)))
                 .build());
   }
 

@@ -32,6 +32,8 @@ final class Script {
   /** A full server must still take fences and be swept. */
   static final Script AGENT = new Script("agent.lua", "no-cluster,allow-oom");
 
+  static final Script BARRIER = new Script("barrier.lua", "no-cluster,allow-oom");
+
   private final byte[] source;
   private final byte[] name;
 

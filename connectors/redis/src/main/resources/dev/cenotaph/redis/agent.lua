@@ -27,6 +27,16 @@ local function check_seals()
   end
 end
 
+-- Sentinel promotes a replica without telling the old primary, which would go on confirming sweeps
+-- that the new one never gets. Each Sentinel listens on this channel of every server it watches.
+local function refuse_sentinel()
+  if not redis.acl_check_cmd('PUBSUB', 'NUMSUB') then
+    fail('this user may not run PUBSUB NUMSUB, which shows whether Sentinel manages the server')
+  elseif redis.call('PUBSUB', 'NUMSUB', '__sentinel__:hello')[2] > 0 then
+    fail('Sentinel manages this server, and is not supported, since it can replace the primary unnoticed')
+  end
+end
+
 function steps.inspect()
   local node, cluster, pattern = unpack(args)
   local version, stored_pattern, stored_node, stored_cluster =
@@ -144,13 +154,20 @@ function steps.generations()
   return found
 end
 
+-- The generation, the size, and the value if it fits the room that is given.
 function steps.value()
-  local key = KEYS[OWN_KEYS + 1]
-  if stamp(key) then
-    return {stamp(key), redis.call('HGET', key, VALUE)}
-  end
+  local key, room = KEYS[OWN_KEYS + 1], tonumber(args[1])
   local kind = redis.call('TYPE', key).ok
-  return kind ~= 'none' and {'1', redis.call(kind == 'string' and 'GET' or 'DUMP', key)}
+  if stamp(key) then
+    local size = redis.call('HSTRLEN', key, VALUE)
+    return {stamp(key), digits(size), size <= room and redis.call('HGET', key, VALUE)}
+  elseif kind == 'string' then
+    local size = redis.call('STRLEN', key)
+    return {'1', digits(size), size <= room and redis.call('GET', key)}
+  elseif kind ~= 'none' then
+    local dump = redis.call('DUMP', key)
+    return {'1', digits(#dump), #dump <= room and dump}
+  end
 end
 
 -- For each key, its subject and the highest generation to remove. A reopened subject's live rows
@@ -202,6 +219,9 @@ function steps.forget()
   end
 end
 
+if verb ~= 'revoke' then
+  refuse_sentinel()
+end
 if verb ~= 'inspect' and verb ~= 'last_beat' and verb ~= 'claim' then
   local stored_owner, run, serial = unpack(redis.call('HMGET', FENCES, 'owner', 'run', 'serial'))
   if not stored_owner then

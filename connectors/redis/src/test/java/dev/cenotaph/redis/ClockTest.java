@@ -2,12 +2,10 @@ package dev.cenotaph.redis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
 import dev.cenotaph.client.Outcome;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Reason;
 import java.io.IOException;
 import java.time.Duration;
@@ -62,14 +60,12 @@ class ClockTest extends CacheFixture {
 
   /** The lease's dates are an hour ahead, with no lead, so the app finds it as good as new. */
   @Test
-  void orIfTheAgentWasJustAsFast() {
+  void aLeaseIsOutlastedIfTheAgentWasJustAsFast() throws Exception {
     move("lease_till", HOUR);
     skippedNanos.addAndGet(HOUR.toNanos());
     startApp(HOUR);
 
-    Throwable closed = catchThrowable(() -> cache.get("ann", "k"));
-
-    KnownBug.expectedToFail("known-12", () -> assertThat(closed).isNotNull());
+    assertOnlyTheLeaseServes();
   }
 
   @Test
@@ -84,13 +80,11 @@ class ClockTest extends CacheFixture {
 
   /** It knows no more than one that starts at the moment which both clocks show. */
   @Test
-  void orThatStartsAfterItsTimeOfDayWasSetBackWithTheServers() {
+  void aLeaseIsOutlastedInAnAppThatStartsAfterBothClocksWereSetBack() throws Exception {
     skippedNanos.addAndGet(HOUR.toNanos());
     startApp(Duration.ZERO);
 
-    Throwable closed = catchThrowable(() -> cache.get("ann", "k"));
-
-    KnownBug.expectedToFail("known-12", () -> assertThat(closed).isNotNull());
+    assertOnlyTheLeaseServes();
   }
 
   @Test
@@ -164,6 +158,14 @@ class ClockTest extends CacheFixture {
     LeaseClock clock =
         new LeaseClock(ticker, System.currentTimeMillis() + aheadOfServer.toMillis());
     cache = new RedisCache(pool, server.config().keys(), clock);
+  }
+
+  /** That is the stated price of a lease. No agent answers the default's barrier. */
+  private void assertOnlyTheLeaseServes() throws Exception {
+    assertThat(cache.get("ann", "k")).isPresent();
+    assertThatIOException()
+        .isThrownBy(() -> new RedisCache(pool, server.config().keys()).get("ann", "k"))
+        .withMessageContaining("closed");
   }
 
   private void assertReadsFail() {

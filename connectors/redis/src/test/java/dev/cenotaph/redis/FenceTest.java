@@ -180,7 +180,8 @@ class FenceTest extends CacheFixture {
 
       assertThatIOException().isThrownBy(() -> cache.get("ann", "k"));
       assertThatIOException()
-          .isThrownBy(() -> new RedisCache(promoted, server.config().keys()).get("ann", "k"))
+          .isThrownBy(
+              () -> new RedisCache(promoted, server.config().keys()).onLease().get("ann", "k"))
           .withMessageContaining("closed");
     }
   }
@@ -237,7 +238,7 @@ class FenceTest extends CacheFixture {
 
   @Test
   void wrongSetUpIsAClearError() throws Exception {
-    RedisCache other = new RedisCache(pool, new KeyPattern("u/<subject>/<key>"));
+    RedisCache other = new RedisCache(pool, new KeyPattern("u/<subject>/<key>")).onLease();
     assertThat(other.write(Write.put("ann", 1, "k", VALUE), Duration.ZERO))
         .isInstanceOf(Outcome.Invalid.class);
     assertThat(put("", 1)).isInstanceOf(Outcome.Invalid.class);

@@ -29,6 +29,22 @@ class ListingTest extends CacheFixture {
   }
 
   @Test
+  void aPageFetchesNoValueThatItWouldLeaveOut() throws Exception {
+    int size = 600_000;
+    for (int i = 0; i < 20; i++) {
+      pool.set("user:bo:" + i, "v".repeat(size));
+    }
+    server.raw(redis -> redis.configResetStat());
+
+    List<Row> rows = store.list("bo", "", 1000).getRowsList();
+
+    assertThat(rows).hasSize(20).allMatch(row -> row.getSize() == size);
+    assertThat(rows).filteredOn(row -> !row.getValue().isEmpty()).hasSize(1);
+    String sent = pool.info("stats").replaceFirst("(?s).*total_net_output_bytes:(\\d+).*", "$1");
+    assertThat(Long.parseLong(sent)).isLessThan(2 * size);
+  }
+
+  @Test
   void aLowLimitDoesNotSlowASweepAndStillHolds() throws Exception {
     addCrowd();
     for (int i = 0; i < 1000; i++) {

@@ -118,7 +118,7 @@ class RollbackTest extends CacheFixture {
   void soDoesOneWhoseAnswerWasLost() throws Exception {
     fence("ann", 2);
     try (UnifiedJedis deaf = new LosesAnswers(pool)) {
-      cache = new RedisCache(deaf, server.config().keys());
+      cache = new RedisCache(deaf, server.config().keys()).onLease();
       assertThat(put("ann", 1)).isInstanceOf(Outcome.Unknown.class);
     }
     assertThat(store.refusals()).hasSize(1);

@@ -76,6 +76,21 @@ public final class TestRedis implements AutoCloseable {
     awaitInfo("master_link_status:up");
   }
 
+  /** Starts a Sentinel that watches this server. The caller ends it. */
+  Process startSentinel() throws IOException {
+    Path settings =
+        Files.write(
+            folder.resolve("sentinel.conf"),
+            List.of(
+                "bind " + HOST,
+                "port " + TestPorts.reserve(),
+                "sentinel monitor cache " + HOST + " " + port + " 1"));
+    return new ProcessBuilder(program().orElseThrow().toString(), settings.toString(), "--sentinel")
+        .redirectErrorStream(true)
+        .redirectOutput(folder.resolve("sentinel.log").toFile())
+        .start();
+  }
+
   /** Puts the last snapshot back without a restart. */
   void reload() {
     raw(redis -> redis.sendCommand(() -> "DEBUG".getBytes(UTF_8), "RELOAD", "NOSAVE"));

@@ -40,6 +40,8 @@ class FenceLogTest {
       assertThat(log.generation(uuid)).isEqualTo(3);
       assertThat(log.history(uuid)).containsExactly(1, 5);
       assertThat(log.generation("../X")).isEqualTo(1);
+      assertThat(log.latest(uuid)).isEqualTo(5);
+      assertThat(log.latest("../X")).isZero();
     }
   }
 

@@ -2,7 +2,6 @@ package dev.cenotaph.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.Lease;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -53,17 +52,6 @@ class LeaseTest extends Scenario {
 
     assertThat(batch.admitted).containsExactly(new Row("live", 1));
     assertThat(batch.refused).hasSize(1);
-  }
-
-  @Test
-  void aHolderThatIsCutOffAdmitsNothingOnceASecondProcessHasStarted() {
-    lease(Lease.Use.ALWAYS);
-    Arrays.fill(authority.silent, true);
-    authority.incarnation++;
-
-    Batch batch = write(new Row("a", 1));
-
-    KnownBug.expectedToFail("known-12", () -> assertThat(batch.admitted).isEmpty());
   }
 
   private void lease(Lease.Use use) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.agent;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +75,16 @@ final class AgentIncarnation implements Closeable {
     if (standby && store instanceof SharedStore shared) {
       parts.register(new Heartbeat(shared, participant));
     }
+    if (store instanceof BarrierRequests requests) {
+      parts.register(new BarrierAnswerer(requests, this::barrier));
+    }
+  }
+
+  /** Completes once the store itself holds every erasure acknowledged before the call. */
+  CompletableFuture<Long> barrier() {
+    Mirror mirror = participant.mirror();
+    checkArgument(mirror != null, "This store keeps no fences of its own");
+    return participant.gate().read(filter -> mirror.caughtUp());
   }
 
   ListCursors cursors() {

@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Inspector;
-import dev.cenotaph.participant.Mirror;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.StoreFaultException;
@@ -119,16 +118,8 @@ final class GatedReads implements Closeable {
         : List.of();
   }
 
-  /** Completes once the store itself holds every erasure acknowledged before the call. */
   CompletableFuture<Long> barrier() {
-    return inSession(
-        now -> {
-          Mirror mirror = now.participant().mirror();
-          if (mirror == null) {
-            throw new IllegalArgumentException("This store keeps no fences of its own");
-          }
-          return now.participant().gate().read(filter -> mirror.caughtUp());
-        });
+    return inSession(AgentIncarnation::barrier);
   }
 
   private static boolean shows(ReadFilter filter, Row row) {

@@ -1,5 +1,7 @@
 package dev.cenotaph.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
@@ -37,6 +39,7 @@ public final class StoreServer {
 
   /** Benchmarks wrap the participant here. */
   static Closeable start(Node node, Function<LiveParticipant, Fencing> wrap) throws IOException {
+    node.config().cluster().store(requireNonNull(node.config().self().store())).checkLease();
     Closer closer = Closer.create();
     try {
       ActionFiles.moveToSpool(node.config());

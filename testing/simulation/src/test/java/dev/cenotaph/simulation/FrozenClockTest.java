@@ -3,7 +3,6 @@ package dev.cenotaph.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.store.Verdict;
@@ -29,7 +28,6 @@ class FrozenClockTest {
     Violation broken =
         catchThrowableOfType(Violation.class, () -> lateWrite(1, new Lease(2, use), 0, true));
 
-    KnownBug.expectedToFail("known-12", () -> assertThat(broken).isNull());
     assertThat(broken.promise())
         .isIn(Promise.NO_WRITE_AFTER_ERASURE, Promise.RESTORED_SERVES_NOTHING);
   }

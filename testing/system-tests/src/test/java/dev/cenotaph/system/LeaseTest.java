@@ -1,12 +1,16 @@
 package dev.cenotaph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.proof.CertificateWords;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LeaseTest {
   private static final List<String> AUTHORITY =
       List.of("authority-0", "authority-1", "authority-2");
+  private static final List<String> PAYMENTS = List.of("payments-0", "payments-1", "payments-2");
 
   @Test
   void onlyTheHolderRidesOutABlackoutAndAFrozenHolderStillMeetsTheTombstone(@TempDir Path dir)
@@ -23,7 +28,7 @@ class LeaseTest {
     Lease lease = new Lease(8, Lease.Use.OUTAGE);
     List<StoreSpec> stores =
         List.of(
-            new StoreSpec("payments", StoreKind.KEY_VALUE, 1, null, lease),
+            new StoreSpec("payments", StoreKind.KEY_VALUE, 1, null, lease).withCopies(3, 0),
             new StoreSpec("strict", StoreKind.KEY_VALUE, 1, null));
     try (TestCluster cluster = TestCluster.up(dir, new Topology(3, stores))) {
       cluster.put("payments-0", "payer", 1, "before").expect(200);
@@ -34,15 +39,37 @@ class LeaseTest {
       AUTHORITY.forEach(node -> cluster.node(node).resume());
 
       cluster.put("payments-0", "payer", 1, "after").expect(200);
-      cluster.node("payments-0").pause();
+      PAYMENTS.forEach(node -> cluster.node(node).pause());
       String id = cluster.erase("payer");
       AUTHORITY.forEach(node -> cluster.node(node).pause());
-      cluster.node("payments-0").resume();
+      PAYMENTS.forEach(node -> cluster.node(node).resume());
       cluster.put("payments-0", "payer", 1, "late").expect(503);
       AUTHORITY.forEach(node -> cluster.node(node).resume());
 
       cluster.awaitComplete(id);
       assertThat(cluster.count("payments-0", "payer")).isZero();
+      JsonNode certificate = cluster.look("/v1/erasures/" + id + "/certificate").json();
+      assertThat(certificate.get("longest_leases_ms")).hasToString("{\"payments\":8500}");
+      assertThat(new CertificateWords(certificate).cautions())
+          .singleElement()
+          .asString()
+          .contains("payments has used a lease");
+      assertThat(cluster.look("/v1/stores").items())
+          .extracting(store -> store.get("longest_lease_ms").asText())
+          .containsExactly("8500", "null");
     }
+  }
+
+  @Test
+  void aStoreThatTakesWritesOnOneCopyCannotHaveALease(@TempDir Path dir) throws IOException {
+    Path topology =
+        Files.writeString(
+            dir.resolve("topology.json"),
+            """
+            {"leases": {"ledger": {"seconds": 5, "use": "outage"}}}""");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Topology.read(topology))
+        .withMessageContainingAll("ledger", "three copies");
   }
 }

@@ -72,7 +72,8 @@ class RedisFaultsTest {
         CenotaphClient client = nodes.client(nodes.tokens.writer())) {
       server = redis;
       cluster = nodes;
-      cache = new RedisCache(pool, redis.config().keys());
+      RedisCache byDefault = new RedisCache(pool, redis.config().keys());
+      cache = byDefault.onLease();
       RedisCache clockless = cache.withBarrier(client.store("cache"));
       Json.MAPPER.writeValue(config.toFile(), redis.config());
       try (AgentProcess agent =
@@ -84,6 +85,7 @@ class RedisFaultsTest {
           boolean barrier = seed == 0;
           apps.add(threads.submit(() -> work(barrier ? clockless : cache, barrier, random)));
         }
+        apps.add(threads.submit(() -> work(byDefault, true, new Random(WRITERS))));
         injectFaults(agent);
         running = false;
         for (Future<?> app : apps) {

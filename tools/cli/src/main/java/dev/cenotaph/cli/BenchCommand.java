@@ -94,7 +94,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--ride-through-s",
       paramLabel = "N",
-      description = "Give every store a lease that rides out N s without the authority.")
+      description =
+          "Give every store a lease that rides out N s without the authority. It needs three copies.")
   @Nullable Integer rideThroughS;
 
   @Option(
@@ -107,7 +108,7 @@ final class BenchCommand implements Callable<Integer> {
       names = "--lease-s",
       paramLabel = "N",
       description =
-          "Have every store rest on a lease of N s at all times, in place of the barrier.")
+          "Have every store rest on a lease of N s at all times, in place of the barrier. It needs three copies.")
   @Nullable Integer leaseS;
 
   @Option(

@@ -69,7 +69,7 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
 
   /** The same stores, each with this lease. */
   public Topology withLease(Lease lease) {
-    return changing(store -> store.with(lease));
+    return changing(store -> store.with(lease).checkLease());
   }
 
   Topology changing(UnaryOperator<StoreSpec> change) {

@@ -137,7 +137,7 @@ record TopologyFile(
         requireNonNullElse(authorityNodes, Topology.DEFAULT_AUTHORITY_NODES),
         listed().stream()
             .map(this::resolve)
-            .map(store -> withCopies(store, defaultCopies))
+            .map(store -> withCopies(store, defaultCopies).checkLease())
             .toList(),
         listed().stream()
             .filter(store -> requireNonNullElse(store.standby(), false))

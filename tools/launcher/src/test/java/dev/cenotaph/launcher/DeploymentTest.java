@@ -257,8 +257,14 @@ class DeploymentTest {
 
   @Test
   void aLeaseThatWasTakenOutOfABundleDoesNotComeBack() throws IOException {
+    String plain =
+        TOPOLOGY
+            .replace("\"copies\": 1", "\"copies\": 3")
+            .replace("\"ledger\"], ", "\"ledger-1\"], ")
+            .replace("\"authority-1\"", "\"authority-1\", \"ledger-0\"")
+            .replace("\"authority-2\"", "\"authority-2\", \"ledger-2\"");
     String leased =
-        TOPOLOGY.replace(
+        plain.replace(
             "\"copies\"",
             "\"leases\": {\"ledger\": {\"seconds\": 5, \"use\": \"always\"}}, \"copies\"");
     init(leased, false);
@@ -267,7 +273,7 @@ class DeploymentTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> init(leased, false))
         .withMessageContainingAll("ledger-1", "\"leases\"");
-    init(TOPOLOGY, false);
+    init(plain, false);
     assertThat(config("a.example", "ledger-1").cluster().store("ledger").lease()).isNull();
   }
 

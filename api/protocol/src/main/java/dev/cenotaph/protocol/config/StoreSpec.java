@@ -103,6 +103,19 @@ public record StoreSpec(
     return mayHaveCopies(kind, primary);
   }
 
+  /**
+   * Throws if the store takes writes on its only copy and has a lease. A second process on that
+   * copy's folders would lack what the first confirmed until its lease ended.
+   */
+  public StoreSpec checkLease() {
+    checkArgument(
+        lease == null || copies == REPLICATED || !mayHaveCopies(),
+        "%s takes writes and has one copy, so it cannot have a lease. Remove the lease, or give the"
+            + " store three copies",
+        name);
+    return this;
+  }
+
   public StoreSpec with(@Nullable Lease chosen) {
     return new StoreSpec(name, kind, shards, primary, chosen, schedule, copies, nodes);
   }

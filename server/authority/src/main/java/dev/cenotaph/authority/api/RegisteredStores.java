@@ -3,6 +3,7 @@ package dev.cenotaph.authority.api;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
@@ -12,6 +13,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
 import io.javalin.http.Context;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +37,8 @@ final class RegisteredStores {
       @Nullable String retiredAt,
       PatrolView patrol,
       List<NodeView> nodes,
-      List<WrittenOffView> writtenOffDisks) {}
+      List<WrittenOffView> writtenOffDisks,
+      @Nullable Integer longestLeaseMs) {}
 
   /** One node's copy of one shard. */
   record NodeView(
@@ -94,17 +97,22 @@ final class RegisteredStores {
   }
 
   private List<StoreView> all() {
-    return Calls.await(
-        authority
-            .controls()
-            .read(
-                state ->
-                    state.stores().stream()
-                        .map(store -> view(store, state.directives(store.nodes().get(0).name())))
-                        .toList()));
+    return Calls.await(authority.controls().read(this::views));
   }
 
-  private StoreView view(StoreStatus store, Directives directives) {
+  private List<StoreView> views(View state) {
+    Map<String, Integer> leasesMs = StoreLeases.longestMs(state);
+    return state.stores().stream()
+        .map(
+            store ->
+                view(
+                    store,
+                    state.directives(store.nodes().get(0).name()),
+                    leasesMs.get(store.name())))
+        .toList();
+  }
+
+  private StoreView view(StoreStatus store, Directives directives, @Nullable Integer leaseMs) {
     List<NodeView> nodes =
         store.nodes().stream()
             .map(
@@ -136,6 +144,7 @@ final class RegisteredStores {
         retired == null ? null : Calls.time(retired.atMs()),
         PatrolView.of(Lists.transform(store.counted(), StoreStatus.NodeStatus::custody)),
         nodes,
-        WrittenOffView.of(store.writtenOff()));
+        WrittenOffView.of(store.writtenOff()),
+        leaseMs);
   }
 }

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.proof;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.api.RetainedView;
+import dev.cenotaph.authority.api.StoreLeases;
 import dev.cenotaph.authority.api.WrittenOffView;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.StoreStatus;
@@ -29,6 +30,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
    *     request, of whose data nothing is known
    * @param state partial while any rows are retained, and otherwise complete
    * @param writtenOffDisks those that had not purged the erasure, of whose data nothing is known
+   * @param longestLeasesMs of the stores that have ever trusted a clock
    * @param authorityRecovered a disk that came and went in commands which were lost may be missing
    * @param nothingFound no store that confirmed held a row
    */
@@ -51,6 +53,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       String state,
       List<RetainedView> retained,
       List<WrittenOffView> writtenOffDisks,
+      Map<String, Integer> longestLeasesMs,
       boolean authorityRecovered) {}
 
   record Reopened(@Nullable String at, String by) {}
@@ -115,6 +118,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         retained.isEmpty() ? "complete" : "partial",
         retained,
         writtenOff,
+        Calls.await(authority.controls().read(StoreLeases::longestMs)),
         Calls.await(
             authority.controls().read(view -> view.controls().saved().getRecoveredIn() != 0)));
   }

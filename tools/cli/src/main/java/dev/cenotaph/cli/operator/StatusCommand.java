@@ -93,7 +93,8 @@ public final class StatusCommand extends ClusterCommand {
                                 Objects.requireNonNullElse(node.problem(), "serving")))
                 .collect(Collectors.joining("\n"))
             + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores))
-            + writtenOff(stores));
+            + writtenOff(stores)
+            + leases(stores));
   }
 
   private static String writtenOff(JsonNode stores) {
@@ -104,6 +105,18 @@ public final class StatusCommand extends ClusterCommand {
             .map(CertificateWords::writtenOff)
             .collect(Collectors.joining("\n"));
     return disks.isEmpty() ? "" : "\n\n" + disks;
+  }
+
+  private static String leases(JsonNode stores) {
+    return stores
+        .valueStream()
+        .filter(store -> store.hasNonNull("longest_lease_ms"))
+        .map(
+            store ->
+                "\n\n"
+                    + CertificateWords.lease(
+                        store.path("name").asText(), store.path("longest_lease_ms")))
+        .collect(Collectors.joining());
   }
 
   /** A faulty store still serves its apps, but must not look well. */
