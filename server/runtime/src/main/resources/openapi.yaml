@@ -694,6 +694,40 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/Node"}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      tags: [authority]
+      summary: The cluster's feature level, and each node's release
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: raiseFeatureLevel
+      tags: [authority]
+      summary: "Raise the feature level, as \"cenotaph upgrade\" does"
+      description: >-
+        It cannot be undone. A 409 names the nodes whose releases lack the level. Asking for the present level changes nothing.
+      security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [level]
+              additionalProperties: false
+              properties:
+                level: {type: integer}
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/copies:
     post:
       operationId: raiseCopies
@@ -1586,6 +1620,26 @@ components:
               in_sync: {type: boolean}
               written_off: {type: boolean}
         stopped_because: {type: [string, "null"], description: Why no copy may take over}
+    Upgrade:
+      type: object
+      required: [level, newest_level, waiting_for, nodes]
+      additionalProperties: false
+      properties:
+        level: {type: integer, description: The cluster's feature level}
+        newest_level: {type: integer, description: The highest level that any node's release offers}
+        waiting_for: {type: array, items: {type: string}, description: The nodes that keep the cluster from that level}
+        nodes:
+          type: array
+          items:
+            type: object
+            description: All but the name are null for an authority node that has not been heard from.
+            required: [name, release, oldest_level, newest_level]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              release: {type: [string, "null"]}
+              oldest_level: {type: [integer, "null"]}
+              newest_level: {type: [integer, "null"]}
     Node:
       type: object
       required: [name, store, state, last_heard_at, copies]

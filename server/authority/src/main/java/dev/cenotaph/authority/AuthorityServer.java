@@ -26,6 +26,8 @@ import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.storage.Folders;
+import dev.cenotaph.authority.upgrade.LevelsService;
+import dev.cenotaph.authority.upgrade.UpgradeRoutes;
 import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.console.ConsoleFiles;
 import dev.cenotaph.console.CsvRoutes;
@@ -80,6 +82,7 @@ public final class AuthorityServer implements AutoCloseable {
         new AuditLog(
             refusals, replication.audit(), own(new ThreadLoop("audit-reads")), logic::checkCurrent);
 
+    LevelsService levels = new LevelsService(replica);
     Server rpc =
         Servers.start(
             config,
@@ -87,6 +90,7 @@ public final class AuthorityServer implements AutoCloseable {
             List.of(
                 replication.service(),
                 new PeerService(logic),
+                levels,
                 new WitnessService(logic.witnesses()),
                 new TokensService(
                     node, own(new ThreadLoop("token-list")), fences, authority.controls()),
@@ -105,6 +109,7 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(own(new Webhooks(node, authority.controls(), proof::acknowledgedAtMs)))
                 .andThen(new ConsoleFiles())
                 .andThen(new CsvRoutes())
+                .andThen(new UpgradeRoutes(config.cluster(), authority.controls(), levels))
                 .andThen(new ClusterRoute(config.name(), replication.fence()))
                 .andThen(nodeRoutes(config, logic, peers))
                 .andThen(new BackupRoute(config, replication, audit))));

@@ -19,6 +19,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 public final class HttpServer implements AutoCloseable {
   static final String READY_PATH = "/readyz";
 
+  private static final String MIXED = ": mixed releases: ";
   private static final int MIN_THREADS = 2;
 
   /** The threads beyond those that may block serve Jetty, {@code /readyz} and short answers. */
@@ -106,7 +107,9 @@ public final class HttpServer implements AutoCloseable {
       boolean diverged =
           node.meters().find("cenotaph.node.diverged").gauges().stream()
               .anyMatch(gauge -> gauge.value() > 0);
-      throw new Problem(503, name + " is not serving" + (diverged ? ": diverged" : ""));
+      String why =
+          diverged ? ": diverged" : node.level().mismatch().map(text -> MIXED + text).orElse("");
+      throw new Problem(503, name + " is not serving" + why);
     }
     // The cluster's id lets a caller tell this node from another cluster's on the same port.
     Bodies.write(context, Map.of("node", name, "cluster_id", node.config().cluster().id()));

@@ -7,8 +7,17 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 
-/** What the parts of one node share: its configuration, the tokens it accepts, and its meters. */
-public record Node(NodeConfig config, Grants grants, PrometheusMeterRegistry meters) {
+/**
+ * What the parts of one node share: its configuration, the tokens it accepts, its meters, and the
+ * cluster's feature level.
+ */
+public record Node(
+    NodeConfig config, Grants grants, PrometheusMeterRegistry meters, FeatureLevel level) {
+  /** A node that knows no feature level yet. */
+  public Node(NodeConfig config, Grants grants, PrometheusMeterRegistry meters) {
+    this(config, grants, meters, new FeatureLevel(0));
+  }
+
   public static Node of(NodeConfig config) {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     meters.config().meterFilter(new Histograms());
@@ -16,6 +25,10 @@ public record Node(NodeConfig config, Grants grants, PrometheusMeterRegistry met
         .description("Always 1. The label names the release that this node runs.")
         .tag("version", Release.VERSION)
         .register(meters);
-    return new Node(config, SavedTokens.load(config), meters);
+    FeatureLevel level = FeatureLevel.load(config);
+    Gauge.builder("cenotaph.feature.level", level::get)
+        .description("The cluster's feature level, as far as this node knows.")
+        .register(meters);
+    return new Node(config, SavedTokens.load(config), meters, level);
   }
 }

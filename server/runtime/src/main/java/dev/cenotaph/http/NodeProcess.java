@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** The {@code main} of a node's process. */
@@ -38,17 +39,21 @@ public final class NodeProcess {
       NodeConfig config = NodeConfig.read(Path.of(args[0]));
       Node node = Node.of(config);
       try (NodeLock ignored = NodeLock.acquire(config);
-          TokenFollower unused = new TokenFollower(config, node.grants())) {
+          AuthorityFollowers unused = new AuthorityFollowers(node, NodeProcess::refuse)) {
         AutoCloseable running = starter.start(node);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running), "shutdown"));
         new CountDownLatch(1).await();
       }
     } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
-      System.err.println("Cannot start: " + e.getMessage());
-      Fatal.halt(CANNOT_START);
+      refuse(e.getMessage());
     } catch (Exception e) {
       Fatal.halt("Cannot start", e);
     }
+  }
+
+  private static void refuse(@Nullable String why) {
+    System.err.println("Cannot start: " + why);
+    Fatal.halt(CANNOT_START);
   }
 
   private static void stop(AutoCloseable running) {

@@ -38,13 +38,17 @@ public final class SavedTokens {
   static void save(NodeConfig config, TokenList tokenList) throws IOException {
     Contents contents =
         new Contents(FORMAT, Base64.getEncoder().encodeToString(tokenList.toByteArray()));
-    DurableFiles.createFolder(file(config).resolveSibling(""));
+    DurableFiles.createFolder(folder(config));
     DurableFiles.replace(file(config), Json.MAPPER.writeValueAsBytes(contents));
   }
 
-  /** A store keeps it beside its log, which a restore leaves alone. */
   private static Path file(NodeConfig config) {
+    return folder(config).resolve("tokens.json");
+  }
+
+  /** A store keeps what it has heard beside its log, which a restore leaves alone. */
+  static Path folder(NodeConfig config) {
     NodeConfig.Folders folders = config.folders();
-    return Path.of(folders == null ? config.self().dataDir() : folders.log(), "tokens.json");
+    return Path.of(folders == null ? config.self().dataDir() : folders.log());
   }
 }

@@ -1,9 +1,8 @@
 package dev.cenotaph.http;
 
-import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
-import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.TokenList;
 import dev.cenotaph.protocol.v1.TokensGrpc;
 import dev.cenotaph.protocol.v1.WatchTokensRequest;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a node's {@link Grants} current, with a stream from every authority node. It runs apart
  * from the gate, because a node that cannot serve must still know its operators.
  */
-final class TokenFollower implements AutoCloseable {
+final class TokenFollower {
   private static final Logger LOG = LoggerFactory.getLogger(TokenFollower.class);
   private static final Duration RETRY = Duration.ofMillis(250);
 
@@ -32,32 +31,30 @@ final class TokenFollower implements AutoCloseable {
 
   private final NodeConfig config;
   private final Grants grants;
-  private final ThreadLoop loop = new ThreadLoop("tokens");
+  private final Loop loop;
   private final List<ManagedChannel> channels;
   private final Set<ManagedChannel> answered = new HashSet<>();
   private final Set<ManagedChannel> tried = new HashSet<>();
   private final CompletableFuture<Boolean> current = new CompletableFuture<>();
   private TokenList saved;
 
-  TokenFollower(NodeConfig config, Grants grants) {
+  TokenFollower(NodeConfig config, Grants grants, Loop loop, List<ManagedChannel> channels) {
+    this.loop = loop;
+    this.channels = channels;
     this.config = config;
     this.grants = grants;
     saved = grants.tokenList();
+  }
+
+  /** Goes on until the loop closes. */
+  void start() {
     grants.inTouch(false);
-    channels =
-        config.cluster().authority().stream().map(at -> Channels.peer(config, at.rpc())).toList();
     // An authority node need not wait. It serves only once it has caught up, and by then it has the
     // token list.
     if (config.self().store() != null) {
       grants.currentAfter(current.completeOnTimeout(false, PATIENCE_S, TimeUnit.SECONDS));
     }
     channels.forEach(channel -> loop.execute(() -> follow(channel)));
-  }
-
-  @Override
-  public void close() {
-    loop.close();
-    channels.forEach(ManagedChannel::shutdownNow);
   }
 
   private void follow(ManagedChannel channel) {

@@ -7,6 +7,7 @@ import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -150,6 +151,9 @@ class OpenApiTest {
     post("/v1/tokens", Map.of("name", "dana", "role", "auditor"), 201);
     post("/v1/tokens/dana/revoke", Map.of(), 200);
     post("/v1/public-key/rotate", Map.of(), 200);
+    get("/v1/upgrade");
+    post("/v1/upgrade", Map.of("level", Levels.NEWEST), 200);
+    post("/v1/upgrade", Map.of("level", Levels.NEWEST + 1), 409);
     post("/v1/backup", Map.of(), 200);
     post(
         "/v1/csv/write",

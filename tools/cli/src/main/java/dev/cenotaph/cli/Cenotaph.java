@@ -10,6 +10,7 @@ import dev.cenotaph.cli.cluster.ScrubCommand;
 import dev.cenotaph.cli.cluster.StartCommand;
 import dev.cenotaph.cli.cluster.StopCommand;
 import dev.cenotaph.cli.cluster.UpCommand;
+import dev.cenotaph.cli.cluster.UpgradeCommand;
 import dev.cenotaph.cli.controls.AlertsCommand;
 import dev.cenotaph.cli.controls.CancelCommand;
 import dev.cenotaph.cli.controls.DeleteNewerRowsCommand;
@@ -82,6 +83,7 @@ public final class Cenotaph {
           DownCommand.class,
           StartCommand.class,
           StopCommand.class,
+          UpgradeCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           RecoverCommand.class,

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -180,6 +181,10 @@ public final class LocalCluster {
         if (!node.isRunning()) {
           throw new IOException(failure(node, "stopped"));
         }
+      }
+      Optional<String> mismatch = waiting.get(0).releaseMismatch();
+      if (mismatch.isPresent()) {
+        throw new NotReadyException(mismatch.get() + ". The nodes here keep running, and wait.");
       }
       if (waited.elapsed().compareTo(READY_TIMEOUT) > 0) {
         throw new NotReadyException(

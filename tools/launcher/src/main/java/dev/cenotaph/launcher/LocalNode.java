@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
@@ -145,14 +146,22 @@ public final class LocalNode {
 
   /** Whether a store node says that it has seen history which the authority lacks. */
   boolean isDiverged() {
+    return whyNotReady().endsWith(": diverged");
+  }
+
+  /** What the node says, if it waits for an authority node whose release it cannot work with. */
+  Optional<String> releaseMismatch() {
+    return Optional.of(whyNotReady()).filter(why -> why.contains(": mixed releases: "));
+  }
+
+  private String whyNotReady() {
     try {
       HttpURLConnection ready = probe("/readyz");
       try (InputStream body = ready.getResponseCode() == 503 ? ready.getErrorStream() : null) {
-        return body != null
-            && Json.MAPPER.readTree(body).path("detail").asText().endsWith(": diverged");
+        return body == null ? "" : Json.MAPPER.readTree(body).path("detail").asText();
       }
     } catch (IOException unknown) {
-      return false;
+      return "";
     }
   }
 

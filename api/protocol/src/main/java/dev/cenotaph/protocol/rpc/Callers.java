@@ -71,13 +71,14 @@ public final class Callers implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    Grant caller = grants.authenticate(headers.get(AUTHORIZATION)).orElse(null);
+    Credential shown = Credential.read(headers.get(AUTHORIZATION));
+    Grant caller = grants.authenticate(shown.bearer()).orElse(null);
     if (caller == null
         || (caller.role() == Role.NODE
             && !mayBe(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), caller.name()))) {
       call.close(
           caller == null
-              ? refusal(grants, headers.get(AUTHORIZATION))
+              ? refusal(grants, shown.bearer())
               : NO_TOKEN.withDescription("A node's token needs that node's certificate"),
           new Metadata());
       return new ServerCall.Listener<>() {};

@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Tls;
+import dev.cenotaph.protocol.levels.Levels;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -73,20 +74,24 @@ public final class Channels {
     }
   }
 
-  private record Caller(String token, @Nullable TlsContexts tls, int resendMs) {
+  private record Caller(String credential, @Nullable TlsContexts tls, int resendMs) {
     static Caller app(String token, @Nullable String caPem) {
-      return new Caller(token, caPem == null ? null : TlsContexts.ofApp(caPem), 0);
+      return new Caller(
+          Credential.ofApp(token), caPem == null ? null : TlsContexts.ofApp(caPem), 0);
     }
 
     static Caller node(NodeConfig self) {
       Tls own = self.tls();
-      return new Caller(self.token(), own == null ? null : TlsContexts.ofPeer(own), PEER_RESEND_MS);
+      return new Caller(
+          Credential.ofNode(self.token(), Levels.THIS_RELEASE),
+          own == null ? null : TlsContexts.ofPeer(own),
+          PEER_RESEND_MS);
     }
 
     NettyChannelBuilder grpc(String address) {
       HostAndPort target = HostAndPort.fromString(address);
       Metadata headers = new Metadata();
-      headers.put(Callers.AUTHORIZATION, bearer());
+      headers.put(Callers.AUTHORIZATION, credential);
       ChannelCredentials credentials =
           tls == null
               ? InsecureChannelCredentials.create()
@@ -109,14 +114,10 @@ public final class Channels {
       var target =
           new CallerLink.Target(
               HostAndPort.fromString(to.frames()),
-              bearer(),
+              credential,
               tls == null ? null : tls.frames(),
               resendMs);
       return new FrameChannel(grpc, loop, target);
-    }
-
-    private String bearer() {
-      return "Bearer " + token;
     }
   }
 }

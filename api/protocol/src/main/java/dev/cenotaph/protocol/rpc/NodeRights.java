@@ -25,6 +25,7 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.authority.recovery.Survivor",
           "cenotaph.replication.Members",
           "cenotaph.v1.FenceCopy",
+          "cenotaph.v1.Levels",
           "cenotaph.v1.Rows/Count",
           "cenotaph.v1.Rows/CountEach",
           "cenotaph.v1.Rows/Get",
@@ -37,6 +38,7 @@ final class NodeRights implements ServerInterceptor {
       Set.of(
           "cenotaph.store.v1.Copies",
           "cenotaph.store.v1.Replication",
+          "cenotaph.v1.Levels",
           "cenotaph.v1.Participation",
           "cenotaph.v1.Shards",
           "cenotaph.v1.Spools",

@@ -160,9 +160,10 @@ final class ServedLink extends FrameLink {
       turnAway(Status.UNIMPLEMENTED.withDescription(why));
       return;
     }
-    Grant caller = grants.authenticate(hello.text).orElse(null);
+    String bearer = Credential.read(hello.text).bearer();
+    Grant caller = grants.authenticate(bearer).orElse(null);
     if (caller == null) {
-      turnAway(Callers.refusal(grants, hello.text));
+      turnAway(Callers.refusal(grants, bearer));
       return;
     }
     greeted = true;

@@ -62,6 +62,7 @@ public final class Servers {
               CheckedRequests.of(service.bindService()),
               new StatusErrors(),
               new CallCosts(capacity),
+              new NodeReleases(config.name()),
               new NodeRights(config.cluster()),
               new Callers(grants)));
     }

@@ -4,6 +4,7 @@ import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
@@ -103,7 +104,8 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   @Override
   public CompletionStage<StartReply> start(int member, StartRequest request) {
-    return members.get(member).call(ParticipationGrpc.getStartMethod(), request);
+    StartRequest introduced = request.toBuilder().setRelease(Levels.THIS_RELEASE).build();
+    return members.get(member).call(ParticipationGrpc.getStartMethod(), introduced);
   }
 
   @Override

@@ -15,7 +15,6 @@ import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.FenceMachine;
-import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Answer;
@@ -211,7 +210,7 @@ final class Image implements Chain, Closeable {
   void apply(Change.Builder change) {
     Command command =
         Command.newBuilder()
-            .setFormat(FenceState.FORMAT)
+            .setFormat(view().controls().level())
             .setAtMs(System.currentTimeMillis())
             .addChanges(change)
             .build();

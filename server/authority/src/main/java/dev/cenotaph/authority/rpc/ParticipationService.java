@@ -1,9 +1,12 @@
 package dev.cenotaph.authority.rpc;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
@@ -48,6 +51,7 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
   public void start(StartRequest request, StreamObserver<StartReply> reply) {
     requireSelf(Callers.require(Role.NODE), request.getNode());
     requireShards(request.getShards());
+    checkArgument(Levels.wellFormed(request.getRelease()), "A start must name its release");
     Replies.send(
         node.participants()
             .start(request)

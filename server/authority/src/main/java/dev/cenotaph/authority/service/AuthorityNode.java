@@ -30,7 +30,8 @@ public final class AuthorityNode {
       ClusterMap cluster, Seals founding, Replica replica, List<Peer> peers, Loops loops) {
     Leases leases = new Leases(loops.changes);
     disclosure = new Disclosure(loops.changes, replica, peers, leases);
-    Proposer proposer = new Proposer(loops.changes, replica.group(), disclosure.applied::await);
+    Proposer proposer =
+        new Proposer(loops.changes, replica.group(), disclosure.applied::await, replica.level());
     Bootstrap bootstrap =
         new Bootstrap(loops.changes, replica, proposer, cluster.stores(), founding);
     presence = new Presence(loops.changes);

@@ -6,13 +6,14 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.replication.Group;
-import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.levels.LevelledFields;
+import dev.cenotaph.protocol.levels.Levels;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -70,6 +72,7 @@ final class Proposer {
 
   private final Loop loop;
   private final Group group;
+  private final IntSupplier level;
   private final LongFunction<CompletableFuture<?>> applied;
   private final Lane erasures = new Lane("erasures", ERASURE_BYTES_IN_FLIGHT);
   private final Lane others = new Lane("changes", OTHER_BYTES_IN_FLIGHT);
@@ -78,8 +81,12 @@ final class Proposer {
   private int inFlight;
   private long committedMark;
 
-  /** {@code applied} ends once a majority has applied a revision, or fails after a while. */
-  Proposer(Loop loop, Group group, LongFunction<CompletableFuture<?>> applied) {
+  /**
+   * {@code applied} ends once a majority has applied a revision, or fails after a while. {@code
+   * level} gives the feature level, to any thread.
+   */
+  Proposer(Loop loop, Group group, LongFunction<CompletableFuture<?>> applied, IntSupplier level) {
+    this.level = level;
     this.applied = applied;
     this.loop = loop;
     this.group = group;
@@ -91,6 +98,14 @@ final class Proposer {
   CompletableFuture<Outcome> propose(Change change) {
     checkArgument(
         change.getSerializedSize() <= CHANGE_BYTES, "A request is %s bytes at most", CHANGE_BYTES);
+    int now = level.getAsInt();
+    int needed = now == Levels.NEWEST ? now : LevelledFields.levelNeeded(change);
+    if (needed > now) {
+      return CompletableFuture.failedFuture(
+          new ConflictException(
+              "This needs feature level %s, and the cluster is at %s. Run \"cenotaph upgrade\" once every node has the new release"
+                  .formatted(needed, now)));
+    }
     return laneOf(change).add(change);
   }
 
@@ -120,7 +135,7 @@ final class Proposer {
     }
     Command.Builder command =
         Command.newBuilder()
-            .setFormat(FenceState.FORMAT)
+            .setFormat(level.getAsInt())
             .setAtMs(loop.epochMillis())
             .setCommittedMark(committedMark)
             .setMarkId(markIds.nextLong() | 1);

@@ -64,6 +64,7 @@ final class ControlLedger {
   private final HoldLedger holds;
   private final TokenLedger tokens;
   private final AlertLedger alerts;
+  private final LevelLedger levels;
   private final Map<String, Deliveries> deliveries = new TreeMap<>();
   private final Map<String, String> newcomers;
   private final Map<Long, Long> lastTerms;
@@ -84,6 +85,7 @@ final class ControlLedger {
     records = new ControlRecords(table);
     events = new Events(records, saved.getEvents());
     holds = new HoldLedger(saved.getHolds(), records, events, host.log, host.append);
+    levels = new LevelLedger(saved.getLevel(), events);
     tokens = new TokenLedger(saved.getTokenList(), events);
     alerts = new AlertLedger(saved.getAlertsList(), events, new ProgressTable(table), host.log);
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
@@ -119,8 +121,15 @@ final class ControlLedger {
     return alerts;
   }
 
+  LevelLedger levels() {
+    return levels;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
   ControlView view() {
-    if (view == null || view.saved().getEvents() != events.count()) {
+    if (view == null
+        || view.saved().getLevel() != levels.saved()
+        || view.saved().getEvents() != events.count()) {
       SavedControls rest =
           SavedControls.newBuilder()
               .setTokenList(tokens.tokenList())
@@ -133,6 +142,7 @@ final class ControlLedger {
               .setRecoveredIn(recoveredIn)
               .putAllLastTerms(lastTerms)
               .setElectors(electors)
+              .setLevel(levels.saved())
               .addAllRegistryLines(registryLines)
               .setMark(mark)
               .setSealKey(seals.key())
@@ -264,6 +274,9 @@ final class ControlLedger {
           new SweepOrders(host.orders, events, host.log)
               .apply(control.getSweeps(), registry, intent);
       case WRITE_OFF -> host.writeOff.apply(control.getWriteOff(), intent);
+      case RAISE_LEVEL ->
+          levels.raise(
+              control.getRaiseLevel(), registry, () -> host.before.get().startedNodes(), intent);
       case ENROL -> {
         seals = seals.exist() ? seals : new Seals(control.getEnrol().getSealKey());
         records.stamp(ControlView.ENROLLED + control.getEnrol().getCopy(), 1);

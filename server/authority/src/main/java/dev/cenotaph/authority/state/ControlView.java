@@ -4,6 +4,7 @@ import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.List;
 
@@ -50,6 +51,11 @@ public final class ControlView {
   public boolean applied(Mark mark) {
     return mark.toBuilder().clearSeal().build().equals(saved.getMark())
         || (mark.getNumber() <= saved.getMark().getNumber() && records.has(mark));
+  }
+
+  /** The cluster's feature level. One that has none yet takes this release's newest. */
+  public int level() {
+    return saved.getLevel().getLevel() == 0 ? Levels.NEWEST : saved.getLevel().getLevel();
   }
 
   public Seals seals() {

@@ -23,6 +23,8 @@ import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.levels.LevelledFields;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
@@ -48,10 +50,11 @@ import java.util.Optional;
  */
 public final class FenceState {
   /**
-   * Of commands and of snapshots. Raise it with any new field, because an older release would skip
+   * The newest format of commands and of snapshots. Both are written at the cluster's feature
+   * level. Mark any new field with its {@code since_level}, because an older release would skip
    * that field and reach another state.
    */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = Levels.NEWEST;
 
   private static final int OLDEST_FORMAT = 1;
 
@@ -110,7 +113,7 @@ public final class FenceState {
 
   public Summary summary() {
     return Summary.newBuilder()
-        .setFormat(FORMAT)
+        .setFormat(Math.max(Levels.FIRST, controls.levels().saved().getLevel()))
         .setRevision(revision)
         .setHead(log.head())
         .putAllLongestLeasesMs(nodes.longestLeasesMs())
@@ -130,8 +133,9 @@ public final class FenceState {
     Command command = Io.call(() -> Command.parseFrom(encoded));
     int format = command.getFormat();
     checkFormat("command", format);
+    controls.levels().commandOf(format);
     List<Outcome.Builder> outcomes = new ArrayList<>();
-    for (Change change : command.getChangesList()) {
+    for (Change change : changesOf(command)) {
       long atMs = change.getAgreedAtMs() == 0 ? command.getAtMs() : change.getAgreedAtMs();
       Intent intent = Intent.newBuilder().setBy(change.getBy()).setAtMs(atMs).build();
       outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent, format)));
@@ -145,6 +149,15 @@ public final class FenceState {
             answer.addOutcomes(
                 outcome.setRevision(revision).setPosition(log.position()).setMark(mark)));
     return answer.build().toByteString();
+  }
+
+  /** A member of the older release may have proposed fields that it did not know, and ignores. */
+  private static List<Change> changesOf(Command command) {
+    int format = command.getFormat();
+    return (format >= Levels.FIRST && format < FORMAT
+            ? LevelledFields.asAt(format, command, Command.class)
+            : command)
+        .getChangesList();
   }
 
   private Outcome.Builder apply(Change change, Intent intent, int format) {
@@ -228,7 +241,11 @@ public final class FenceState {
           .setStanding(Standing.MISCONFIGURED)
           .setShards(member.store().getShards());
     }
+    if (!controls.levels().admits(request)) {
+      return StartReply.newBuilder().setStanding(Standing.WRONG_RELEASE);
+    }
     if (nodes.accepts(member, request)) {
+      controls.levels().started(member.id(), request);
       Registration store =
           copies.started(registry.copiesOf(member.store()), member, request, atMs, format);
       if (!store.equals(member.store())) {
@@ -451,10 +468,14 @@ public final class FenceState {
     return Outcome.newBuilder().setConflict(why);
   }
 
+  static void checkLevel(int level) {
+    checkFormat("command", level);
+  }
+
   private static void checkFormat(String what, int format) {
     checkState(
         format >= OLDEST_FORMAT && format <= FORMAT,
-        "This release reads %ss of formats %s to %s, not %s",
+        "This release reads %ss of formats %s to %s, not %s. Install the release that the other nodes run",
         what,
         OLDEST_FORMAT,
         FORMAT,

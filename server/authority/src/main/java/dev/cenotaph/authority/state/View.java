@@ -20,6 +20,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.NodeRelease;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SubjectState;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -359,6 +361,11 @@ public final class View {
     Set<String> electors = startedNodes();
     electors.retainAll(Set.copyOf(controls().saved().getElectors().getNodesList()));
     return electors;
+  }
+
+  /** The release on which each of the {@link #startedNodes} last started, by name. */
+  public SortedMap<String, NodeRelease> releases() {
+    return LevelLedger.releases(controls.saved().getLevel(), completion.registry(), startedNodes());
   }
 
   /** How many stores have ever been registered. */

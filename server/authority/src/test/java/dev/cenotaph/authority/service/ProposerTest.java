@@ -10,6 +10,7 @@ import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ManualLoop;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.time.Duration;
@@ -34,7 +35,9 @@ class ProposerTest {
   private final SlowLeader leader = new SlowLeader();
   private CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
   private final List<Proposer> nodes =
-      Stream.generate(() -> new Proposer(loop, leader, revision -> applied)).limit(5).toList();
+      Stream.generate(() -> new Proposer(loop, leader, revision -> applied, () -> Levels.NEWEST))
+          .limit(5)
+          .toList();
 
   @Test
   void callsThatAskEveryNodeUntilAnsweredAreAllAnswered() {

@@ -1,0 +1,53 @@
+package dev.cenotaph.authority.upgrade;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.cache.CacheBuilder;
+import dev.cenotaph.authority.service.Replica;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.LevelsGrpc;
+import dev.cenotaph.protocol.v1.MeetReply;
+import dev.cenotaph.protocol.v1.MeetRequest;
+import dev.cenotaph.protocol.v1.NodeRelease;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Map;
+
+/** Tells each process the feature level, and remembers which release the running ones have. */
+public final class LevelsService extends LevelsGrpc.LevelsImplBase {
+  /** A running process calls every two seconds. */
+  private static final Duration GONE_AFTER = Duration.ofSeconds(10);
+
+  private final Replica replica;
+
+  /** A node's token can add two names at most. */
+  private final Map<String, NodeRelease> running =
+      CacheBuilder.newBuilder().expireAfterWrite(GONE_AFTER).<String, NodeRelease>build().asMap();
+
+  public LevelsService(Replica replica) {
+    this.replica = replica;
+  }
+
+  @Override
+  public void meet(MeetRequest request, StreamObserver<MeetReply> reply) {
+    String node = Callers.require(Role.NODE).name();
+    String process = request.getProcess();
+    checkArgument(
+        process.equals(node) || process.equals(NodeSpec.standbyName(node)),
+        "Node %s may speak only as itself",
+        node);
+    checkArgument(Levels.wellFormed(request.getRelease()), "The release is malformed");
+    running.put(process, request.getRelease());
+    int level = replica.read(view -> view.controls().saved().getLevel().getLevel()).orElse(0);
+    reply.onNext(MeetReply.newBuilder().setLevel(level).setRelease(Levels.THIS_RELEASE).build());
+    reply.onCompleted();
+  }
+
+  /** The release of each process that has called lately, by its name. */
+  public Map<String, NodeRelease> running() {
+    return Map.copyOf(running);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.cenotaph.http;
+
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.Formats;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.levels.Levels;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The cluster's feature level, as far as this node knows. It never falls, and is on disk before
+ * anyone can read it here. So a release that could misread the node's files refuses to start on
+ * them, with or without the authority. Thread-safe.
+ */
+public final class FeatureLevel {
+  private static final int FORMAT = 1;
+
+  private record Saved(int format, int level) {
+    Saved {
+      Formats.check(format, FORMAT);
+    }
+  }
+
+  private final SortedMap<String, String> mismatches = new ConcurrentSkipListMap<>();
+  private volatile int level;
+
+  FeatureLevel(int level) {
+    this.level = level;
+  }
+
+  /** Throws {@link IllegalArgumentException} if this release cannot run at the saved level. */
+  static FeatureLevel load(NodeConfig config) {
+    if (!Files.exists(file(config))) {
+      return new FeatureLevel(0);
+    }
+    int level = Json.read(file(config), Saved.class).level;
+    Optional<String> refusal = Levels.againstRunning(config.name(), Levels.THIS_RELEASE, level);
+    if (refusal.isPresent()) {
+      throw new IllegalArgumentException(refusal.get());
+    }
+    return new FeatureLevel(level);
+  }
+
+  /** 0 until a new node has heard it. Use nothing that a later level brought. */
+  public int get() {
+    return level;
+  }
+
+  synchronized void learn(NodeConfig config, int heard) throws IOException {
+    if (heard > level) {
+      DurableFiles.createFolder(SavedTokens.folder(config));
+      DurableFiles.replace(file(config), Json.MAPPER.writeValueAsBytes(new Saved(FORMAT, heard)));
+      level = heard;
+    }
+  }
+
+  /** Notes whether an authority node runs a release that this one cannot work with. */
+  boolean met(String member, Optional<String> mismatch) {
+    return mismatch.isPresent()
+        ? mismatches.put(member, mismatch.get()) == null
+        : mismatches.remove(member) != null;
+  }
+
+  /** Names the first such authority node, and says what to do. */
+  Optional<String> mismatch() {
+    return mismatches.values().stream().findFirst();
+  }
+
+  private static Path file(NodeConfig config) {
+    return SavedTokens.folder(config).resolve("level.json");
+  }
+}

@@ -1,0 +1,110 @@
+package dev.cenotaph.http;
+
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.rpc.UnaryCalls;
+import dev.cenotaph.protocol.v1.LevelsGrpc;
+import dev.cenotaph.protocol.v1.MeetReply;
+import dev.cenotaph.protocol.v1.MeetRequest;
+import dev.cenotaph.protocol.v1.NodeRelease;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells every authority node which release this process runs, and keeps its {@link FeatureLevel}
+ * current. It runs apart from the gate, because a standby agent and a node that cannot serve take
+ * part in an upgrade too.
+ */
+final class LevelFollower {
+  private static final Logger LOG = LoggerFactory.getLogger(LevelFollower.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RETRY = Duration.ofMillis(250);
+
+  private final NodeConfig config;
+  private final FeatureLevel known;
+  private final Loop loop;
+  private final int members;
+  private final Consumer<String> refused;
+  private final Set<String> belowOurLevels = new HashSet<>();
+
+  private LevelFollower(Node node, Loop loop, int members, Consumer<String> refused) {
+    config = node.config();
+    known = node.level();
+    this.loop = loop;
+    this.members = members;
+    this.refused = refused;
+  }
+
+  /** Goes on until the loop closes. {@code refused} is told why, if the process must end. */
+  static void start(
+      Node node, Loop loop, Map<String, ManagedChannel> members, Consumer<String> refused) {
+    LevelFollower follower = new LevelFollower(node, loop, members.size(), refused);
+    members.forEach((name, channel) -> loop.execute(() -> follower.meet(name, channel)));
+  }
+
+  private void meet(String member, ManagedChannel channel) {
+    MeetRequest request =
+        MeetRequest.newBuilder().setProcess(config.name()).setRelease(Levels.THIS_RELEASE).build();
+    UnaryCalls.call(channel, LevelsGrpc.getMeetMethod(), request, INTERVAL)
+        .whenCompleteAsync(
+            (reply, failure) -> {
+              met(member, failure == null ? reply.getRelease() : releaseBehind(failure));
+              boolean knowsLevel = failure == null && reply.getLevel() != 0;
+              if (knowsLevel) {
+                heard(member, reply);
+              }
+              loop.schedule(knowsLevel ? INTERVAL : RETRY, () -> meet(member, channel));
+            },
+            loop);
+  }
+
+  /** Only a release from before the levels lacks the call. */
+  private static @Nullable NodeRelease releaseBehind(Throwable failure) {
+    return Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+        ? Levels.BEFORE_LEVELS
+        : null;
+  }
+
+  private void met(String member, @Nullable NodeRelease release) {
+    Optional<String> mismatch =
+        Optional.ofNullable(release)
+            .flatMap(its -> Levels.againstMeeting(config.name(), member, its));
+    if (known.met(member, mismatch)) {
+      mismatch.ifPresent(why -> LOG.error("{}", why));
+    }
+  }
+
+  /**
+   * One member's word is enough to show that the level has risen. A low level may be that of a
+   * member which is behind, so it takes a majority, of which one has applied any finished raise.
+   */
+  private void heard(String member, MeetReply reply) {
+    int level = Math.max(reply.getLevel(), known.get());
+    Optional<String> refusal = Levels.againstRunning(config.name(), Levels.THIS_RELEASE, level);
+    if (refusal.isEmpty()) {
+      save(level);
+    } else if (level > Levels.NEWEST
+        || (belowOurLevels.add(member) && belowOurLevels.size() > members / 2)) {
+      refused.accept(refusal.get());
+    }
+  }
+
+  private void save(int level) {
+    try {
+      known.learn(config, level);
+    } catch (IOException e) {
+      LOG.error("Cannot save the feature level, so this node does not use it yet", e);
+    }
+  }
+}

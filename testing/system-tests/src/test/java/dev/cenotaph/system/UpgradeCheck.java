@@ -1,0 +1,229 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.Release;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clusters of mixed builds. {@code testing/upgrade/run} makes the builds, and then runs this. */
+class UpgradeCheck {
+  private static final Path RELEASES =
+      Path.of(Objects.requireNonNull(System.getProperty("releases"), "Use testing/upgrade/run"));
+  private static final Topology TOPOLOGY =
+      new Topology(3, List.of(new StoreSpec("ledger", StoreKind.KEY_VALUE, 2, null))).withCopies(3);
+
+  private enum Build {
+    EARLIER(RELEASES.resolve("earlier") + "/*"),
+    THIS(System.getProperty("java.class.path")),
+    NEXT(RELEASES.resolve("next") + "/*"),
+    LATER(RELEASES.resolve("later") + "/*");
+
+    final String classPath;
+
+    Build(String classPath) {
+      this.classPath = classPath;
+    }
+  }
+
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private int erasures;
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aClusterIsUpgradedOneNodeAtATimeWhileItServes() throws IOException {
+    cluster = TestCluster.up(dir, TOPOLOGY);
+    try (CenotaphClient client = cluster.client(cluster.tokens.writer());
+        SteadyWriter writer = new SteadyWriter(client.store("ledger"))) {
+      roll("authority-0", Build.NEXT, writer);
+      roll("ledger-0", Build.NEXT, writer);
+      assertThat(trial().expect(409).body()).contains("needs feature level");
+      assertThat(upgrade(4))
+          .containsPattern("authority-0 +90.0.0")
+          .containsPattern("authority-1 +" + Release.VERSION)
+          .contains("waits for authority-1, authority-2, ledger-1, ledger-2 ");
+
+      // Until the level is raised, a node can go back with all that it has written meanwhile.
+      roll("authority-0", Build.THIS, writer);
+      roll("ledger-0", Build.THIS, writer);
+
+      for (String node : cluster.layout.nodes()) {
+        if (!node.equals("ledger-2")) {
+          roll(node, Build.NEXT, writer);
+        }
+      }
+      cluster.processes.stop("ledger-2");
+      assertThat(upgrade(4)).as("a node that is down counts").contains("waits for ledger-2 ");
+      roll("ledger-2", Build.NEXT, writer);
+      trial().expect(409);
+
+      assertThat(upgrade(0, "--wait")).contains("is now " + (Levels.NEWEST + 1));
+      trial().expect(200);
+      assertThat(cluster.look("/v1/audit?type=level_raised").items()).hasSize(1);
+      for (String node : List.of("authority-1", "ledger-1")) {
+        Path saved = cluster.layout.folder(node).path().resolve(levelFile(node));
+        soon().until(() -> Files.readString(saved).contains("\"level\":" + (Levels.NEWEST + 1)));
+        assertRefused(node, Build.THIS, "too old");
+        roll(node, Build.LATER, writer);
+      }
+      writer.checkAllAreStored();
+    }
+
+    // With no saved level, it is the authority that refuses.
+    wipe("ledger-2");
+    assertRefused("ledger-2", Build.THIS, "too old");
+  }
+
+  @Test
+  void aReleaseThatSkipsTheClustersLevelIsRefused() throws IOException {
+    cluster = TestCluster.up(dir, TOPOLOGY);
+    for (String node : List.of("authority-1", "ledger-1")) {
+      soon().until(() -> Files.exists(cluster.layout.folder(node).path().resolve(levelFile(node))));
+      assertRefused(node, Build.LATER, "too new");
+      wipe(node);
+      assertRefused(node, Build.LATER, "too new");
+      cluster.restart(node);
+      eraseAnother();
+    }
+  }
+
+  @Test
+  void nodesOfTheReleaseBeforeLevelsNeverRunBesideLaterOnes() throws IOException {
+    Files.writeString(
+        dir.resolve("topology.json"),
+        """
+        {"stores": [{"name": "ledger", "kind": "key-value"}], "shards": {"ledger": 2}, "copies": 3}""");
+    String port = Integer.toString(PortLane.findFree(TOPOLOGY));
+    Run up =
+        cenotaph(
+            Build.EARLIER,
+            "up",
+            "--dir",
+            "run",
+            "--topology",
+            "topology.json",
+            "--base-port",
+            port);
+    cluster = new TestCluster(Layout.open(dir.resolve("run")));
+    up.expect(0);
+    String earlier = eraseAnother();
+
+    for (String node : List.of("authority-2", "ledger-2")) {
+      assertThatIOException()
+          .isThrownBy(() -> restart(node, Build.THIS))
+          .withMessageContaining("runs 0.3.0 or earlier and " + node + " runs " + Release.VERSION);
+    }
+    String body = "{\"subject\": \"ann\"}";
+    cluster
+        .send("authority-2", cluster.tokens.operator(), "POST", "/v1/erasures", body)
+        .expect(503);
+    String meanwhile = cluster.erase("ann");
+    assertThat(cluster.processes.nodes()).allMatch(node -> node.isRunning());
+
+    // One store node is forgotten.
+    cluster.processes.down();
+    running(Build.EARLIER).node("ledger-1").start();
+    List<String> upgraded =
+        cluster.layout.nodes().stream().filter(n -> !n.equals("ledger-1")).toList();
+    for (String node : upgraded) {
+      cluster.node(node).start();
+    }
+    for (String node : List.of("authority-0", "authority-1", "authority-2")) {
+      cluster.processes.awaitReady(node);
+    }
+    assertThat(upgrade(0)).containsPattern("ledger-1 +0.3.0 or earlier");
+    Path log = cluster.layout.folder("ledger-1").messages();
+    soon().until(() -> Files.readString(log).contains("ledger-1 runs 0.3.0 or earlier"));
+    assertThat(cluster.node("ledger-1").isReady()).isFalse();
+
+    restart("ledger-1", Build.THIS);
+    cluster.awaitComplete(earlier);
+    cluster.awaitComplete(meanwhile);
+    eraseAnother();
+  }
+
+  /** Restarts a node as the manual says, and checks that writes and erasures go on. */
+  private void roll(String node, Build build, SteadyWriter writer) throws IOException {
+    restart(node, build);
+    soon().until(() -> !cluster.look("/v1/shards").body().contains("\"in_sync\":false"));
+    writer.awaitMore(20);
+    eraseAnother();
+  }
+
+  private void restart(String node, Build build) throws IOException {
+    cluster.processes.stop(node);
+    running(build).node(node).start();
+    cluster.processes.awaitReady(node);
+  }
+
+  private void assertRefused(String node, Build build, String why) throws IOException {
+    cluster.processes.stop(node);
+    var process = running(build).node(node);
+    process.start();
+    soon().until(() -> !process.isRunning());
+    assertThat(process.lastWords()).contains("Cannot start: " + node + " runs ", why);
+  }
+
+  private LocalCluster running(Build build) {
+    return LocalCluster.of(cluster.layout, node -> List.of("-cp", build.classPath));
+  }
+
+  private void wipe(String node) throws IOException {
+    cluster.processes.stop(node);
+    var folder = cluster.layout.folder(node);
+    for (Path part : List.of(folder.data(), folder.log(), folder.backups(), folder.auditSpool())) {
+      if (Files.exists(part)) {
+        MoreFiles.deleteDirectoryContents(part, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+  }
+
+  private String eraseAnother() {
+    String id = cluster.erase("subject-" + ++erasures);
+    cluster.awaitComplete(id);
+    return id;
+  }
+
+  /** Sends the command that only the next level has. */
+  private TestCluster.Answer trial() {
+    return cluster.operate("POST", "/v1/trial", Map.of());
+  }
+
+  private String upgrade(int exitCode, String... options) throws IOException {
+    List<String> command = List.of("upgrade", "--yes", "--dir", cluster.layout.dir().toString());
+    return Run.cenotaph(dir, command, options).expect(exitCode);
+  }
+
+  private Run cenotaph(Build build, String... arguments) throws IOException {
+    List<String> command = Run.cenotaphCommand(List.of(arguments));
+    command.set(command.indexOf("-cp") + 1, build.classPath);
+    return Run.of(dir, command);
+  }
+
+  private static String levelFile(String node) {
+    return node.startsWith("authority") ? "data/level.json" : "log/level.json";
+  }
+}
