@@ -178,6 +178,11 @@ public final class StoreNode implements NodeCopies, Closeable {
     return peers;
   }
 
+  /** Has other copies take over every shard that this node leads, before it stops. */
+  void handOver() {
+    primaries.leaveAll().join();
+  }
+
   /** What other nodes call on this one. */
   public List<BindableService> services() {
     return spec.primary() == null ? primaries.services() : List.of();

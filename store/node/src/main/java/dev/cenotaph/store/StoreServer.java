@@ -80,6 +80,8 @@ public final class StoreServer {
           HttpServer.start(
               node, () -> NodeStatus.of(store.copies()).notServing() == null, api::routes);
       closer.register(http::close);
+      // It runs first, because followers answer on this node's ports.
+      closer.register(store::handOver);
       return closer;
     } catch (IOException | RuntimeException e) {
       closer.close();

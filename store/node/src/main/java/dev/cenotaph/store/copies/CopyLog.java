@@ -340,10 +340,16 @@ public final class CopyLog implements FeedSource, AutoCloseable {
     return fork != null && fork.end() < end ? OptionalLong.of(log.id()) : OptionalLong.empty();
   }
 
-  /** Hands the shard over if it leads. Once this completes, it starts no task on any loop. */
+  /** Hands the shard over if it leads, and never leads it again. It goes on as a follower. */
+  public CompletableFuture<Void> leave() {
+    CompletableFuture<Void> none = CompletableFuture.completedFuture(null);
+    return none.thenComposeAsync(now -> role == null ? none : role.leave(), loop);
+  }
+
+  /** Does {@link #leave}. Once this completes, it starts no task on any loop. */
   public CompletableFuture<Void> stop() {
     CompletableFuture<Void> none = CompletableFuture.completedFuture(null);
-    return none.thenComposeAsync(now -> role == null ? none : role.leave(), loop)
+    return leave()
         .thenComposeAsync(
             left -> {
               stopped = true;

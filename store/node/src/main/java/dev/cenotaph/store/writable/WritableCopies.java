@@ -4,10 +4,14 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** A node's copies by shard, for the services that other nodes call. Thread-safe. */
 public final class WritableCopies {
+  private static final long LEAVE_PATIENCE_S = 3;
+
   private final Map<Integer, WritableCopy> byShard = new ConcurrentHashMap<>();
 
   public void add(int shard, WritableCopy primary) {
@@ -17,6 +21,16 @@ public final class WritableCopies {
   /** Each serves the whole node, and finds a call's copy with {@link #of}. */
   public List<BindableService> services() {
     return List.of(new ReplicationService(this), new CopiesService(this));
+  }
+
+  /**
+   * Has every copy give up its lead, all at once. Each waits about a second at most, but one that
+   * is being replaced by a rebuilt copy may never answer.
+   */
+  public CompletableFuture<Void> leaveAll() {
+    return CompletableFuture.allOf(
+            byShard.values().stream().map(WritableCopy::leave).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, LEAVE_PATIENCE_S, TimeUnit.SECONDS);
   }
 
   /** Throws UNAVAILABLE if the node has no copy of the shard, which it may yet be given. */

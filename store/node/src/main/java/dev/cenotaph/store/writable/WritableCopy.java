@@ -349,6 +349,10 @@ public final class WritableCopy implements NodeRole {
     return survivors;
   }
 
+  CompletableFuture<Void> leave() {
+    return current.log().leave();
+  }
+
   @Override
   public void close() throws IOException {
     current.close();

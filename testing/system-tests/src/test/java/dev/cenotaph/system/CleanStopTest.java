@@ -1,0 +1,43 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CleanStopTest {
+  /** With its ports closed first, it could hear no follower, and its stop looked like a crash. */
+  @Test
+  void aNodeHandsItsShardOverWhileItsPortsAreStillOpen(@TempDir Path dir) throws IOException {
+    StoreSpec ledger = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null).withCopies(3, 0);
+    try (TestCluster cluster = TestCluster.up(dir, new Topology(3, List.of(ledger)));
+        CenotaphClient client = cluster.client(cluster.tokens.writer());
+        SteadyWriter writer = new SteadyWriter(client.store("ledger"))) {
+      writer.awaitMore(100);
+      String primary =
+          soon()
+              .until(
+                  () -> cluster.look("/v1/shards").items().get(0),
+                  shard -> shard.findValues("in_sync").stream().allMatch(JsonNode::asBoolean))
+              .get("primary")
+              .asText();
+
+      cluster.processes.stop(primary);
+
+      assertThat(cluster.node(primary).folder().messages())
+          .content()
+          .containsPattern("Asking ledger-. to lead shard 0, as this node is stopping");
+      writer.awaitMore(100);
+      writer.checkAllAreStored();
+    }
+  }
+}
