@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -65,6 +66,7 @@ class RightsTest {
           Erasures/GetSubject: operator auditor writer other-writer
           Erasures/ListRefusals: operator auditor
           Erasures/Reopen: operator
+          Levels/Meet: authority-1 copy-0 notes-0
           Members/Commit: authority-1
           Members/Part: authority-1
           Members/Poll: authority-1
@@ -124,6 +126,7 @@ class RightsTest {
 
   private final Map<String, String> tokens = new LinkedHashMap<>();
   private final Map<String, MethodDescriptor<?, ?>> methods = new TreeMap<>();
+  private final NetworkThread network = new NetworkThread("callers");
   private TestCluster cluster;
   private AgentProcess agent;
 
@@ -166,9 +169,20 @@ class RightsTest {
   void bothRpcPortsLetThroughExactlyTheseCallers(String node) {
     NodeSpec spec = cluster.layout.spec(node);
 
-    assertThat(table(token -> Channels.client(spec.rpc(), token, null)))
+    assertThat(
+            table(
+                caller ->
+                    NODE_CALLERS.contains(caller)
+                        ? Channels.peer(cluster.layout.config(caller), spec.rpc())
+                        : Channels.client(spec.rpc(), tokens.get(caller), null)))
         .isEqualTo(RIGHTS.get(node));
-    assertThat(table(token -> Channels.clients(token, null).apply(spec)))
+    assertThat(
+            table(
+                caller ->
+                    (NODE_CALLERS.contains(caller)
+                            ? Channels.peers(cluster.layout.config(caller), network)
+                            : Channels.clients(tokens.get(caller), null))
+                        .apply(spec)))
         .isEqualTo(RIGHTS.get(node));
   }
 
@@ -196,7 +210,7 @@ class RightsTest {
   })
   void aNodeSpeaksForNoOtherNodeOrStore(String call, String node, String store) {
     ManagedChannel channel =
-        Channels.client(cluster.layout.spec(AUTHORITY).rpc(), tokens.get(AGENT), null);
+        Channels.peer(cluster.layout.config(AGENT), cluster.layout.spec(AUTHORITY).rpc());
     try {
       assertThat(outcome(channel, methods.get(call), node, store))
           .isEqualTo(Status.Code.PERMISSION_DENIED);
@@ -216,7 +230,7 @@ class RightsTest {
     Map<String, String> callers = new TreeMap<>();
     tokens.forEach(
         (caller, token) -> {
-          ManagedChannel channel = dial.apply(token);
+          ManagedChannel channel = dial.apply(caller);
           String store = caller.replaceFirst("-0$", "");
           Maps.filterValues(
                   methods, method -> !SHUT.contains(outcome(channel, method, caller, store)))

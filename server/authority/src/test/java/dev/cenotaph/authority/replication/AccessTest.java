@@ -61,7 +61,8 @@ class AccessTest {
 
       assertThat(call(Channels.client(raft, "", null), VOTE))
           .isEqualTo(Status.Code.PERMISSION_DENIED);
-      assertThat(call(Channels.peer(cluster.config(Cluster.STORE_NODE), raft), VOTE))
+      assertThat(
+              call(Channels.client(raft, cluster.config(Cluster.STORE_NODE).token(), null), VOTE))
           .isEqualTo(Status.Code.PERMISSION_DENIED);
       assertThat(cluster.read(2)).containsExactly("X");
     }

@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -102,6 +103,7 @@ abstract class AuthorityFixture {
         .setNode(node)
         .setBootId(bootId)
         .setReplaces(replaces)
+        .setRelease(Levels.THIS_RELEASE)
         .build();
   }
 

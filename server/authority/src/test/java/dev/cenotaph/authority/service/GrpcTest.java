@@ -145,7 +145,17 @@ class GrpcTest extends AuthorityFixture {
   }
 
   private ManagedChannel channel(String token) {
-    ManagedChannel channel = Channels.client("127.0.0.1:" + server.getPort(), token, null);
+    var caller =
+        new NodeConfig(
+            NodeConfig.FORMAT,
+            token,
+            AuthorityFixture.MAP,
+            "127.0.0.1",
+            token,
+            List.of(),
+            null,
+            null);
+    ManagedChannel channel = Channels.peer(caller, "127.0.0.1:" + server.getPort());
     channels.add(channel);
     return channel;
   }
