@@ -3,8 +3,8 @@ package dev.cenotaph.protocol.levels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Label;
-import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Type;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
@@ -24,11 +24,14 @@ class LevelledFieldsTest {
   void describe() throws DescriptorValidationException {
     FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder().setName("tree.proto");
     DescriptorProto.Builder type = file.addMessageTypeBuilder().setName("Tree");
-    type.addFieldBuilder().setName("old").setNumber(1).setType(Type.TYPE_INT32);
+    type.addFieldBuilder()
+        .setName("old")
+        .setNumber(1)
+        .setType(FieldDescriptorProto.Type.TYPE_INT32);
     type.addFieldBuilder()
         .setName("new")
         .setNumber(2)
-        .setType(Type.TYPE_INT32)
+        .setType(FieldDescriptorProto.Type.TYPE_INT32)
         .getOptionsBuilder()
         .setExtension(LevelsProto.sinceLevel, 5);
     type.addFieldBuilder()
