@@ -46,6 +46,9 @@ final class Problems {
   }
 
   static void answer(Context context, Problem problem) {
+    if (hasEnded(context)) {
+      return;
+    }
     if (context.res().isCommitted()) {
       // Ending the body in good order would pass a short answer off as a whole one.
       ServletContextRequest.getServletContextRequest(context.req())
@@ -56,6 +59,19 @@ final class Problems {
     context.res().resetBuffer();
     context.res().setContentLengthLong(-1);
     context.status(problem.status()).contentType(Problem.CONTENT_TYPE).result(problem.toJson());
+  }
+
+  /**
+   * Whether Jetty has finished with the call, as when the node stopped before its result came.
+   * Javalin hands an exception from here back to this class, for ever.
+   */
+  private static boolean hasEnded(Context context) {
+    try {
+      context.res().getStatus();
+      return false;
+    } catch (IllegalStateException recycled) {
+      return true;
+    }
   }
 
   private static void answerForJavalin(HttpResponseException e, Context context) {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -152,6 +153,18 @@ class AdmissionTest {
     assertThat(status + answer(inFlight))
         .startsWith(call.startsWith("PUT") ? "HTTP/1.1 504" : "HTTP/1.1 503")
         .contains("application/problem+json", "\"reason\":\"stopping\"");
+  }
+
+  @Test
+  void aResultThatComesAfterTheNodeHasStoppedIsDropped() throws Exception {
+    start();
+    Socket inFlight = send(head("GET /later", "app", 0));
+    waiting.acquire();
+    server.close();
+    assertThat(answer(inFlight)).startsWith("HTTP/1.1 503");
+
+    assertThat(CompletableFuture.runAsync(() -> released.complete(null)))
+        .succeedsWithin(Duration.ofMillis(PATIENCE_MS));
   }
 
   private void assertServes() throws IOException {
