@@ -41,7 +41,7 @@ class ListingTest extends CacheFixture {
     assertThat(rows).hasSize(20).allMatch(row -> row.getSize() == size);
     assertThat(rows).filteredOn(row -> !row.getValue().isEmpty()).hasSize(1);
     String sent = pool.info("stats").replaceFirst("(?s).*total_net_output_bytes:(\\d+).*", "$1");
-    assertThat(Long.parseLong(sent)).isLessThan(2 * size);
+    assertThat(Long.parseLong(sent)).isLessThan(2L * size);
   }
 
   @Test
