@@ -4,11 +4,15 @@
   <parent>
     <groupId>dev.cenotaph</groupId>
     <artifactId>cenotaph</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>${revision}</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>cenotaph-postgres</artifactId>
   <description>PostgreSQL as a store: the fence in SQL, and its agent</description>
+
+  <properties>
+    <locale.check>OFF</locale.check>
+  </properties>
 
   <dependencies>
     <dependency>

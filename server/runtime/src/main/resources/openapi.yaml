@@ -154,7 +154,8 @@ paths:
                 subjects: {type: array, items: {$ref: "#/components/schemas/Id"}}
                 ticket: {type: string}
                 due_at: {type: string, format: date-time}
-                skip_reopened: {type: boolean, default: true, description: "Leave alone the subjects that were reopened after an earlier erasure, since the request may be older than their return"}
+                expected_generations: {type: object, additionalProperties: {type: integer}, description: "The generation to end, for each subject where that is not 1. A subject at any other generation is left alone."}
+                skip_reopened: {type: boolean, const: true, deprecated: true}
       responses:
         "202":
           description: All are acknowledged
@@ -267,6 +268,27 @@ paths:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
         "409": {$ref: "#/components/responses/Problem", description: The store has reported no such spelling}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/delete-newer-rows:
+    post:
+      operationId: deleteNewerRows
+      tags: [authority]
+      summary: Order the deletion of the subject's rows whose generation is above the tombstone's
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason]
+              additionalProperties: false
+              properties:
+                reason: {type: string, description: It goes in the audit log}
+      responses:
+        "202": {description: Ordered, content: {application/json: {schema: {type: object, properties: {stores: {type: array, items: {type: string}}}}}}}
+        "409": {$ref: "#/components/responses/Problem", description: No store has reported such rows}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/{id}/certificate:
     get:
       operationId: getCertificate
@@ -307,10 +329,10 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                expected_generation: {type: integer}
+                expected_generation: {type: integer, default: 2, description: The generation of the erasure to end}
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subject"}}}}
-        "409": {$ref: "#/components/responses/Problem", description: Its erasure is not complete}
+        "409": {$ref: "#/components/responses/Problem", description: "Its erasure is not complete, or has another generation"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/subjects/{subject}/preview:
     get:
@@ -459,7 +481,7 @@ paths:
           description: In force
           content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}
         "409": {$ref: "#/components/responses/Problem", description: The tombstone exists}
-        "503": {$ref: "#/components/responses/Problem", description: "It may be in force, but is not confirmed, as while half of the store nodes are down"}
+        "503": {$ref: "#/components/responses/Problem", description: "It may be in force, but is not confirmed, as while most store nodes are down"}
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: listHolds
@@ -469,6 +491,7 @@ paths:
       parameters:
         - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: state, in: query, schema: {type: string, enum: [active, all]}}
+        - {name: unchecked, in: query, schema: {type: boolean}, description: "Answer even if the authority's disks may be old. The list can then lack holds"}
         - {name: cursor, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer}}
       responses:
@@ -671,6 +694,40 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/Node"}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      tags: [authority]
+      summary: The cluster's feature level, and each node's release
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: raiseFeatureLevel
+      tags: [authority]
+      summary: "Raise the feature level, as \"cenotaph upgrade\" does"
+      description: >-
+        It cannot be undone. A 409 names the nodes whose releases lack the level. Asking for the present level changes nothing.
+      security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [level]
+              additionalProperties: false
+              properties:
+                level: {type: integer}
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/copies:
     post:
       operationId: raiseCopies
@@ -846,6 +903,7 @@ paths:
         - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: store, in: query, schema: {type: string}}
         - {name: type, in: query, schema: {type: string}}
+        - {name: refused_by, in: query, description: "With a subject, only the refusals that its erasure of this generation caused", schema: {type: integer}}
         - {name: since, in: query, schema: {type: string, format: date-time}}
         - {name: until, in: query, schema: {type: string, format: date-time}}
         - {name: cursor, in: query, schema: {type: string}}
@@ -945,6 +1003,7 @@ paths:
       security: [{token: [operator]}]
       parameters:
         - {name: column, in: query, description: "The heading of the ids; subject by default", schema: {type: string}}
+        - {name: multiline_cells, in: query, description: "Take lines inside a cell's quotes as that cell's, even if they could be rows", schema: {type: boolean}}
       requestBody: {required: true, content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -1485,7 +1544,7 @@ components:
       properties:
         holds: {type: integer}
         held_requests: {type: integer}
-        confirmed: {type: boolean, description: "False from a recovery until confirmHolds; nobody is erased meanwhile"}
+        confirmed: {type: boolean, description: "False from a recovery until confirmHolds, and while the store nodes have yet to vouch for a restarted authority; nobody is erased meanwhile"}
         rollback: {type: [string, "null"], description: "Set while the authority is on old disks, which only a recovery mends"}
     Hold:
       type: object
@@ -1518,9 +1577,10 @@ components:
         token: {type: string}
     Store:
       type: object
-      required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes, written_off_disks]
+      required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes, written_off_disks, longest_lease_ms]
       additionalProperties: false
       properties:
+        longest_lease_ms: {type: [integer, "null"], description: The longest lease that a copy has ever claimed}
         name: {type: string}
         kind: {type: [string, "null"]}
         state: {type: string, enum: [current, behind, faulty, retired]}
@@ -1560,6 +1620,26 @@ components:
               in_sync: {type: boolean}
               written_off: {type: boolean}
         stopped_because: {type: [string, "null"], description: Why no copy may take over}
+    Upgrade:
+      type: object
+      required: [level, newest_level, waiting_for, nodes]
+      additionalProperties: false
+      properties:
+        level: {type: integer, description: The cluster's feature level}
+        newest_level: {type: integer, description: The highest level that any node's release offers}
+        waiting_for: {type: array, items: {type: string}, description: The nodes that keep the cluster from that level}
+        nodes:
+          type: array
+          items:
+            type: object
+            description: All but the name are null for an authority node that has not been heard from.
+            required: [name, release, oldest_level, newest_level]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              release: {type: [string, "null"]}
+              oldest_level: {type: [integer, "null"]}
+              newest_level: {type: [integer, "null"]}
     Node:
       type: object
       required: [name, store, state, last_heard_at, copies]
@@ -1651,6 +1731,7 @@ components:
         type: {type: string}
         format: {type: integer}
         cluster: {type: string}
+        longest_leases_ms: {type: object, additionalProperties: {type: integer}, description: "By store, for those that have ever claimed a lease"}
         authority_recovered: {type: boolean, description: "If so, a disk that joined in records which were lost is listed only if a node of its store remembered it"}
         erasure_id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -75,6 +76,21 @@ public final class TestRedis implements AutoCloseable {
     awaitInfo("master_link_status:up");
   }
 
+  /** Starts a Sentinel that watches this server. The caller ends it. */
+  Process startSentinel() throws IOException {
+    Path settings =
+        Files.write(
+            folder.resolve("sentinel.conf"),
+            List.of(
+                "bind " + HOST,
+                "port " + TestPorts.reserve(),
+                "sentinel monitor cache " + HOST + " " + port + " 1"));
+    return new ProcessBuilder(program().orElseThrow().toString(), settings.toString(), "--sentinel")
+        .redirectErrorStream(true)
+        .redirectOutput(folder.resolve("sentinel.log").toFile())
+        .start();
+  }
+
   /** Puts the last snapshot back without a restart. */
   void reload() {
     raw(redis -> redis.sendCommand(() -> "DEBUG".getBytes(UTF_8), "RELOAD", "NOSAVE"));
@@ -118,7 +134,9 @@ public final class TestRedis implements AutoCloseable {
     // Uncompressed, so that a test can search the files.
     Files.writeString(
         settings,
-        """
+        String.format(
+            Locale.ROOT,
+            """
         bind %s
         port %d
         save ""
@@ -127,8 +145,10 @@ public final class TestRedis implements AutoCloseable {
         appendfsync always
         enable-debug-command local
         repl-diskless-sync-delay 0
-        """
-            .formatted(HOST, port, withLog ? "yes" : "no"));
+        """,
+            HOST,
+            port,
+            withLog ? "yes" : "no"));
     Process started =
         new ProcessBuilder(program().orElseThrow().toString(), settings.toString())
             .directory(data().toFile())

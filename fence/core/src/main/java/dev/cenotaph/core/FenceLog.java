@@ -37,6 +37,7 @@ public final class FenceLog implements AutoCloseable {
   private final List<FenceSegment> segments = new CopyOnWriteArrayList<>();
   private long indexed;
   private int syncedSegments;
+  private long syncedThrough;
   private @Nullable UncheckedIOException failedSync;
   private volatile long noReopeningAfter;
   private volatile LogHead head;
@@ -112,6 +113,17 @@ public final class FenceLog implements AutoCloseable {
     }
     long[] candidates = index.candidates(FenceIndex.hash(subject));
     return candidates[candidates.length - 1] == position;
+  }
+
+  /** The position of the subject's latest fence, or 0 if it has none. */
+  public long latest(String subject) {
+    long[] candidates = index.candidates(FenceIndex.hash(subject));
+    for (int i = candidates.length - 1; i >= 0; i--) {
+      if (get(candidates[i]).getSubject().equals(subject)) {
+        return candidates[i];
+      }
+    }
+    return 0;
   }
 
   /** The positions of the subject's fences, oldest first. The one at index i has generation i+2. */
@@ -199,6 +211,17 @@ public final class FenceLog implements AutoCloseable {
       throw e;
     }
     syncedSegments = count - 1;
+  }
+
+  /**
+   * Like {@link #sync}, unless an earlier call has covered the position. Many sagas share a log.
+   */
+  public synchronized void syncThrough(long position) {
+    if (position > syncedThrough) {
+      long end = position();
+      sync();
+      syncedThrough = end;
+    }
   }
 
   /** The segments' file names, in order. No file in the folder but the last will change again. */

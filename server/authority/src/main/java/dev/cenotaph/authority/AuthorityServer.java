@@ -26,6 +26,8 @@ import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.Seals;
 import dev.cenotaph.authority.storage.Folders;
+import dev.cenotaph.authority.upgrade.LevelsService;
+import dev.cenotaph.authority.upgrade.UpgradeRoutes;
 import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.console.ConsoleFiles;
 import dev.cenotaph.console.CsvRoutes;
@@ -77,8 +79,10 @@ public final class AuthorityServer implements AutoCloseable {
             new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));
     Authority authority = logic.operations();
     AuditLog audit =
-        new AuditLog(refusals, replication.audit(), own(new ThreadLoop("audit-reads")));
+        new AuditLog(
+            refusals, replication.audit(), own(new ThreadLoop("audit-reads")), logic::checkCurrent);
 
+    LevelsService levels = new LevelsService(replica);
     Server rpc =
         Servers.start(
             config,
@@ -86,11 +90,12 @@ public final class AuthorityServer implements AutoCloseable {
             List.of(
                 replication.service(),
                 new PeerService(logic),
+                levels,
                 new WitnessService(logic.witnesses()),
                 new TokensService(
                     node, own(new ThreadLoop("token-list")), fences, authority.controls()),
                 new ShardsService(config.cluster(), own(new ThreadLoop("shard-map")), replica),
-                new SurvivorService(config, replication),
+                new SurvivorService(config, replication, logic.witnesses()::recovered),
                 new ParticipationService(logic, new NodeEvents(audit)::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
@@ -104,6 +109,7 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(own(new Webhooks(node, authority.controls(), proof::acknowledgedAtMs)))
                 .andThen(new ConsoleFiles())
                 .andThen(new CsvRoutes())
+                .andThen(new UpgradeRoutes(config.cluster(), authority.controls(), levels))
                 .andThen(new ClusterRoute(config.name(), replication.fence()))
                 .andThen(nodeRoutes(config, logic, peers))
                 .andThen(new BackupRoute(config, replication, audit))));

@@ -10,8 +10,10 @@ import dev.cenotaph.cli.cluster.ScrubCommand;
 import dev.cenotaph.cli.cluster.StartCommand;
 import dev.cenotaph.cli.cluster.StopCommand;
 import dev.cenotaph.cli.cluster.UpCommand;
+import dev.cenotaph.cli.cluster.UpgradeCommand;
 import dev.cenotaph.cli.controls.AlertsCommand;
 import dev.cenotaph.cli.controls.CancelCommand;
+import dev.cenotaph.cli.controls.DeleteNewerRowsCommand;
 import dev.cenotaph.cli.controls.ErasuresCommand;
 import dev.cenotaph.cli.controls.HoldCommands;
 import dev.cenotaph.cli.controls.NodeCommands;
@@ -39,6 +41,7 @@ import dev.cenotaph.cli.proof.RotateKeyCommand;
 import dev.cenotaph.cli.proof.VerifyCommand;
 import dev.cenotaph.cli.redis.RedisCommand;
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.protocol.Release;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -80,6 +83,7 @@ public final class Cenotaph {
           DownCommand.class,
           StartCommand.class,
           StopCommand.class,
+          UpgradeCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           RecoverCommand.class,
@@ -95,6 +99,7 @@ public final class Cenotaph {
           CancelCommand.class,
           RetryCommand.class,
           OtherSubjectCommand.class,
+          DeleteNewerRowsCommand.class,
           AlertsCommand.class,
           NodesCommand.class,
           ShardsCommand.class,
@@ -122,13 +127,17 @@ public final class Cenotaph {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Show the release.")
+  boolean version;
+
   public static void main(String[] args) {
-    System.exit(commandLine(args).execute(args));
+    System.exit(StandardStreams.execute(commandLine(args), args));
   }
 
   /** The parser for these arguments. With none, it knows every command. */
   static CommandLine commandLine(String... args) {
     CommandLine root = new CommandLine(new Cenotaph());
+    root.getCommandSpec().version("cenotaph " + Release.VERSION);
     commandsFor(args).forEach(root::addSubcommand);
     return root
         // "@name" is a valid subject id, and must not be read as a file of arguments.

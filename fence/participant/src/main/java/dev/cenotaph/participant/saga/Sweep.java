@@ -5,6 +5,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ public final class Sweep {
 
   @Nullable String error;
 
+  /** The {@link NewerRows} that the present pass found, if the error is only about them. */
+  long newerRows;
+
   /**
    * The time on the store's clock just before the sweep, or 0 if the store has no {@link
    * Inspector}.
@@ -87,7 +91,9 @@ public final class Sweep {
   public static Target targetAt(FenceLog fences, long position) {
     Fence tombstone = fences.get(position);
     boolean stands = fences.generation(tombstone.getSubject()) == tombstone.getGeneration();
-    return new Target(tombstone.getSubject(), stands ? Long.MAX_VALUE : tombstone.getGeneration());
+    long generation = tombstone.getGeneration();
+    long latest = Tombstones.of(fences).latest(tombstone.getSubject());
+    return new Target(tombstone.getSubject(), stands ? Long.MAX_VALUE : generation, latest);
   }
 
   public static Positions positionsOf(List<Sweep> sweeps) {
@@ -95,13 +101,13 @@ public final class Sweep {
   }
 
   /**
-   * The highest generation to remove, according to the fences held now. Any thread may call, and it
+   * The rows that must be gone, according to the fences held now. Any thread may call, and it
    * seldom reads the disk.
    */
-  long deadThrough() {
-    return fences.surelyStands(subject, position)
-        ? Long.MAX_VALUE
-        : Generations.deadThrough(fences.generation(subject));
+  Target target() {
+    long now = fences.surelyStands(subject, position) ? generation : fences.generation(subject);
+    return new Target(
+        subject, Generations.deadThrough(now), Generations.isTombstone(now) ? now : now - 1);
   }
 
   /**
@@ -122,6 +128,11 @@ public final class Sweep {
 
   long newestFence() {
     return fences.position();
+  }
+
+  /** Whether the subject is erased now, by this erasure or a later one. */
+  boolean subjectIsErased() {
+    return Generations.isTombstone(fences.generation(subject));
   }
 
   boolean verifiable() {

@@ -23,6 +23,8 @@ import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.levels.LevelledFields;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
@@ -38,6 +40,7 @@ import dev.cenotaph.protocol.v1.SubjectChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -47,10 +50,11 @@ import java.util.Optional;
  */
 public final class FenceState {
   /**
-   * Of commands and of snapshots. Raise it with any new field, because an older release would skip
+   * The newest format of commands and of snapshots. Both are written at the cluster's feature
+   * level. Mark any new field with its {@code since_level}, because an older release would skip
    * that field and reach another state.
    */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = Levels.NEWEST;
 
   private static final int OLDEST_FORMAT = 1;
 
@@ -109,7 +113,7 @@ public final class FenceState {
 
   public Summary summary() {
     return Summary.newBuilder()
-        .setFormat(FORMAT)
+        .setFormat(Math.max(Levels.FIRST, controls.levels().saved().getLevel()))
         .setRevision(revision)
         .setHead(log.head())
         .putAllLongestLeasesMs(nodes.longestLeasesMs())
@@ -129,8 +133,9 @@ public final class FenceState {
     Command command = Io.call(() -> Command.parseFrom(encoded));
     int format = command.getFormat();
     checkFormat("command", format);
+    controls.levels().commandOf(format);
     List<Outcome.Builder> outcomes = new ArrayList<>();
-    for (Change change : command.getChangesList()) {
+    for (Change change : changesOf(command)) {
       long atMs = change.getAgreedAtMs() == 0 ? command.getAtMs() : change.getAgreedAtMs();
       Intent intent = Intent.newBuilder().setBy(change.getBy()).setAtMs(atMs).build();
       outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent, format)));
@@ -144,6 +149,15 @@ public final class FenceState {
             answer.addOutcomes(
                 outcome.setRevision(revision).setPosition(log.position()).setMark(mark)));
     return answer.build().toByteString();
+  }
+
+  /** A member of the older release may have proposed fields that it did not know, and ignores. */
+  private static List<Change> changesOf(Command command) {
+    int format = command.getFormat();
+    return (format >= Levels.FIRST && format < FORMAT
+            ? LevelledFields.asAt(format, command, Command.class)
+            : command)
+        .getChangesList();
   }
 
   private Outcome.Builder apply(Change change, Intent intent, int format) {
@@ -198,7 +212,7 @@ public final class FenceState {
       List<Duty> duties = completion.duties(now.getErasureId(), subject);
       List<String> pending =
           (awaitsLateStores ? duties : completion.withoutLateStores(duties))
-              .stream().filter(Duty::pending).map(Duty::name).toList();
+              .stream().filter(Duty::delaysReopening).map(Duty::name).toList();
       if (!pending.isEmpty()) {
         return conflict("The erasure is not complete; it waits for " + String.join(", ", pending));
       }
@@ -227,7 +241,11 @@ public final class FenceState {
           .setStanding(Standing.MISCONFIGURED)
           .setShards(member.store().getShards());
     }
+    if (!controls.levels().admits(request)) {
+      return StartReply.newBuilder().setStanding(Standing.WRONG_RELEASE);
+    }
     if (nodes.accepts(member, request)) {
+      controls.levels().started(member.id(), request);
       Registration store =
           copies.started(registry.copiesOf(member.store()), member, request, atMs, format);
       if (!store.equals(member.store())) {
@@ -265,8 +283,15 @@ public final class FenceState {
       Member member = Objects.requireNonNull(registry.member(CopyId.of(receipt.getFrom())));
       List<Member> shard = registry.copiesOf(member.store()).counted(member.shard());
       nodes.confirm(member, shard, receipt, atMs, revision);
+      orders.endDeletions(member.store().getStore(), position -> isConfirmed(member, position));
     }
     return standing;
+  }
+
+  private boolean isConfirmed(Member of, long position) {
+    return new Completion(registry, nodes.states(), records)
+        .duties(position, log.get(position).getSubject()).stream()
+            .noneMatch(duty -> duty.pending() && duty.name().equals(of.store().getStore()));
   }
 
   private ShardChangeReply.Builder changeShard(ShardChangeRequest request) {
@@ -311,8 +336,11 @@ public final class FenceState {
     Registration known = registry.store(request.getStore());
     if (known == null || known.hasRetired() || known.getShards() != request.getShards()) {
       return conflict(
-          "No store in service is named %s and has %d shards"
-              .formatted(request.getStore(), request.getShards()));
+          String.format(
+              Locale.ROOT,
+              "No store in service is named %s and has %d shards",
+              request.getStore(),
+              request.getShards()));
     }
     CopyRaise raise = new CopyRaise(registry.copiesOf(known), request);
     Optional<String> obstacle = raise.obstacle(controls.view().saved().getTokenList());
@@ -440,10 +468,14 @@ public final class FenceState {
     return Outcome.newBuilder().setConflict(why);
   }
 
+  static void checkLevel(int level) {
+    checkFormat("command", level);
+  }
+
   private static void checkFormat(String what, int format) {
     checkState(
         format >= OLDEST_FORMAT && format <= FORMAT,
-        "This release reads %ss of formats %s to %s, not %s",
+        "This release reads %ss of formats %s to %s, not %s. Install the release that the other nodes run",
         what,
         OLDEST_FORMAT,
         FORMAT,

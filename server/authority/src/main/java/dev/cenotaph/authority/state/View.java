@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.state;
 
+import static java.util.stream.Collectors.toCollection;
+
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -18,6 +20,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.NodeRelease;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SubjectState;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -185,6 +189,14 @@ public final class View {
     return completion.isComplete(position, subject);
   }
 
+  /** The stores that keep an erasure partial with rows that are newer than its tombstone. */
+  public List<String> storesWithNewerRows(long position, String subject) {
+    return completion.duties(position, subject).stream()
+        .filter(Completion.Duty::hasNewerRows)
+        .map(Completion.Duty::name)
+        .toList();
+  }
+
   public boolean recoveredSince(Incarnation from) {
     return epoch.follows(from);
   }
@@ -330,22 +342,30 @@ public final class View {
 
   /** The nodes, in service and not written off, that have ever started. */
   public Set<String> startedNodes() {
-    Set<String> started = new HashSet<>();
-    for (Registration store : completion.registry().active().toList()) {
-      for (Member member : completion.registry().copiesOf(store).counted()) {
-        if (completion.nodes().get(member.number()).incarnation() > 0) {
-          started.add(member.name());
-        }
-      }
-    }
-    return started;
+    return startedCopies().stream().map(CopyId::node).collect(toCollection(HashSet::new));
   }
 
-  /** Those of them whose joining a majority of the earlier ones has witnessed. */
+  /** Those nodes' copies that have ever started. */
+  public List<CopyId> startedCopies() {
+    return completion
+        .registry()
+        .active()
+        .flatMap(store -> completion.registry().copiesOf(store).counted().stream())
+        .filter(member -> completion.nodes().get(member.number()).incarnation() > 0)
+        .map(Member::id)
+        .toList();
+  }
+
+  /** The started nodes whose joining half of the earlier ones have witnessed. */
   public Set<String> electors() {
     Set<String> electors = startedNodes();
     electors.retainAll(Set.copyOf(controls().saved().getElectors().getNodesList()));
     return electors;
+  }
+
+  /** The release on which each of the {@link #startedNodes} last started, by name. */
+  public SortedMap<String, NodeRelease> releases() {
+    return LevelLedger.releases(controls.saved().getLevel(), completion.registry(), startedNodes());
   }
 
   /** How many stores have ever been registered. */

@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -39,7 +40,7 @@ abstract class AuthorityFixture {
     cluster = new MemoryCluster(MAP, 3, loop, folder);
     authority = node(0).operations();
     participants = node(0).participants();
-    loop.pass(Duration.ofSeconds(1));
+    cluster.open("search-0");
     List.of("ledger-0", "ledger-1", "search-0").forEach(node -> start(node, 1, 0));
   }
 
@@ -102,6 +103,7 @@ abstract class AuthorityFixture {
         .setNode(node)
         .setBootId(bootId)
         .setReplaces(replaces)
+        .setRelease(Levels.THIS_RELEASE)
         .build();
   }
 

@@ -10,11 +10,11 @@ import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.RowCounts;
-import dev.cenotaph.client.AuthorityClient;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.intake.SafeCsv;
+import dev.cenotaph.intake.SubjectFile;
 import dev.cenotaph.protocol.Generations;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -31,6 +31,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -72,6 +73,11 @@ public final class EraseCommand extends ClusterCommand {
       paramLabel = "NAME",
       description = "The heading of the file's ids. Default: \"subject\".")
   @Nullable String column;
+
+  @Option(
+      names = "--multiline-cells",
+      description = "Take lines inside a cell's quotes as that cell's, even if they could be rows.")
+  boolean multilineCells;
 
   @Option(
       names = "--include-reopened",
@@ -130,6 +136,9 @@ public final class EraseCommand extends ClusterCommand {
         CenotaphClient client = client()) {
       BatchErasure erasure = new BatchErasure(client.authority(), batch, progress());
       erasure.send(ticket, dueAt, subject -> expectedGeneration(previewed.get(subject)));
+      if (includeReopened) {
+        erasure.sendReopened(ticket, dueAt, subject -> !previewed.containsKey(subject));
+      }
       if (waits()) {
         erasure.await(timeoutS);
       } else {
@@ -141,16 +150,13 @@ public final class EraseCommand extends ClusterCommand {
 
   /** A reopened subject is erased only if the operator has named and seen it, or says to. */
   private long expectedGeneration(@Nullable Long previewed) {
-    if (includeReopened) {
-      return previewed == null ? AuthorityClient.ANY_GENERATION : previewed;
-    }
-    return previewed == null || file != null ? Generations.FIRST : previewed;
+    return previewed == null || (file != null && !includeReopened) ? Generations.FIRST : previewed;
   }
 
   private Batch batch() throws IOException {
     Batch batch = new Batch(named);
     if (file != null) {
-      batch.add(file, column, progress());
+      batch.add(file, new SubjectFile.Hints(column, multilineCells), progress());
       checkArgument(
           report == null || !Files.exists(report) || !Files.isSameFile(file, report),
           "--report would overwrite the --file");
@@ -184,13 +190,16 @@ public final class EraseCommand extends ClusterCommand {
         .limit(PREVIEWS_SHOWN)
         .forEach(counts -> remarks().println(counts.describe()));
     if (all.size() > PREVIEWS_SHOWN) {
-      remarks().printf("... and %,d more; --dry-run shows all.%n", all.size() - PREVIEWS_SHOWN);
+      remarks()
+          .printf(
+              Locale.ROOT, "... and %,d more; --dry-run shows all.%n", all.size() - PREVIEWS_SHOWN);
     }
     if (all.size() > 1) {
       remarks().println(RowCounts.summarise(all));
     }
     if (all.size() < subjects.size()) {
-      remarks().printf("The other %,d were NOT counted.%n", subjects.size() - all.size());
+      remarks()
+          .printf(Locale.ROOT, "The other %,d were NOT counted.%n", subjects.size() - all.size());
     }
     confirm(
         "Erase %s from every store? This cannot be undone."
@@ -227,18 +236,28 @@ public final class EraseCommand extends ClusterCommand {
     int held = states.count("held");
     int partial = states.count("partial");
     String tally =
-        "%,d complete, %,d partial, %,d held.".formatted(states.count("complete"), partial, held);
+        String.format(
+            Locale.ROOT,
+            "%,d complete, %,d partial, %,d held.",
+            states.count("complete"),
+            partial,
+            held);
     if (foundNowhere.get() > 0) {
       tally +=
-          " %,d had no row in any store that was checked; look for a typo."
-              .formatted(foundNowhere.get());
+          String.format(
+              Locale.ROOT,
+              " %,d had no row in any store that was checked; look for a typo.",
+              foundNowhere.get());
     }
     int reopened = states.count("reopened");
     if (reopened > 0) {
       throw new Failure(
           Failure.Kind.REFUSED,
-          "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, add --include-reopened."
-              .formatted(tally, reopened));
+          String.format(
+              Locale.ROOT,
+              "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, add --include-reopened.",
+              tally,
+              reopened));
     }
     if (held > 0) {
       throw new Failure(Failure.Kind.HELD, tally + " A held subject is not erased.");

@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -63,11 +64,12 @@ public final class StatusCommand extends ClusterCommand {
   private void showSubject(HttpApi api, String id) throws IOException {
     ObjectNode state = (ObjectNode) api.subject(id);
     String text =
-        "%s is %s, at generation %d."
-            .formatted(
-                id,
-                state.path("erased").asBoolean() ? "erased" : "live",
-                state.path("generation").asLong());
+        String.format(
+            Locale.ROOT,
+            "%s is %s, at generation %d.",
+            id,
+            state.path("erased").asBoolean() ? "erased" : "live",
+            state.path("generation").asLong());
     JsonNode erasure = api.latestOf(id);
     print(
         state.set("erasure", erasure),
@@ -91,7 +93,8 @@ public final class StatusCommand extends ClusterCommand {
                                 Objects.requireNonNullElse(node.problem(), "serving")))
                 .collect(Collectors.joining("\n"))
             + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores))
-            + writtenOff(stores));
+            + writtenOff(stores)
+            + leases(stores));
   }
 
   private static String writtenOff(JsonNode stores) {
@@ -102,6 +105,18 @@ public final class StatusCommand extends ClusterCommand {
             .map(CertificateWords::writtenOff)
             .collect(Collectors.joining("\n"));
     return disks.isEmpty() ? "" : "\n\n" + disks;
+  }
+
+  private static String leases(JsonNode stores) {
+    return stores
+        .valueStream()
+        .filter(store -> store.hasNonNull("longest_lease_ms"))
+        .map(
+            store ->
+                "\n\n"
+                    + CertificateWords.lease(
+                        store.path("name").asText(), store.path("longest_lease_ms")))
+        .collect(Collectors.joining());
   }
 
   /** A faulty store still serves its apps, but must not look well. */
