@@ -10,10 +10,6 @@
   <artifactId>cenotaph-postgres</artifactId>
   <description>PostgreSQL as a store: the fence in SQL, and its agent</description>
 
-  <properties>
-    <locale.check>OFF</locale.check>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>
