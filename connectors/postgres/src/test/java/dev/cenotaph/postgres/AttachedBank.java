@@ -166,7 +166,7 @@ public abstract class AttachedBank {
             table ->
                 String.format(
                         Locale.ROOT,
-                        "%s deleted %d anonymized %d kept %d shared %d blocking %d",
+                        "%s deleted %s anonymized %s kept %s shared %s blocking %s",
                         table.getTable(),
                         table.getDeleted(),
                         table.getAnonymized(),
@@ -253,7 +253,7 @@ public abstract class AttachedBank {
             event ->
                 String.format(
                     Locale.ROOT,
-                    "%s %s %d %d",
+                    "%s %s %s %s",
                     event.getSubject(),
                     event.getReason(),
                     event.getExpectedGeneration(),

@@ -235,7 +235,7 @@ final class RuleCheck {
             name ->
                 (nulled.contains(name) ? "(NULL::" + table.name + ")" : "t")
                     + ".%1$s AS %1$s".formatted(Quote.name(name)));
-    return "(SELECT %s FROM %s t LIMIT %d)"
+    return "(SELECT %s FROM %s t LIMIT %s)"
         .formatted(
             values,
             nulled.containsAll(columns) ? "generate_series(1, 2)" : table.name,
