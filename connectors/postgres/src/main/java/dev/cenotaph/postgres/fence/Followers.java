@@ -59,12 +59,9 @@ final class Followers {
             Template.of(
                     """
                     AFTER INSERT OR UPDATE ON ${member} DEFERRABLE INITIALLY DEFERRED FOR EACH ROW
-                    WHEN (${pending} AND cenotaph_private.unsettle('${setting}')) EXECUTE FUNCTION ${settle}()""")
+                    WHEN (${pending}) EXECUTE FUNCTION ${settle}()""")
                 .with("member", Scripts.MEMBER)
-                .with(
-                    "pending",
-                    Quote.any(table.joins(), link -> "'?' = ANY (" + link.stamp().in("NEW") + ")"))
-                .with("setting", settled(table))
+                .with("pending", Quote.any(table.joins(), link -> isPending(link, "NEW")))
                 .with("settle", table.object("settle"))
                 .sql());
   }
@@ -91,8 +88,8 @@ final class Followers {
     return "cenotaph_rules.follow_" + link.id();
   }
 
-  private static String settled(PersonalTable table) {
-    return "cenotaph.settled_" + table.id;
+  private static String isPending(Link link, String row) {
+    return "'?' = ANY (" + link.stamp().in(row) + ")";
   }
 
   private static String handOn(Link.Join link) {
@@ -125,37 +122,46 @@ final class Followers {
   }
 
   private static String settle(PersonalTable table) {
-    List<PersonalTable> targets =
-        table.joins().stream()
-            .map(Link.Join::target)
-            .filter(target -> !target.joins().isEmpty())
-            .distinct()
-            .toList();
     return Scripts.template("settle", table)
         .with("settle", table.object("settle"))
-        .with("settle_rows", table.object("settle_rows"))
-        .with("setting", settled(table))
-        .with(
-            "settle_targets",
-            Quote.join(
-                targets, "\n  ", target -> "PERFORM " + target.object("settle_rows") + "();"))
-        .with("settle_links", Quote.join(table.joins(), "\n  ", Followers::settle))
+        .with("settle_row", table.object("settle_row"))
+        .with("settle_joined", Quote.join(table.joins(), "", Followers::settleJoined))
+        .with("settled_stamps", Quote.join(table.joins(), ",\n      ", Followers::settledStamp))
         .sql();
   }
 
-  private static String settle(Link.Join link) {
+  private static String settleJoined(Link.Join link) {
+    PersonalTable target = link.target();
+    return target.joins().isEmpty()
+        ? ""
+        : Scripts.withTable(
+                Template.of(
+                    """
+                    LOOP
+                        SELECT p.tableoid AS part, p.ctid AS place INTO joined FROM ${table} t, ${target} p
+                        WHERE t.tableoid = part AND t.ctid = place AND ${finds} AND ${pending} LIMIT 1;
+                        EXIT WHEN NOT FOUND;
+                        PERFORM ${settle_row}(joined.part, joined.place);
+                      END LOOP;
+                    """),
+                link.table())
+            .with("target", target.name)
+            .with("finds", link.finds("t", "p"))
+            .with("pending", Quote.any(target.joins(), each -> isPending(each, "p")))
+            .with("settle_row", target.object("settle_row"))
+            .sql();
+  }
+
+  /** The row keeps any erased owners that it has yet to be swept for. */
+  private static String settledStamp(Link.Join link) {
     return Scripts.withTable(
             Template.of(
                 """
-                IF EXISTS (SELECT FROM ${table} t WHERE ${pending}) THEN
-                    voice := cenotaph_private.hush();
-                    UPDATE ${table} t SET ${stamp} = cenotaph_private.settled(
-                      ${look_up}, ${strangers}, '${reuse}', ${subject}, ${id}, ${name}::regclass)
-                    WHERE ${pending};
-                    PERFORM cenotaph_private.speak(voice);
-                  END IF;"""),
+                ${stamp} = CASE WHEN ${pending} THEN cenotaph_private.tidy(cenotaph_private.erased(t.${stamp})
+                        || cenotaph_private.settled(${look_up}, ${strangers}, '${reuse}', ${subject}, ${id}, ${name}::regclass))
+                        ELSE t.${stamp} END"""),
             link.table())
-        .with("pending", Owners.stamped(link, "t", "'?'::text"))
+        .with("pending", isPending(link, "t"))
         .with("stamp", link.stamp().sql())
         .with("look_up", Owners.lookUp(link, "t"))
         .with(
@@ -163,7 +169,6 @@ final class Followers {
         .with(
             "reuse", link.owns() ? link.choice().reuse().name().toLowerCase(Locale.ROOT) : "never")
         .with("subject", subjectInKey(link).map(id -> id.in("t") + "::text").orElse("NULL"))
-        .with("name", Quote.text(link.table().name))
         .sql();
   }
 

@@ -43,6 +43,7 @@ final class Scripts {
         .with("quote", QUOTE)
         .with("member", MEMBER)
         .with("table", table.name)
+        .with("name", Quote.text(table.name))
         .with("id", table.id);
   }
 

@@ -7,6 +7,7 @@ import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Reuse;
 import dev.cenotaph.postgres.model.Template;
 import java.util.List;
 import java.util.Map;
@@ -80,21 +81,28 @@ final class Upkeep {
         .sql();
   }
 
-  /** The row gains its parent's live owners, and loses those that the parent has not. */
+  /**
+   * The row gains its parent's live owners, and loses those that the parent has not. If all of the
+   * parent's are erased, it gains those, and goes with their sweeps.
+   */
   private static String followParent(Link.Parent link) {
+    if (link.reuse() != Reuse.NEVER || !link.owns()) {
+      return "";
+    }
     return of(
             link,
             """
-            UPDATE ${table} t SET ${stamp} = (SELECT cenotaph_private.minus(
-                  p.owners, cenotaph_private.minus(cenotaph_private.erased(p.owners), t.${stamp})) FROM (SELECT ${parent}) p (owners))
-              WHERE ${disagrees} AND NOT ${marked};
+            UPDATE ${table} t SET ${stamp} = (
+                SELECT cenotaph_private.minus(p.owners, CASE WHEN p.owners <@ erased THEN '{}'
+                  ELSE cenotaph_private.minus(erased, t.${stamp}) END)
+                FROM (SELECT ${parent}) p (owners), cenotaph_private.erased(p.owners) erased)
+              WHERE (${disagrees} OR ${strays}) AND NOT (${marked} AND t.${stamp} = '{}');
               GET DIAGNOSTICS changed = ROW_COUNT;
               total := total + changed;""")
         .with("parent", Owners.lookUp(link, "t"))
         .with("disagrees", Owners.disagrees(link, "t"))
-        .with(
-            "marked",
-            "(" + Scripts.marked(link.table(), "t") + " AND " + link.stamp().in("t") + " = '{}')")
+        .with("strays", Owners.strays(link, "t", Owners.peek(link, "t")))
+        .with("marked", Scripts.marked(link.table(), "t"))
         .sql();
   }
 

@@ -101,4 +101,20 @@ public final class Owners {
         ? "false"
         : "cenotaph_private.disagree(%s, %s)".formatted(of(link, row), peek(link, row));
   }
+
+  /**
+   * That the row has none of these owners of its parent, though no sweep has taken them off it and
+   * none is to come. Their erasure would leave the row behind.
+   */
+  public static String strays(Link.Join link, String row, String parents) {
+    return Template.of(
+            """
+            (${parents} <> '{}' AND NOT ${stamp} && ${parents} AND CASE WHEN ${stamp} = '{}' THEN NOT ${swept} \
+            ELSE NOT ${stamp} <@ cenotaph_private.erased(${stamp}) END) IS TRUE""")
+        .with("parents", parents)
+        .with("stamp", link.stamp().in(row))
+        // A row that has lost its last owner by this link may keep a key that cannot be null.
+        .with("swept", link.table().mayStay())
+        .sql();
+  }
 }

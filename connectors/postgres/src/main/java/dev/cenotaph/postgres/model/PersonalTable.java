@@ -87,6 +87,11 @@ public final class PersonalTable {
         && conditions.stream().distinct().count() == conditions.size();
   }
 
+  /** Whether a sweep can leave a row that named its subject. */
+  public boolean mayStay() {
+    return anonymizes() || mayShare() || links.stream().anyMatch(link -> !link.owns());
+  }
+
   public boolean moves() {
     return rule.listed().moves();
   }

@@ -9,7 +9,6 @@ import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Reuse;
-import dev.cenotaph.postgres.model.Template;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,17 +66,11 @@ final class Blockers {
   }
 
   private static String strays(Link.Join link) {
-    return Template.of(
-            """
-            FROM ${table} r WHERE ${under} AND NOT r.${stamp} && ${owners} \
-            AND CASE WHEN r.${stamp} = '{}' THEN NOT ${anonymized} ELSE NOT r.${stamp} <@ cenotaph_private.erased(r.${stamp}) END""")
-        .with("table", link.table().name)
-        .with("under", link.foundBy("r", "t"))
-        .with("stamp", link.stamp().sql())
-        .with("owners", Owners.of(link.target(), "t"))
-        // A row that has lost this owner to the sweep may keep a key that cannot be null.
-        .with("anonymized", Fates.mayStay(link.table()))
-        .sql();
+    return "FROM %s r WHERE %s AND %s"
+        .formatted(
+            link.table().name,
+            link.foundBy("r", "t"),
+            Owners.strays(link, "r", Owners.of(link.target(), "t")));
   }
 
   /** {@code going} is the SQL for an array of the subject's owners that count as erased. */

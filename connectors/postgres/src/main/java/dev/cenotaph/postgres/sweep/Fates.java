@@ -24,13 +24,6 @@ final class Fates {
         : "NOT (%1$s && %2$s AND %1$s <@ %2$s)".formatted(owners, going);
   }
 
-  /** Whether any row of the table can stay. */
-  static boolean mayStay(PersonalTable table) {
-    return table.anonymizes()
-        || table.mayShare()
-        || table.links.stream().anyMatch(link -> !link.owns());
-  }
-
   /** That the row loses an owner by this link. */
   static String loses(Link link, String row, String going) {
     return "(%s && %s)".formatted(Owners.of(link, row), going);

@@ -71,7 +71,7 @@ final class Sweeper {
   Map<Target, Long> sweep(Sweeps.Reach reach, boolean resumed) throws SQLException {
     sql.run("SELECT cenotaph_private.begin_sweep()");
     for (PersonalTable table : own) {
-      if (reach == Sweeps.Reach.ALL ? Fates.mayStay(table) : SharedRows.canExist(table)) {
+      if (reach == Sweeps.Reach.ALL ? table.mayStay() : SharedRows.canExist(table)) {
         for (OwnedRows.Way way : ways(table)) {
           cut(way, reach);
         }

@@ -122,11 +122,17 @@ END $$;
 
 -- Until speak() or the end of the transaction, the caller's statements change stamps with the team's triggers off,
 -- and are not judged. The triggers that hand a change on to other rows still run.
-CREATE OR REPLACE FUNCTION cenotaph_private.hush() RETURNS text[] LANGUAGE plpgsql AS $$
+-- Changing the role drops all of the session's cached plans. So a trigger names the one table that it will update,
+-- and the role stays if that has no trigger or rule of the team's.
+CREATE OR REPLACE FUNCTION cenotaph_private.hush(only_table regclass DEFAULT NULL) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
   was text[] := ARRAY[current_setting('session_replication_role'), concat(current_setting('cenotaph.hushed_at', true))];
+  silent boolean := pg_trigger_depth() > 0 AND EXISTS (
+    SELECT FROM pg_class c WHERE c.oid = only_table AND NOT (relhassubclass OR relispartition OR relhasrules)
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = only_table AND NOT tgisinternal
+        AND NOT (starts_with(tgname, 'zzz_cen') OR starts_with(tgname, 'aaa_cen'))));
 BEGIN
-  PERFORM cenotaph_private.speak(ARRAY['replica', pg_trigger_depth()::text]);
+  PERFORM cenotaph_private.speak(ARRAY[CASE WHEN silent THEN was[1] ELSE 'replica' END, pg_trigger_depth()::text]);
   RETURN was;
 END $$;
 
@@ -138,7 +144,8 @@ END $$;
 -- For a trigger: whether its row comes from such a statement, or from a publisher that has judged it.
 CREATE OR REPLACE FUNCTION cenotaph_private.needs_no_judge() RETURNS boolean STABLE LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN current_setting('cenotaph.hushed_at', true) IS NOT DISTINCT FROM (pg_trigger_depth() - 1)::text
+  RETURN (current_setting('cenotaph.hushed_at', true) IS NOT DISTINCT FROM (pg_trigger_depth() - 1)::text
+      AND (pg_trigger_depth() > 1 OR current_setting('session_replication_role') = 'replica'))
     OR cenotaph_private.replicating();
 END $$;
 

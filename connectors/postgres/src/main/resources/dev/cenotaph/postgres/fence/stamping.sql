@@ -190,10 +190,6 @@ BEGIN
     HINT = 'Write the row in the same transaction as the one that gives it its owner, or drop this write.';
 END $$;
 
--- For the condition of the trigger that settles a table's pending rows, which does so for all of them at once.
-CREATE OR REPLACE FUNCTION cenotaph_private.unsettle(setting text) RETURNS boolean
-RETURN set_config(setting, '', true) = '';
-
 -- The generation that an UPDATE carries for a subject link. The row's own is inherited, so it counts only if the
 -- statement has set the column. The place is that of the old row.
 CREATE OR REPLACE FUNCTION cenotaph_private.observed(subject text, was bigint, now bigint, link text, place text)

@@ -157,7 +157,7 @@ class LongWritersTest extends AttachedBank {
   void aRowThatAnOpenTransactionIsDeletingStillCounts() throws Exception {
     sql(app, "BEGIN; DELETE FROM notes WHERE customer = 'ann'");
     fence("ann", 2);
-    catchIOException(() -> sweep("ann", 100));
+    var unused = catchIOException(() -> sweep("ann", 100));
     assertThat(left("ann")).isPositive();
     sql(app, "ROLLBACK");
 

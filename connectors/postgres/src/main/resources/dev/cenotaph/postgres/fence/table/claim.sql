@@ -26,7 +26,7 @@ BEGIN
       CONTINUE WHEN gained = '{}' OR NOT cenotaph_private.refuse_anonymized(${id});
     END IF;
     -- It writes even an equal stamp, so that a claim from an older snapshot fails.
-    voice := cenotaph_private.hush();
+    voice := cenotaph_private.hush(${name}::regclass);
     UPDATE ${table} t SET ${stamp} = cenotaph_private.reclaim(t.${stamp}, ${look_up}, gained, ${id}) WHERE ${referred};
     PERFORM cenotaph_private.speak(voice);
   END LOOP;

@@ -9,7 +9,7 @@ DECLARE
   -- A foreign key's action is part of someone else's write, and brings no data of its own.
   by_key boolean;
 BEGIN
-  IF current_setting('session_replication_role') = 'replica' THEN
+  IF pg_trigger_depth() > 1 OR current_setting('session_replication_role') = 'replica' THEN
     IF cenotaph_private.needs_no_judge() THEN
       RETURN NEW;
     END IF;

@@ -1,19 +1,25 @@
--- Gives the table's pending rows their owners, or refuses the transaction. The tables that it joins come first.
-CREATE OR REPLACE FUNCTION ${settle_rows}() RETURNS void LANGUAGE plpgsql AS ${quote}
+-- Gives one pending row its owners, or refuses the transaction. The rows that it joins come first. It goes by the
+-- row's place, since an index keeps an entry for every row that was ever pending, until it is vacuumed.
+CREATE OR REPLACE FUNCTION ${settle_row}(part oid, place tid) RETURNS void LANGUAGE plpgsql AS ${quote}
 #variable_conflict use_variable
 DECLARE
+  joined record;
   voice text[];
 BEGIN
-  ${settle_targets}
-  ${settle_links}
-  PERFORM set_config('${setting}', 'on', true);
+  ${settle_joined}
+  -- A row that has changed since has another place, and is settled by its own trigger if it is still pending.
+  IF EXISTS (SELECT FROM ${table} t WHERE t.tableoid = part AND t.ctid = place) THEN
+    voice := cenotaph_private.hush(part);
+    UPDATE ${table} t SET ${settled_stamps} WHERE t.tableoid = part AND t.ctid = place;
+    PERFORM cenotaph_private.speak(voice);
+  END IF;
 END ${quote};
 
 CREATE OR REPLACE FUNCTION ${settle}() RETURNS trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS ${quote}
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 BEGIN
-  IF current_setting('${setting}', true) IS DISTINCT FROM 'on' AND NOT cenotaph_private.replicating() THEN
-    PERFORM ${settle_rows}();
+  IF NOT cenotaph_private.replicating() THEN
+    PERFORM ${settle_row}(TG_RELID, NEW.ctid);
   END IF;
   RETURN NULL;
 END ${quote};

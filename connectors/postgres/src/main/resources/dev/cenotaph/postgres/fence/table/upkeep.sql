@@ -2,7 +2,7 @@
 CREATE OR REPLACE FUNCTION ${carried}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 BEGIN
-  IF NOT (current_setting('session_replication_role') = 'replica' AND cenotaph_private.needs_no_judge()) THEN
+  IF NOT cenotaph_private.needs_no_judge() THEN
     PERFORM cenotaph_private.admit_carried(${old_owners} || ${new_owners});
   END IF;
   RETURN NULL;
@@ -18,7 +18,7 @@ DECLARE
   live boolean := NOT ${old_owners} <@ erased;
   kept boolean := CASE WHEN erased = '{}' THEN false ELSE ${kept} END;
 BEGIN
-  IF current_setting('session_replication_role') = 'replica' AND cenotaph_private.needs_no_judge() THEN
+  IF cenotaph_private.needs_no_judge() THEN
     RETURN NEW;
   ELSIF TG_OP = 'DELETE' AND erased <> '{}' AND NOT (${anonymizes} OR live OR kept) THEN
     RETURN OLD;
