@@ -1,3 +1,12 @@
 UPDATE cenotaph.state SET owner = owner + 1;
--- The event triggers that this release has no use for go with their function.
-DROP FUNCTION IF EXISTS cenotaph_private.keep_labels CASCADE;
+DROP SEQUENCE IF EXISTS cenotaph.stalled_by;
+-- The old triggers and event triggers whose functions this transaction has not defined again go with them.
+DO $$
+DECLARE
+  old regprocedure;
+BEGIN
+  FOR old IN SELECT oid FROM pg_proc WHERE pronamespace = 'cenotaph_private'::regnamespace AND age(xmin) > 0
+      AND prorettype IN ('trigger'::regtype, 'event_trigger'::regtype) LOOP
+    EXECUTE format('DROP FUNCTION %s CASCADE', old);
+  END LOOP;
+END $$;
