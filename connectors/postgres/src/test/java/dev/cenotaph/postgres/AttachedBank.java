@@ -105,6 +105,11 @@ public abstract class AttachedBank {
     return connection;
   }
 
+  /** For a database that has the fence log up to this position. */
+  public final void goOnFrom(long installed) {
+    position = installed;
+  }
+
   public final void fence(String subject, long generation) throws IOException {
     Fence fence = Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
     store.engine().install(List.of(fence), LogHead.newBuilder().setPosition(++position).build());

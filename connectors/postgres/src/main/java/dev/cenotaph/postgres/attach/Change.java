@@ -29,10 +29,14 @@ record Change(
     List<Schema.Entry> earlier,
     RuleChoice choice,
     Schema schema,
-    List<Unclassified.Impersonal> impersonal) {
+    List<Unclassified.Impersonal> impersonal,
+    boolean anyErased) {
   private static final int NAMES_IN_AN_ERROR = 20;
 
   private static final String LAST_ID = "SELECT last_table_id FROM cenotaph.state";
+
+  private static final String ANY_ERASED =
+      "SELECT EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)";
 
   private static final String IS_A_PART =
       "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ?::bigint)";
@@ -48,7 +52,7 @@ record Change(
     RuleChoice choice =
         new RuleChoice(sql, earlier, format < 2 ? earlier.size() : (int) sql.number(LAST_ID));
     Change change =
-        new Change(config, format, earlier, choice, choice.schema(tables), impersonal(sql, config));
+        new Change(config, format, earlier, choice, choice.schema(tables), impersonal(sql, config), format > 0 && sql.holds(ANY_ERASED));
     change.requireSameTables(sql);
     change.requireClassified(sql);
     LinkCheck.require(sql, change);
@@ -85,10 +89,6 @@ record Change(
 
   /** Those tables, and all that have their owners through them, parents first. */
   List<PersonalTable> withThoseBelow(Collection<PersonalTable> tables) {
-    return withThoseBelow(schema, tables);
-  }
-
-  static List<PersonalTable> withThoseBelow(Schema schema, Collection<PersonalTable> tables) {
     List<PersonalTable> found = new ArrayList<>();
     for (PersonalTable table : schema.tables) {
       if (tables.contains(table)

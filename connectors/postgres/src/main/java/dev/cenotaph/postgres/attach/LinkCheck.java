@@ -16,13 +16,15 @@ import java.util.Set;
 
 /** Refuses a file that leaves it to a guess whose a row or a column is. */
 final class LinkCheck {
-  private static final String DEFAULTED =
+  /** The foreign keys whose actions set one of some columns to a default value, or else to null. */
+  private static final String WITH_ACTION =
       """
       WITH RECURSIVE tree (relation) AS (
         SELECT ?::bigint::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = relation)
       SELECT conname FROM tree JOIN pg_constraint ON conrelid = relation AND contype = 'f' AND conparentid = 0
       JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-      WHERE attname = ANY (?::name[]) AND 'd' IN (confdeltype, confupdtype) AND atthasdef""";
+      WHERE attname = ANY (?::name[]) AND CASE ?::text
+        WHEN 'default' THEN 'd' IN (confdeltype, confupdtype) AND atthasdef ELSE confdeltype IN ('n', 'd') END""";
 
   private LinkCheck() {}
 
@@ -37,11 +39,7 @@ final class LinkCheck {
         requireDeclared(change, table);
       }
       requireOwnedColumns(table);
-      Object linking =
-          table.links.stream()
-              .flatMap(link -> link.columns().stream().map(Column::name))
-              .toArray(String[]::new);
-      List<String> keys = sql.texts(DEFAULTED, table.oid, linking);
+      List<String> keys = sql.texts(WITH_ACTION, table.oid, columns(table.links), "default");
       checkArgument(
           keys.isEmpty(),
           "The foreign key %s of %s sets a link to a default value, which would give its rows to"
@@ -49,6 +47,15 @@ final class LinkCheck {
           String.join(", ", keys),
           table.name);
     }
+  }
+
+  /** Whether deleting a row of another table can set the link to null. */
+  static boolean isClearedByAKey(Sql sql, Link link) throws SQLException {
+    return !sql.texts(WITH_ACTION, link.table().oid, columns(List.of(link)), "null").isEmpty();
+  }
+
+  private static Object columns(List<Link> links) {
+    return links.stream().flatMap(link -> link.columns().stream().map(Column::name)).toArray(String[]::new);
   }
 
   /** A column that refers to a subject's id makes that subject an owner, or only mentions them. */

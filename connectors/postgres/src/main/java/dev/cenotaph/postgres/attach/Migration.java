@@ -86,7 +86,7 @@ final class Migration {
 
   private boolean underLocks(Sql sql) throws SQLException, IOException {
     Renames renames = new Renames(sql);
-    Census before = new Census(sql, renames.in(Schema.entries(sql), config), this::mayChange);
+    Census before = new Census(sql, renames.in(Schema.entries(sql)), this::mayChange);
     Map<Long, Trace> traces = new HashMap<>();
     for (Schema.Entry entry : Schema.entries(sql)) {
       traces.put(entry.oid(), trace(sql, entry.oid()));
@@ -101,7 +101,7 @@ final class Migration {
       sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(statements) + "; END"));
       sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
     }
-    List<Schema.Entry> earlier = renames.in(Schema.entries(sql), config);
+    List<Schema.Entry> earlier = renames.in(Schema.entries(sql));
     Change change = Change.of(sql, config, Format.CURRENT, earlier, config.tables());
     Set<PersonalTable> changed = new HashSet<>(change.relinked());
     for (PersonalTable table : change.schema().tables) {
@@ -126,12 +126,12 @@ final class Migration {
       }
     }
     session.run(steps);
-    for (PersonalTable table : outdated) {
+    for (PersonalTable table : change.schema().tables) {
       if (!change.accepts(table)) {
         before.requireNoneLostOrShown(sql, table);
       }
-      sql.script(Switch.verifyAgain(table, "true"));
     }
+    sql.script(Quote.join(outdated, "", table -> Switch.verifyAgain(table, "true")));
     sql.script(Switch.script(sql, change));
     return true;
   }

@@ -52,7 +52,7 @@ final class Planner {
 
   private Plan attach() throws SQLException, IOException {
     List<Schema.Entry> earlier =
-        format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql), config);
+        format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql));
     Change change = Change.of(sql, config, format, earlier, config.tables());
     if (Preparing.isForOtherRules(sql, change.schema())) {
       return undo(change, Switch.again(sql, Preparing.UNDO));
@@ -77,9 +77,11 @@ final class Planner {
       steps.add(Step.plain("Creating Cenotaph's own tables", Switch.install()));
     }
     steps.addAll(eventTriggers(change.schema()));
+    List<String> notes = new ArrayList<>();
     for (PersonalTable table : change.schema().tables) {
       Preparation preparation = new Preparation(sql, change, table);
       preparation.requireFitRows();
+      notes.addAll(preparation.notes());
       steps.addAll(preparation.steps());
     }
     if (steps.size() > eventTriggers(change.schema()).size()) {
@@ -92,7 +94,7 @@ final class Planner {
             (earlier.isEmpty() ? "" : SharedScripts.functions() + Switch.TAKE_IN)
                 + Switch.script(sql, change)));
     steps.addAll(Preparation.validations(sql, change.schema()));
-    return new Plan(steps, List.of(), true);
+    return new Plan(steps, notes, true);
   }
 
   /** A table that the older release did not have is attached afterwards. */
@@ -157,7 +159,7 @@ final class Planner {
     if (schema.tables.stream().allMatch(table -> table.keep() == null)) {
       return List.of();
     }
-    String query = "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph_drop')";
+    String query = "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph')";
     return List.of(
         new Step(
             "Looking for the event triggers",

@@ -11,6 +11,7 @@ import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Reuse;
 import dev.cenotaph.postgres.model.Rule;
 import dev.cenotaph.postgres.online.NewIndex;
 import dev.cenotaph.postgres.online.Pages;
@@ -27,6 +28,14 @@ import java.util.stream.Stream;
 final class Preparation {
   private static final String IS_PROVEN =
       "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::bigint AND conname = ? AND convalidated)";
+
+  private static final String CLEARED =
+      "%s has rows with no %s, such as %s. An earlier erasure may have set that to null, and nothing"
+          + " says whose they were. Delete them. If they are no erased subject's, name the table in \"accept\"";
+
+  private static final String TAKEN_KEYS =
+      "Each row of %s goes to whoever has its %s now. If an erased subject had that key before,"
+          + " delete the rows that were theirs";
 
   private final Sql sql;
   private final Change change;
@@ -78,6 +87,25 @@ final class Preparation {
     if (!unproven(sql, change.schema(), table).isEmpty()) {
       backFill.requireNoOrphansAhead(sql, missing);
     }
+    for (Link link : newOwningLinks()) {
+      if (change.anyErased() && !change.accepts(table) && LinkCheck.isClearedByAKey(sql, link)) {
+        Optional<String> row = Pages.anyRow(sql, table.name + " t WHERE NOT " + link.present("t"));
+        checkArgument(row.isEmpty(), CLEARED, table.name, link.name(), row.orElse(""));
+      }
+    }
+  }
+
+  /** No key of an erased subject's is on record, so only the team can know. */
+  List<String> notes() {
+    return newOwningLinks().stream()
+        .filter(link -> link instanceof Link.Parent parent && !change.schema().enforced(parent))
+        .filter(link -> change.anyErased() && link.choice().reuse() != Reuse.NEVER)
+        .map(link -> TAKEN_KEYS.formatted(table.name, link.name()))
+        .toList();
+  }
+
+  private List<Link> newOwningLinks() {
+    return table.owningLinks().stream().filter(link -> missing.contains(link.stamp().name())).toList();
   }
 
   void requireFitIds() throws SQLException {

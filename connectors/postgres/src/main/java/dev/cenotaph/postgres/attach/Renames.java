@@ -10,12 +10,9 @@ import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Rule;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -32,7 +29,7 @@ final class Renames {
       WHERE cardinality(numbers) = cardinality(fenced_by) AND was !~ '^cenotaph_'""";
 
   private static final String PRESENT_NAME =
-      "SELECT attname FROM pg_attribute WHERE attrelid = ?::bigint AND attnum = ? AND NOT attisdropped AND attname <> ?";
+      "SELECT attname FROM pg_attribute WHERE attrelid = ?::bigint AND attnum = ? AND NOT attisdropped";
 
   private record Fenced(int table, long oid, int number, String name) {}
 
@@ -48,25 +45,11 @@ final class Renames {
             row -> new Fenced(row.getInt(1), row.getLong(2), row.getInt(3), row.getString(4)));
   }
 
-  /** A column that the file does not name, and whose name another has taken, was only put aside. */
-  List<Schema.Entry> in(List<Schema.Entry> entries, PostgresConfig config) throws SQLException {
-    Set<String> listed = new HashSet<>();
-    for (PostgresConfig.Listed table : config.tables()) {
-      listed.addAll(table.subject());
-      listed.addAll(table.reference());
-      for (PostgresConfig.Via via : table.via()) {
-        listed.addAll(via.where().keySet());
-        via.on().forEach((own, other) -> Collections.addAll(listed, own, other));
-      }
-    }
+  List<Schema.Entry> in(List<Schema.Entry> entries) throws SQLException {
     HashBasedTable<Integer, String, String> names = HashBasedTable.create();
     for (Fenced column : fenced) {
-      for (String now : sql.texts(PRESENT_NAME, column.oid, column.number, column.name)) {
-        if (listed.contains(now)
-            || !Schema.storedColumns(sql, column.oid).containsKey(column.name)) {
-          names.put(column.table, column.name, now);
-        }
-      }
+      sql.texts(PRESENT_NAME, column.oid, column.number)
+          .forEach(now -> names.put(column.table, column.name, now));
     }
     Map<String, UnaryOperator<String>> byTable = new HashMap<>();
     for (Schema.Entry entry : entries) {

@@ -100,14 +100,17 @@ SELECT 'cenotaph', 'has a disabled event trigger, which must fence new partition
 WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtname IN ('cenotaph', 'cenotaph_start', 'cenotaph_drop')
   AND evtenabled NOT IN ('A', 'O'))
 UNION ALL
-SELECT 'cenotaph', 'has no event trigger, so nothing stops a DROP TABLE from losing kept rows; '
+SELECT 'cenotaph', 'lacks this release''s event triggers, so nothing stops a DROP from losing kept rows; '
   'have an administrator run SELECT cenotaph.watch_ddl()', false
-WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph_drop')
+WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph_start' AND 'DROP SCHEMA' = ANY (evttags))
   AND EXISTS (SELECT FROM cenotaph.attached WHERE rule #> '{listed,keep}' <> 'null')
 UNION ALL
 SELECT DISTINCT relation::text, 'shows erased rows, because its owner bypasses row-level security; '
   'attach again, set security_invoker on it, or change its owner', false
 FROM cenotaph_private.open_view WHERE privilege = 'SELECT'
+UNION ALL
+SELECT relation::text, 'is being attached; if no attach is running, attach again', false
+FROM cenotaph.preparing JOIN pg_class c ON c.oid = relation
 UNION ALL
 SELECT name, 'is off, so a crash can keep the progress and bring back swept rows; turn it on', false
 FROM unnest(ARRAY['fsync']) name WHERE current_setting(name) = 'off'

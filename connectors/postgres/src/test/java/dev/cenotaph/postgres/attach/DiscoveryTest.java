@@ -58,7 +58,7 @@ class DiscoveryTest extends AttachedBank {
         .isThrownBy(() -> new Attachment(read(draft)).attach())
         .withMessageContaining("Agent");
 
-    attachWithTheRestImpersonal(draft);
+    attachWith(draft, "");
     assertThat(erase("1")).isEqualTo(4);
   }
 
@@ -69,14 +69,19 @@ class DiscoveryTest extends AttachedBank {
     assertThat(rules(draft))
         .containsExactly(
             "member [member_id]",
-            "fee [member_id]",
             "loan [member_id]",
             "address member{address_id=address_id}");
     assertThat(draft.impersonal()).containsExactly("public.town");
-    assertThat(draft.undecided()).containsOnlyKeys("public.shop", "public.staff");
+    assertThat(draft.undecided()).containsOnlyKeys("public.fee", "public.shop", "public.staff");
+    assertThat(draft.undecided().get("public.fee")).contains("member_id; loan_id to public.loan");
     assertThat(draft.notes()).anyMatch(note -> note.contains("public.shop or public.staff"));
 
-    attachWithTheRestImpersonal(draft);
+    attachWith(
+        draft,
+        """
+        {"name": "public.fee", "subject": "member_id"},
+        {"name": "public.address", "owned": {},
+          "via": {"table": "public.member", "on": {"address_id": "address_id"}, "strangers": true}}""");
     assertThat(erase("7")).isEqualTo(4);
     assertThat(server.sql("SELECT address_id FROM address")).containsExactly("2");
   }
@@ -103,16 +108,56 @@ class DiscoveryTest extends AttachedBank {
     assertThat(rules(draft))
         .containsExactly(
             "customers [id]",
-            "transfers [receiver, sender]",
             "cards [customer_id]",
             "newsletter customers{email=email}",
             "swipes cards{card_id=id}");
     assertThat(draft.notes()).filteredOn(note -> note.contains("name alone")).hasSize(3);
-    assertThat(draft.notes()).anyMatch(note -> note.endsWith("allow that in sender"));
+    assertThat(draft.notes()).anyMatch(note -> note.startsWith("public.customers leads to subjects in several ways: id; referrer"));
     assertThat(draft.impersonal()).containsExactly("public.currencies");
     assertThat(draft.undecided().keySet())
         .map(DiscoveryTest::bare)
-        .containsOnly("branches", "profiles", "tickets", "changes", "report");
+        .containsOnly("branches", "profiles", "tickets", "changes", "report", "transfers");
+  }
+
+  @Test
+  void whoeverIsMentionedIsNotTakenForAnOwner() throws Exception {
+    Draft draft =
+        discover(
+            """
+            CREATE TABLE users (id int PRIMARY KEY);
+            CREATE TABLE profiles (id int PRIMARY KEY, user_id int REFERENCES users, referred_by_id int REFERENCES users, email text);
+            CREATE TABLE photos (profile_id int NOT NULL REFERENCES profiles);
+            INSERT INTO users VALUES (1), (2); INSERT INTO profiles VALUES (1, 2, 1, 'two@example.test'); INSERT INTO photos VALUES (1)""",
+            "users:id");
+
+    assertThat(draft.undecided().get("public.profiles")).contains("referred_by_id; user_id", "\"reference\"");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Attachment(read(draft)).attach())
+        .withMessageContaining("public.profiles");
+
+    attachWith(
+        draft,
+        """
+        {"name": "public.profiles", "subject": "user_id", "reference": "referred_by_id"}""");
+    assertThat(export("1")).noneMatch(row -> row.contains("two@"));
+    assertThat(erase("2")).isEqualTo(3);
+  }
+
+  @Test
+  void aPolymorphicLinkIsLeftToTheTeam() throws Exception {
+    Draft draft =
+        discover(
+            """
+            CREATE TABLE users (id int PRIMARY KEY);
+            CREATE TABLE content_types (id int PRIMARY KEY);
+            CREATE TABLE comments (user_id int REFERENCES users, content_type_id int REFERENCES content_types, object_id int);
+            CREATE TABLE pictures (imageable_type text, imageable_id int);
+            CREATE TABLE cards (user_id int REFERENCES users, user_type text)""",
+            "users:id");
+
+    assertThat(rules(draft)).containsExactly("users [id]", "cards [user_id]");
+    assertThat(draft.undecided().get("public.comments")).contains("object_id", "\"where\": {\"content_type_id\"");
+    assertThat(draft.undecided().get("public.pictures")).contains("imageable_id", "\"where\": {\"imageable_type\"");
   }
 
   @Test
@@ -139,10 +184,14 @@ class DiscoveryTest extends AttachedBank {
     return Discovery.draft(server.url("postgres"), List.of(root));
   }
 
-  private void attachWithTheRestImpersonal(Draft draft) throws Exception {
+  /** The undecided tables that these entries do not place are impersonal. */
+  private void attachWith(Draft draft, String entries) throws Exception {
+    config = read(draft);
+    List<PostgresConfig.Listed> tables = listing(entries).tables();
     List<String> impersonal = new ArrayList<>(draft.impersonal());
     impersonal.addAll(draft.undecided().keySet());
-    config = new PostgresConfig(draft.url(), read(draft).tables(), impersonal, null, false);
+    tables.forEach(table -> impersonal.remove(table.name()));
+    config = new PostgresConfig(draft.url(), tables, impersonal, null, false);
     new Attachment(config).attach();
     open();
   }

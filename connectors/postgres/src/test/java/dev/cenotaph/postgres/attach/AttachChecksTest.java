@@ -1,0 +1,134 @@
+package dev.cenotaph.postgres.attach;
+import dev.cenotaph.postgres.AttachedBank;
+import static dev.cenotaph.postgres.TestServer.sql;
+
+/** A file that leaves an owner to a guess is refused, and nothing is changed. */
+class AttachChecksTest extends AttachedBank {
+  private static final String LETTERS =
+      "CREATE TABLE letters (name text); INSERT INTO letters VALUES ('name of ann'), ('name of bo'), (NULL)";
+  private static final String BY_NAME =
+      """
+      {"name": "public.letters", "via": {"table": "public.accounts", "on": {"name": "name"}}}""";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (a text, b text REFERENCES accounts) | "subject": "a" | refers to a subject by b
+          (a text, b text) | "subject": ["a", "b"] | "owned": {}
+          (a text, b text) | "subject": ["a", "b"], "owned": {"c": ["b"]} | its links are a, b
+          (a text, b text NOT NULL) | "subject": "a", "reference": "b" | b is NOT NULL
+          (a text, b text, c int NOT NULL) | "subject": ["a", "b"], "owned": {"a": ["c"]} | c is NOT NULL
+          (a text) | "subject": "a", "generation_column": false | every personal table gets columns
+          (a text, cenotaph_owner text) | "subject": "a" | has its own cenotaph_owner
+          (a text) | "via": {"table": "public.notes", "on": {"a": "body"}} | can match several rows
+          (a text) | "via": {"table": "public.accounts", "on": {"a": "name"}, "strangers": true} | only for rows that others refer to
+          (a text DEFAULT 'bo' REFERENCES accounts ON DELETE SET DEFAULT) | "subject": "a" | default value
+          (a int PRIMARY KEY, b int) | "via": {"table": "public.things", "on": {"b": "a"}} | leads back to it
+          AS SELECT 'invalid:' AS a | "subject": "a" | no request can name
+          AS SELECT 'nobody' AS a | "via": {"table": "public.accounts", "on": {"a": "name"}} | leads to no row of public.accounts
+          """)
+  void aTable(String definition, String rule, String problem) throws Exception {
+    server.sql("CREATE TABLE things " + definition);
+
+    assertRefused("{\"name\": \"public.things\", " + rule + "}", "public.things", problem);
+  }
+
+  @Test
+  void rowsThatAnEarlierErasureLeftAreDeletedOrVouchedFor() throws Exception {
+    erase("ann");
+    server.sql(LETTERS);
+    assertRefused(BY_NAME, "public.letters", "(0,1)", "\"accept\"");
+
+    Attachment vouching = new Attachment(accepting(BY_NAME, "public.letters"));
+    assertThat(vouching.plan()).contains("whoever has its name now");
+    vouching.attach();
+
+    assertThat(server.sql("SELECT cenotaph_owner FROM letters")).containsExactly("{}", "{1:bo}", "{}");
+  }
+
+  @Test
+  void soAreThoseThatItsForeignKeyCutLoose() throws Exception {
+    erase("ann");
+    server.sql(
+        """
+        CREATE TABLE bills (payer text REFERENCES accounts ON DELETE SET NULL, address text);
+        INSERT INTO bills VALUES (NULL, 'of ann'), ('bo', 'of bo')""");
+    String bills = "{\"name\": \"public.bills\", \"subject\": \"payer\"}";
+    assertRefused(bills, "public.bills", "earlier erasure");
+
+    add("DELETE FROM bills WHERE payer IS NULL", bills);
+
+    assertThat(faultDetails()).isEmpty();
+  }
+
+  @Test
+  void anAddressThatNobodyRefersToNeedsStrangers() throws Exception {
+    server.sql(
+        """
+        CREATE TABLE homes (id int PRIMARY KEY); INSERT INTO homes VALUES (1), (2);
+        ALTER TABLE accounts ADD home int DEFAULT 1 REFERENCES homes""");
+    String homes =
+        """
+        {"name": "public.homes", "via": {"table": "public.accounts", "on": {"id": "home"}%s}, "owned": {}}""";
+    assertRefused(homes.formatted(""), "public.homes", "\"strangers\"");
+
+    add("", homes.formatted(", \"strangers\": true"));
+
+    assertThat(server.sql("SELECT cenotaph_owner FROM homes ORDER BY id")).containsExactly("{1:ann,1:bo}", "{}");
+  }
+
+  @Test
+  void aTriggerMayCopyAWholeRowOnlyToTheEndOfAnotherPersonalOne() throws Exception {
+    String copying =
+        "CREATE OR REPLACE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.history SELECT %s; RETURN NULL; END';";
+    server.sql(
+        copying.formatted("OLD.*, now()")
+            + """
+            CREATE TABLE cards (who text); CREATE TABLE history (at timestamptz, who text); INSERT INTO cards VALUES ('bo');
+            CREATE TRIGGER copy AFTER UPDATE ON cards FOR EACH ROW EXECUTE FUNCTION copy()""");
+    String entries =
+        """
+        {"name": "public.cards", "subject": "who"}, {"name": "public.history", "subject": "who"}""";
+    assertRefused(entries, "trigger copy", "public.cards");
+
+    add(copying.formatted("now(), OLD.*"), entries);
+    sql(app, "UPDATE cards SET who = who");
+
+    assertThat(sql(app, "SELECT who FROM history")).containsExactly("bo");
+  }
+
+  @Test
+  void aRoleIsToldWhichGrantsItLacks() throws Exception {
+    PostgresConfig asLoader = new PostgresConfig(server.url("loader"), config.tables(), List.of(), null, false);
+    server.sql("GRANT SELECT ON cenotaph.state TO loader");
+
+    assertThatIOException()
+        .isThrownBy(() -> new Attachment(asLoader).plan())
+        .withMessageContaining("GRANT SET ON PARAMETER session_replication_role TO loader");
+  }
+
+  @Test
+  void keptRowsNeedEventTriggers() throws Exception {
+    server.sql("DROP EVENT TRIGGER cenotaph; CREATE TABLE checks (who text)");
+
+    assertRefused(
+        """
+        {"name": "public.checks", "subject": "who", "keep": {"for": "1 year", "why": "AML"}}""",
+        "watch_ddl");
+  }
+
+  private PostgresConfig accepting(String entries, String table) {
+    return new PostgresConfig(config.url(), listing(entries).tables(), config.impersonal(), List.of(table), true);
+  }
+
+  private void assertRefused(String entries, String... words) throws Exception {
+    String columns = "SELECT count(*) FROM pg_attribute WHERE attname ~ '^cenotaph_'";
+    List<String> before = server.sql(columns);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Attachment(listing(entries)).attach())
+        .withMessageContainingAll(words);
+    assertThat(server.sql(columns)).isEqualTo(before);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.cenotaph.postgres.upgrade;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.cenotaph.agent.SharedStore;
+import dev.cenotaph.participant.Inspector;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.agent.UnattachedStore;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.attach.Crashes;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.protocol.v1.Retained;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No row is lost, shown or given to another owner. Cy and Eve are erased, and Dee is reopened. */
+class UpgradeTest extends OldShop {
+  private static final String OWN_OBJECTS =
+      """
+      SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace::regnamespace::text IN ('cenotaph', 'cenotaph_private')
+      UNION ALL SELECT attrelid::regclass || '.' || attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+        WHERE relnamespace::regnamespace::text IN ('cenotaph', 'cenotaph_private') AND attnum > 0 AND NOT attisdropped
+      UNION ALL SELECT evtname FROM pg_event_trigger""";
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void appsSeeWhatTheOlderReleaseShowedThem(int format) throws Exception {
+    List<String> ofANewDatabase = server.sql(OWN_OBJECTS);
+    load(format);
+    List<String> before = contents();
+    assertThatIOException().isThrownBy(this::open).withMessageContaining("older release");
+
+    upgrade();
+
+    assertThat(contents()).isEqualTo(before);
+    assertThat(seen()).containsExactlyInAnyOrderElementsOf(server.sql("TABLE reference.seen"));
+    assertThat(faultDetails()).isEmpty();
+    assertThat(store.verifier().survey().getRepairedAtMs()).isPositive();
+    assertThat(server.sql(OWN_OBJECTS)).containsExactlyInAnyOrderElementsOf(ofANewDatabase);
+    assertFails("CE001", app, "INSERT INTO orders VALUES (9, 'cy')");
+
+    assertThat(store.engine().sweep(List.of(new Target("dee", 2)), 99)).containsOnly(0);
+    sweep("eve", 99);
+    assertThat(contents()).noneMatch(row -> row.contains("eve"));
+    assertThat(seen()).containsExactlyInAnyOrderElementsOf(server.sql("TABLE reference.seen"));
+  }
+
+  @Test
+  void formerKeysRetakenKeysAndSharesBecomeStamps() throws Exception {
+    load(3);
+
+    upgrade();
+
+    assertThat(stamps("addresses")).isEqualTo("1{1:ann} 2{1:bob} 4{1:ann} 5{1:eve}");
+    assertThat(stamps("mails")).isEqualTo("1{1:ann} 2{1:cy} 3{1:dee} 4{1:bob} 5{3:dee} 6{1:eve} 7{}");
+    assertThat(stamps("lines")).isEqualTo("1{1:ann} 2{1:bob} 3{1:bob} 5{1:eve}");
+    assertThat(stamps("tickets")).isEqualTo("1{1:ann} 2{1:bob}");
+    assertThat(stamps("bills")).isEqualTo("1{1:bob,1:cy} 2{1:bob} 3{1:bob} 4{1:dee} 5{}");
+    assertThat(inspect("cy").getRetainedList())
+        .extracting(Retained::getTable)
+        .containsOnly("public.mails", "public.checks", "public.bills");
+    assertFails("CE001", app, "UPDATE bills SET payer = 'Cy' WHERE id = 2");
+    assertFails("CE001", app, "UPDATE receipts SET payer = 'Cy' WHERE id = 2");
+
+    behindTheFence("UPDATE bills SET at = '1901-01-01'; UPDATE mails SET at = '1901-01-01'");
+    store.engine().sweep(List.of(all("cy"), new Target("dee", 2)), 99);
+    fence("ann", 2);
+    sweep("ann", 99);
+
+    assertThat(sql(app, "SELECT concat(id, payer) FROM bills")).containsOnly("1", "2", "3after", "4", "5");
+    assertThat(server.sql("SELECT id FROM mails")).containsOnly("4", "5", "6", "7");
+    assertThat(server.sql("SELECT id FROM addresses")).containsOnly("2", "5");
+    assertThat(server.sql("SELECT id FROM tickets")).containsOnly("2");
+  }
+
+  @Test
+  void keptRowsFallDueWhenTheyWouldHave() throws Exception {
+    load(3);
+    long due =
+        Long.parseLong(
+            server
+                .sql("SELECT (extract(epoch FROM at + '100 years') * 1000)::bigint FROM cenotaph.erasure WHERE subject = 'dee'")
+                .get(0));
+
+    upgrade();
+
+    assertThat(store.verifier().inspect(List.of(new Target("dee", 2))).get(0).getRetainedList())
+        .filteredOn(kept -> kept.getTable().equals("public.checks"))
+        .singleElement()
+        .satisfies(kept -> assertThat(kept.getUntilMs()).isBetween(due - 1, due + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void itGoesOnAfterACrashAtEachKindOfStep(int format) throws Exception {
+    load(format);
+    upgrade();
+    List<String> undisturbed = rows();
+    load(format);
+
+    assertThat(Crashes.untilAttached(config)).isGreaterThan(4);
+    reopen();
+
+    assertThat(rows()).isEqualTo(undisturbed);
+    assertThat(faultDetails()).isEmpty();
+  }
+
+  @Test
+  void itStartsOverIfTheFileHasChangedMeanwhile() throws Exception {
+    load(3);
+    PostgresConfig first = config;
+    config =
+        listing(
+            """
+            {"name": "public.transfers", "subject": ["sender", "receiver"], "owned": {"sender": ["receiver"]}}""");
+    Crashes.before("Replacing the fence", config);
+    config = first;
+
+    upgrade();
+
+    assertThat(server.sql("SELECT to_jsonb(t) FROM transfers t")).noneMatch(row -> row.contains("anonymized"));
+    assertThat(seen()).containsExactlyInAnyOrderElementsOf(server.sql("TABLE reference.seen"));
+  }
+
+  @Test
+  void theTeamsViewsAndANewTableComeThrough() throws Exception {
+    load(3);
+    unwatched(
+        """
+        CREATE VIEW generations AS SELECT cenotaph.generation('dee'); CREATE VIEW every_mail WITH (security_invoker) AS TABLE mails;
+        CREATE TABLE labels (id int, line int); INSERT INTO labels VALUES (1, 2)""");
+    config = listing("""
+        {"name": "public.labels", "via": {"table": "public.lines", "on": {"line": "id"}}}""");
+
+    upgrade();
+
+    assertThat(server.sql("TABLE generations")).containsExactly("3");
+    assertThat(stamps("labels")).isEqualTo("1{1:bob}");
+    sql(app, "INSERT INTO mails (id, sent_to) VALUES (8, 'new@x')");
+    assertThat(server.sql("SELECT id FROM every_mail")).contains("8");
+    assertThat(faultDetails()).isEmpty();
+  }
+}
