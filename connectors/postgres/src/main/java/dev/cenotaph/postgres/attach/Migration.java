@@ -86,9 +86,12 @@ final class Migration {
 
   private boolean underLocks(Sql sql) throws SQLException, IOException {
     Renames renames = new Renames(sql);
-    Census before = new Census(sql, renames.in(Schema.entries(sql)), this::mayChange);
+    List<Schema.Entry> attached = Schema.entries(sql);
+    // An entry that is not among those has a renamed column, whose name another may have taken.
+    Census before =
+        new Census(sql, renames.in(attached), entry -> mayChange(entry) || !attached.contains(entry));
     Map<Long, Trace> traces = new HashMap<>();
-    for (Schema.Entry entry : Schema.entries(sql)) {
+    for (Schema.Entry entry : attached) {
       traces.put(entry.oid(), trace(sql, entry.oid()));
     }
     sql.script(Switch.TAKE_IN + "SELECT cenotaph_private.unguard_all();\n" + Preparing.UNDO);
@@ -101,7 +104,7 @@ final class Migration {
       sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(statements) + "; END"));
       sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
     }
-    List<Schema.Entry> earlier = renames.in(Schema.entries(sql));
+    List<Schema.Entry> earlier = renames.in(attached);
     Change change = Change.of(sql, config, Format.CURRENT, earlier, config.tables());
     Set<PersonalTable> changed = new HashSet<>(change.relinked());
     for (PersonalTable table : change.schema().tables) {

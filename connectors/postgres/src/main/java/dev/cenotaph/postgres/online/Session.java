@@ -180,17 +180,19 @@ public final class Session implements Closeable {
         return;
       } catch (IOException e) {
         String busy = busyTable(e);
-        if (order.remove(busy)) {
+        boolean waitedInFull = busy.equals(order.get(0));
+        if (!busy.isEmpty()) {
+          order.remove(busy);
           order.add(0, busy);
         }
-        outlastHolders(busy, trying);
+        pauseFor(busy, waitedInFull, trying);
       }
       trying.stop();
     }
   }
 
-  /** Asking again while those who stopped the last try are still there would only stall apps. */
-  private void outlastHolders(String table, Stopwatch trying) throws IOException {
+  /** Asking again while those who outlasted a full wait are still there would only stall apps. */
+  private void pauseFor(String table, boolean untilHoldersEnd, Stopwatch trying) throws IOException {
     Map<String, String> holders = holders(table);
     do {
       String state =
@@ -204,7 +206,7 @@ public final class Session implements Closeable {
       report("waiting, because " + state);
       pause();
       holders.keySet().retainAll(holders(table).keySet());
-    } while (!holders.isEmpty());
+    } while (untilHoldersEnd && !holders.isEmpty());
   }
 
   private Map<String, String> holders(String table) throws IOException {

@@ -1,6 +1,16 @@
 package dev.cenotaph.postgres.attach;
-import dev.cenotaph.postgres.AttachedBank;
+
 import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A file that leaves an owner to a guess is refused, and nothing is changed. */
 class AttachChecksTest extends AttachedBank {

@@ -1,6 +1,14 @@
 package dev.cenotaph.postgres.attach;
-import dev.cenotaph.postgres.AttachedBank;
+
 import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.cenotaph.postgres.AttachedBank;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attached table gets other links. It keeps a row of Cy's, who is erased. */
 class ChangedLinksTest extends AttachedBank {

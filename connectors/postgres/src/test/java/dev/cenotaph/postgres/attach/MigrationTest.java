@@ -1,10 +1,12 @@
-package dev.cenotaph.postgres;
-import dev.cenotaph.postgres.AttachedBank;
+package dev.cenotaph.postgres.attach;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatException;
 
+import dev.cenotaph.postgres.AttachedBank;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,8 +1,23 @@
 package dev.cenotaph.postgres.attach;
-import dev.cenotaph.postgres.AttachedBank;
+
 import static dev.cenotaph.postgres.TestServer.sql;
-import static org.awaitility.Awaitility.await;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
+import static org.awaitility.Awaitility.await;
+
+import dev.cenotaph.postgres.AttachedBank;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Apps write while tables are attached, and an attach that is cut short can be run again. */
 class OnlineAttachTest extends AttachedBank {

@@ -1,16 +1,13 @@
-package dev.cenotaph.postgres;
-import dev.cenotaph.postgres.AttachedBank;
+package dev.cenotaph.postgres.attach;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.AttachedBank;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new name for a column changes whose no row is, nor which side of an erasure it is from. */

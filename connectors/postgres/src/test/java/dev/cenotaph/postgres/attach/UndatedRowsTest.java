@@ -1,12 +1,11 @@
-package dev.cenotaph.postgres;
-import dev.cenotaph.postgres.AttachedBank;
+package dev.cenotaph.postgres.attach;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.time.Duration;

@@ -89,7 +89,7 @@ abstract class OldShop extends AttachedBank {
     return server.sql(
         forEachTable(
                 name ->
-                    "SELECT '%1$s ' || (SELECT jsonb_object_agg(key, value) FROM jsonb_each(to_jsonb(t)) WHERE key !~ '^cenotaph_') FROM %1$s t"
+                    "SELECT '%1$s ' || (SELECT jsonb_object_agg(key, value)::text FROM jsonb_each(to_jsonb(t)) WHERE key !~ '^cenotaph_') FROM %1$s t"
                         .formatted(name))
             + " ORDER BY 1");
   }
@@ -97,7 +97,7 @@ abstract class OldShop extends AttachedBank {
   /** Every row with all its columns. */
   final List<String> rows() throws SQLException {
     return server.sql(
-        forEachTable(name -> "SELECT '%1$s ' || to_jsonb(t) FROM %1$s t".formatted(name)) + " ORDER BY 1");
+        forEachTable(name -> "SELECT '%1$s ' || to_jsonb(t)::text FROM %1$s t".formatted(name)) + " ORDER BY 1");
   }
 
   /** Each row's id and stamp. */

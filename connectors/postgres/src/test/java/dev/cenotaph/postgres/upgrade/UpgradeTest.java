@@ -4,11 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.cenotaph.agent.SharedStore;
-import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.postgres.agent.UnattachedStore;
-import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.attach.Crashes;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.v1.Retained;
