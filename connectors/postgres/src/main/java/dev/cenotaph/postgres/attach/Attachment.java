@@ -1,14 +1,20 @@
 package dev.cenotaph.postgres.attach;
 
+import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.online.Pages;
 import dev.cenotaph.postgres.online.Session;
 import dev.cenotaph.postgres.online.Step;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -32,7 +38,8 @@ public final class Attachment {
   public String plan() throws IOException {
     try (Session session = Session.open(config, progress)) {
       Plan plan = session.transaction(sql -> new Planner(sql, config).plan());
-      return Quote.join(plan.notes(), "", note -> "-- Check: " + note.replaceAll("\\R", " ") + ".\n")
+      return Quote.join(
+              plan.notes(), "", note -> "-- Check: " + note.replaceAll("\\R", " ") + ".\n")
           + Quote.join(plan.steps(), "\n", Step::text)
           + (plan.isWhole() ? "" : "\n-- The rest can be planned once these steps are done.\n");
     }
@@ -87,9 +94,37 @@ public final class Attachment {
       return session.transaction(
           sql -> {
             requireInstalled(sql);
-            return sql.texts(Sql.resource("attach/objections.sql"));
+            List<String> objections =
+                new ArrayList<>(sql.texts(Sql.resource("attach/objections.sql")));
+            if (Faults.ofTheFence(sql).isEmpty()) {
+              objections.addAll(ownersThatOnlyStampsName(sql));
+            } else {
+              objections.add(
+                  "its fence is broken, so nothing shows which rows would lose their owners");
+            }
+            return objections;
           });
     }
+  }
+
+  /** A later attach could not work these out again. It reads every table. */
+  private static List<String> ownersThatOnlyStampsName(Sql sql) throws SQLException {
+    List<String> objections = new ArrayList<>();
+    for (PersonalTable table : Schema.read(sql).tables) {
+      String lost =
+          Quote.any(
+              table.owningLinks(),
+              link ->
+                  "NOT %s <@ coalesce(%s, '{}')"
+                      .formatted(
+                          link.stamp().in("t"),
+                          link instanceof Link.Join join ? Owners.peek(join, "t") : Owners.NOBODY));
+      if (Pages.anyRow(sql, table.name + " t WHERE " + lost).isPresent()) {
+        objections.add(
+            table.name + " has rows that would lose an owner whom their links no longer lead to");
+      }
+    }
+    return objections;
   }
 
   /** A first attach that was cut short can be detached too. */

@@ -15,12 +15,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 
-/** Stamps the rows that a table had before its triggers. An orphan is a row whose key leads nowhere. */
+/**
+ * Stamps the rows that a table had before its triggers. An orphan is a row whose key leads nowhere.
+ */
 final class BackFill {
-  private static final String ORPHANS =
-      "%s has rows whose %s leads to no row of %s, such as %s. No erasure could reach them. Delete"
-          + " them, or give them a parent. If they are no subject's, %s. Then attach again";
-
   private static final String HUSH = "SELECT cenotaph_private.hush();\n";
 
   /** The planner would read a whole table for a few of its pages, or for each row's parent. */
@@ -37,7 +35,8 @@ final class BackFill {
   /** Updates some of a table's rows {@code t}, with the team's triggers off. */
   static Step rewriting(String title, PersonalTable table, String assignments, String rows) {
     BinaryOperator<String> update =
-        (part, batch) -> "UPDATE %s t SET %s\nWHERE %s AND %s;".formatted(part, assignments, batch, rows);
+        (part, batch) ->
+            "UPDATE %s t SET %s\nWHERE %s AND %s;".formatted(part, assignments, batch, rows);
     return new Step(
         title,
         HUSH + update.apply(table.name, "true"),
@@ -116,7 +115,8 @@ final class BackFill {
     Optional<String> row = Pages.anyRow(sql, table.name + " t WHERE " + rows);
     checkArgument(
         row.isEmpty(),
-        ORPHANS,
+        "%s has rows whose %s leads to no row of %s, such as %s. No erasure could reach them. Delete"
+            + " them, or give them a parent. If they are no subject's, %s. Then attach again",
         table.name,
         Quote.list(link.columns(), Column::name),
         link.target().name,

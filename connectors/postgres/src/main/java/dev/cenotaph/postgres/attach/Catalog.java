@@ -125,7 +125,9 @@ final class Catalog {
                     Sql.texts(row, "required"),
                     Sql.texts(row, "opaque"),
                     Sql.texts(row, "key"),
-                    Stream.of(Json.parse(row.getString("unique_keys").getBytes(UTF_8), String[][].class))
+                    Stream.of(
+                            Json.parse(
+                                row.getString("unique_keys").getBytes(UTF_8), String[][].class))
                         .map(List::of)
                         .toList()))
         .forEach(table -> tables.put(table.name, table));

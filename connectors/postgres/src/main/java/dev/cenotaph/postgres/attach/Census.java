@@ -64,11 +64,14 @@ final class Census {
     return entries;
   }
 
-  /** If a link's column has gone, nothing tells which rows it had, so any row of nobody's counts. */
+  /**
+   * If a link's column has gone, nothing tells which rows it had, so any row of nobody's counts.
+   */
   private static Counts before(Sql sql, Schema.Entry entry) throws SQLException {
     Map<String, Column> stored = Schema.storedColumns(sql, entry.oid());
     List<String> owners = new ArrayList<>(List.of(Owners.NOBODY));
-    PersonalTable table = new PersonalTable(entry.id(), entry.oid(), entry.name(), entry.rule(), stored);
+    PersonalTable table =
+        new PersonalTable(entry.id(), entry.oid(), entry.name(), entry.rule(), stored);
     for (Rule.Choice link : entry.rule().links()) {
       if (!Stream.of(link.stamp(), link.subject(), link.generation())
           .allMatch(name -> name == null || stored.containsKey(name))) {

@@ -3,7 +3,6 @@ package dev.cenotaph.postgres.attach;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toMap;
 
-import dev.cenotaph.participant.BackupCatalog.Entry;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Unclassified;
@@ -52,7 +51,14 @@ record Change(
     RuleChoice choice =
         new RuleChoice(sql, earlier, format < 2 ? earlier.size() : (int) sql.number(LAST_ID));
     Change change =
-        new Change(config, format, earlier, choice, choice.schema(tables), impersonal(sql, config), format > 0 && sql.holds(ANY_ERASED));
+        new Change(
+            config,
+            format,
+            earlier,
+            choice,
+            choice.schema(tables),
+            impersonal(sql, config),
+            format > 0 && sql.holds(ANY_ERASED));
     change.requireSameTables(sql);
     change.requireClassified(sql);
     LinkCheck.require(sql, change);
@@ -99,7 +105,9 @@ record Change(
     return found;
   }
 
-  /** An app's statement uses Cenotaph's own tables after it has locked its own, so those come first. */
+  /**
+   * An app's statement uses Cenotaph's own tables after it has locked its own, so those come first.
+   */
   List<String> lockedTables(Sql sql) throws SQLException {
     return Stream.concat(
             schema.tables.stream().map(table -> table.name),
@@ -131,7 +139,9 @@ record Change(
           sql.one("SELECT parse_ident(?) AS parts", row -> Sql.texts(row, "parts"), exact);
       checkArgument(parts.size() == 2, "Write the impersonal %s as SCHEMA.TABLE or SCHEMA.*", name);
       checkArgument(
-          !personal.contains(oid(sql, exact)), "%s is listed as both personal and impersonal", name);
+          !personal.contains(oid(sql, exact)),
+          "%s is listed as both personal and impersonal",
+          name);
       tables.add(new Unclassified.Impersonal(parts.get(0), parts.get(1)));
     }
     return tables.stream().distinct().toList();

@@ -8,8 +8,8 @@ import com.google.common.collect.ListMultimap;
 import dev.cenotaph.postgres.attach.Catalog.Join;
 import dev.cenotaph.postgres.attach.Catalog.Relation;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.model.PostgresConfig.Listed;
 import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.model.PostgresConfig.Listed;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -215,7 +215,8 @@ public final class Discovery {
 
   /** If it has several links, this only lets the search go on to the tables below it. */
   private Listed owned(Relation table, List<Join> joins) {
-    List<String> subjects = joins.stream().flatMap(join -> subjectsIn(join).stream()).distinct().toList();
+    List<String> subjects =
+        joins.stream().flatMap(join -> subjectsIn(join).stream()).distinct().toList();
     return listed(table.name(), subjects, subjects.isEmpty() ? joins : List.of());
   }
 
@@ -251,7 +252,9 @@ public final class Discovery {
       List<String> columns = new ArrayList<>(drafted.subject());
       drafted.via().forEach(via -> columns.addAll(via.on().keySet()));
       if (!table.required().containsAll(columns)) {
-        note(table, "may have no " + String.join(", ", columns) + ", and no erasure reaches such a row");
+        note(
+            table,
+            "may have no " + String.join(", ", columns) + ", and no erasure reaches such a row");
       }
     }
   }
@@ -362,7 +365,15 @@ public final class Discovery {
 
   private static Listed listed(String name, List<String> subjects, List<Join> vias) {
     return new Listed(
-        name, subjects, vias.stream().map(Join::via).distinct().toList(), List.of(), null, null, null, false, null);
+        name,
+        subjects,
+        vias.stream().map(Join::via).distinct().toList(),
+        List.of(),
+        null,
+        null,
+        null,
+        false,
+        null);
   }
 
   private void note(Relation table, String text) {

@@ -32,7 +32,12 @@ public record Draft(
     Map<String, Object> entry = new LinkedHashMap<>();
     entry.put("name", table.name());
     putOneOrMany(entry, "subject", table.subject());
-    putOneOrMany(entry, "via", table.via().stream().map(via -> ImmutableMap.of("table", via.table(), "on", via.on())).toList());
+    putOneOrMany(
+        entry,
+        "via",
+        table.via().stream()
+            .map(via -> ImmutableMap.of("table", via.table(), "on", via.on()))
+            .toList());
     return entry;
   }
 

@@ -55,7 +55,9 @@ final class LinkCheck {
   }
 
   private static Object columns(List<Link> links) {
-    return links.stream().flatMap(link -> link.columns().stream().map(Column::name)).toArray(String[]::new);
+    return links.stream()
+        .flatMap(link -> link.columns().stream().map(Column::name))
+        .toArray(String[]::new);
   }
 
   /** A column that refers to a subject's id makes that subject an owner, or only mentions them. */
@@ -66,7 +68,10 @@ final class LinkCheck {
       for (Link.Subject id : key.parent().subjectLinks()) {
         int at = key.parentColumns().indexOf(id.name());
         checkArgument(
-            key.child() != table || at < 0 || !id.owns() || declared.contains(key.childColumns().get(at)),
+            key.child() != table
+                || at < 0
+                || !id.owns()
+                || declared.contains(key.childColumns().get(at)),
             "%s refers to a subject by %s. List that column in \"subject\" if the subject owns the"
                 + " row, or in \"reference\" if the row only mentions them",
             table.name,

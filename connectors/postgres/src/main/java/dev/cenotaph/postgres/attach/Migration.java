@@ -89,7 +89,8 @@ final class Migration {
     List<Schema.Entry> attached = Schema.entries(sql);
     // An entry that is not among those has a renamed column, whose name another may have taken.
     Census before =
-        new Census(sql, renames.in(attached), entry -> mayChange(entry) || !attached.contains(entry));
+        new Census(
+            sql, renames.in(attached), entry -> mayChange(entry) || !attached.contains(entry));
     Map<Long, Trace> traces = new HashMap<>();
     for (Schema.Entry entry : attached) {
       traces.put(entry.oid(), trace(sql, entry.oid()));
@@ -123,6 +124,7 @@ final class Migration {
     for (PersonalTable table : change.schema().tables) {
       Preparation preparation = new Preparation(sql, change, table);
       preparation.requireFitIds();
+      preparation.requireNoneOfTheErased();
       steps.addAll(preparation.stepsUnderLocks());
       if (outdated.contains(table)) {
         steps.addAll(stampAgain(table));

@@ -26,11 +26,6 @@ final class Planner {
   /** About 4 MB, which is stamped again within a second. */
   private static final int MOST_PAGES_UNDER_LOCK = 500;
 
-  private static final String NEEDS_LOCKS =
-      "The file changes the links of %s, so its rows and those below it must be stamped again in one"
-          + " transaction. They are too many for that to be brief. Choose a quiet time, and attach with"
-          + " --hold-locks";
-
   private static final String NEEDS_EVENT_TRIGGERS =
       "\"keep\" needs event triggers, which stop a DROP from destroying kept rows. Have an"
           + " administrator run SELECT cenotaph.watch_ddl(), and attach again";
@@ -51,8 +46,7 @@ final class Planner {
   }
 
   private Plan attach() throws SQLException, IOException {
-    List<Schema.Entry> earlier =
-        format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql));
+    List<Schema.Entry> earlier = format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql));
     Change change = Change.of(sql, config, format, earlier, config.tables());
     if (Preparing.isForOtherRules(sql, change.schema())) {
       return undo(change, Switch.again(sql, Preparing.UNDO));
@@ -64,7 +58,12 @@ final class Planner {
         pages += Pages.count(sql, table);
       }
       String names = Quote.list(relinked, table -> table.name);
-      checkArgument(pages <= MOST_PAGES_UNDER_LOCK, NEEDS_LOCKS, names);
+      checkArgument(
+          pages <= MOST_PAGES_UNDER_LOCK,
+          "The file changes the links of %s, so its rows and those below it must be stamped again in one"
+              + " transaction. They are too many for that to be brief. Choose a quiet time, and attach with"
+              + " --hold-locks",
+          names);
       Step all =
           new Step(
               "Changing the links of " + names + ", with every table locked",
@@ -77,11 +76,9 @@ final class Planner {
       steps.add(Step.plain("Creating Cenotaph's own tables", Switch.install()));
     }
     steps.addAll(eventTriggers(change.schema()));
-    List<String> notes = new ArrayList<>();
     for (PersonalTable table : change.schema().tables) {
       Preparation preparation = new Preparation(sql, change, table);
       preparation.requireFitRows();
-      notes.addAll(preparation.notes());
       steps.addAll(preparation.steps());
     }
     if (steps.size() > eventTriggers(change.schema()).size()) {
@@ -94,7 +91,7 @@ final class Planner {
             (earlier.isEmpty() ? "" : SharedScripts.functions() + Switch.TAKE_IN)
                 + Switch.script(sql, change)));
     steps.addAll(Preparation.validations(sql, change.schema()));
-    return new Plan(steps, notes, true);
+    return new Plan(steps, List.of(), true);
   }
 
   /** A table that the older release did not have is attached afterwards. */
@@ -132,7 +129,10 @@ final class Planner {
     steps.add(outlastSnapshots());
     List<String> tables = change.lockedTables(sql);
     String script =
-        upgrade.leave() + Switch.fromFormat(format) + upgrade.carryOver() + Switch.script(sql, change);
+        upgrade.leave()
+            + Switch.fromFormat(format)
+            + upgrade.carryOver()
+            + Switch.script(sql, change);
     steps.add(
         new Step(
             "Replacing the fence",
@@ -151,7 +151,8 @@ final class Planner {
 
   private Plan undo(Change change, String script) throws SQLException {
     String title = "Taking back an unfinished attach of other rules";
-    return new Plan(List.of(Step.locked(title, change.lockedTables(sql), script)), List.of(), false);
+    return new Plan(
+        List.of(Step.locked(title, change.lockedTables(sql), script)), List.of(), false);
   }
 
   /** The function that creates them is there only once Cenotaph's own tables are. */

@@ -34,8 +34,8 @@ final class Preparation {
           + " says whose they were. Delete them. If they are no erased subject's, name the table in \"accept\"";
 
   private static final String TAKEN_KEYS =
-      "Each row of %s goes to whoever has its %s now. If an erased subject had that key before,"
-          + " delete the rows that were theirs";
+      "%s has rows that would go to whoever has their %s now, such as %s. An erased subject may have"
+          + " had that key before. Delete any rows that were theirs, and name the table in \"accept\"";
 
   private final Sql sql;
   private final Change change;
@@ -54,7 +54,10 @@ final class Preparation {
     for (Column column : fenceColumns(table)) {
       Column own = stored.get(column.name());
       checkArgument(
-          own == null || own.type().equals(column.type()), "%s has its own %s", table.name, column.name());
+          own == null || own.type().equals(column.type()),
+          "%s has its own %s",
+          table.name,
+          column.name());
       if (own == null) {
         missing.add(column.name());
       }
@@ -87,25 +90,32 @@ final class Preparation {
     if (!unproven(sql, change.schema(), table).isEmpty()) {
       backFill.requireNoOrphansAhead(sql, missing);
     }
-    for (Link link : newOwningLinks()) {
-      if (change.anyErased() && !change.accepts(table) && LinkCheck.isClearedByAKey(sql, link)) {
-        Optional<String> row = Pages.anyRow(sql, table.name + " t WHERE NOT " + link.present("t"));
-        checkArgument(row.isEmpty(), CLEARED, table.name, link.name(), row.orElse(""));
+    requireNoneOfTheErased();
+  }
+
+  /** No key of an erased subject's is on record, so only the team can know whose such rows were. */
+  void requireNoneOfTheErased() throws SQLException {
+    if (!change.anyErased() || change.accepts(table)) {
+      return;
+    }
+    for (Link link : table.owningLinks()) {
+      if (!missing.contains(link.stamp().name())) {
+        continue;
+      }
+      if (LinkCheck.isClearedByAKey(sql, link)) {
+        refuseAny("NOT " + link.present("t"), CLEARED, link);
+      }
+      if (link instanceof Link.Parent parent
+          && parent.reuse() != Reuse.NEVER
+          && !change.schema().enforced(parent)) {
+        refuseAny(link.present("t"), TAKEN_KEYS, link);
       }
     }
   }
 
-  /** No key of an erased subject's is on record, so only the team can know. */
-  List<String> notes() {
-    return newOwningLinks().stream()
-        .filter(link -> link instanceof Link.Parent parent && !change.schema().enforced(parent))
-        .filter(link -> change.anyErased() && link.choice().reuse() != Reuse.NEVER)
-        .map(link -> TAKEN_KEYS.formatted(table.name, link.name()))
-        .toList();
-  }
-
-  private List<Link> newOwningLinks() {
-    return table.owningLinks().stream().filter(link -> missing.contains(link.stamp().name())).toList();
+  private void refuseAny(String rows, String problem, Link link) throws SQLException {
+    Optional<String> row = Pages.anyRow(sql, table.name + " t WHERE " + rows);
+    checkArgument(row.isEmpty(), problem, table.name, link.name(), row.orElse(""));
   }
 
   void requireFitIds() throws SQLException {
@@ -117,7 +127,8 @@ final class Preparation {
       }
       if (!proven && link.type().isText()) {
         Optional<String> row = unfitRow(link);
-        checkArgument(row.isEmpty(), "%s %s. One is %s", table.name, ReservedIds.PROBLEM, row.orElse(""));
+        checkArgument(
+            row.isEmpty(), "%s %s. One is %s", table.name, ReservedIds.PROBLEM, row.orElse(""));
       }
     }
   }
@@ -172,7 +183,8 @@ final class Preparation {
       steps.add(
           Step.locked(
               "Stamping new writes to " + table.name,
-              Stream.concat(table.joins().stream().map(link -> link.target().name), Stream.of(table.name))
+              Stream.concat(
+                      table.joins().stream().map(link -> link.target().name), Stream.of(table.name))
                   .toList(),
               Preparing.note(table, missing) + fence.stamping() + SharedScripts.privileges()));
     }
@@ -216,7 +228,8 @@ final class Preparation {
                 "Proving that every row of " + table.name + " can be erased",
                 "ALTER TABLE %s %s;"
                     .formatted(
-                        table.name, Quote.list(checks, name -> "VALIDATE CONSTRAINT " + Quote.name(name)))));
+                        table.name,
+                        Quote.list(checks, name -> "VALIDATE CONSTRAINT " + Quote.name(name)))));
       }
     }
     return steps;

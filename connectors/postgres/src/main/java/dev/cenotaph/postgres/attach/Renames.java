@@ -53,7 +53,8 @@ final class Renames {
     }
     Map<String, UnaryOperator<String>> byTable = new HashMap<>();
     for (Schema.Entry entry : entries) {
-      byTable.put(entry.rule().listed().name(), name -> names.row(entry.id()).getOrDefault(name, name));
+      byTable.put(
+          entry.rule().listed().name(), name -> names.row(entry.id()).getOrDefault(name, name));
     }
     return entries.stream().map(entry -> entry.with(in(entry.rule(), byTable))).toList();
   }

@@ -2,7 +2,6 @@ package dev.cenotaph.postgres.attach;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.participant.BackupCatalog.Entry;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -167,7 +166,8 @@ final class RuleChoice {
       return Rule.GENERATION;
     }
     boolean plain = subject.length() <= LONGEST_NAME && subject.matches("\\w+");
-    String name = Rule.GENERATION + "_" + (plain ? subject : Integer.toHexString(subject.hashCode()));
+    String name =
+        Rule.GENERATION + "_" + (plain ? subject : Integer.toHexString(subject.hashCode()));
     // A renamed column keeps the generation column that has its old name.
     while (!taken.add(name)) {
       name += "_";
@@ -201,9 +201,13 @@ final class RuleChoice {
             DESCRIBE,
             row -> {
               checkArgument(
-                  !row.getBoolean(2) || !row.getBoolean(3), "%s is a partition; list its parent", name);
+                  !row.getBoolean(2) || !row.getBoolean(3),
+                  "%s is a partition; list its parent",
+                  name);
               checkArgument(
-                  row.getBoolean(2) && catalog.has(row.getString(1)), "%s is not a table of yours", name);
+                  row.getBoolean(2) && catalog.has(row.getString(1)),
+                  "%s is not a table of yours",
+                  name);
               return row.getString(1);
             },
             name);

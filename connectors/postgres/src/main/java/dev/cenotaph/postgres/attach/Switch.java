@@ -69,7 +69,11 @@ final class Switch {
   /** Takes the fence off, runs the statements, and puts the same rules back. */
   static String again(Sql sql, String statements) throws SQLException {
     Schema schema = Schema.read(sql);
-    return TAKE_IN + TAKE_OFF + statements + FenceScript.enforce(schema) + SharedScripts.privileges();
+    return TAKE_IN
+        + TAKE_OFF
+        + statements
+        + FenceScript.enforce(schema)
+        + SharedScripts.privileges();
   }
 
   static String script(Sql sql, Change change) throws SQLException {
@@ -142,7 +146,10 @@ final class Switch {
 
   /** Has the agent look for the rows of reopened subjects, if the condition holds. */
   static String date(PersonalTable table, String condition) {
-    return "INSERT INTO cenotaph.dating (attached) SELECT " + table.id + " WHERE " + withRows(table, condition);
+    return "INSERT INTO cenotaph.dating (attached) SELECT "
+        + table.id
+        + " WHERE "
+        + withRows(table, condition);
   }
 
   /** Has every erasure verified again, if the condition holds. */

@@ -43,7 +43,8 @@ public record NewIndex(PersonalTable table, boolean unique, String definition) {
     Object names = columns.stream().map(Column::name).toArray(String[]::new);
     for (Pages.Part part : Pages.parts(sql, table.oid)) {
       if (!sql.holds(SERVES, part.oid(), names)) {
-        return Optional.of(new NewIndex(table, false, "(" + Quote.list(columns, Column::sql) + ")"));
+        return Optional.of(
+            new NewIndex(table, false, "(" + Quote.list(columns, Column::sql) + ")"));
       }
     }
     return Optional.empty();
@@ -107,6 +108,14 @@ public record NewIndex(PersonalTable table, boolean unique, String definition) {
   }
 
   private String create(String how, String name, String on) {
-    return "CREATE " + (unique ? "UNIQUE " : "") + "INDEX " + how + name + " ON " + on + " " + definition;
+    return "CREATE "
+        + (unique ? "UNIQUE " : "")
+        + "INDEX "
+        + how
+        + name
+        + " ON "
+        + on
+        + " "
+        + definition;
   }
 }

@@ -76,7 +76,9 @@ public final class Session implements Closeable {
   /** Keeps every other attach and detach out, until this session is closed. */
   public void takeTurn() throws IOException {
     for (int tries = 0; tries < TRIES_FOR_THE_TURN; tries++) {
-      if (transaction(sql -> sql.holds("SELECT pg_try_advisory_lock(hashtextextended('cenotaph attach', 0))"))) {
+      if (transaction(
+          sql ->
+              sql.holds("SELECT pg_try_advisory_lock(hashtextextended('cenotaph attach', 0))"))) {
         return;
       }
       pause();
@@ -192,7 +194,8 @@ public final class Session implements Closeable {
   }
 
   /** Asking again while those who outlasted a full wait are still there would only stall apps. */
-  private void pauseFor(String table, boolean untilHoldersEnd, Stopwatch trying) throws IOException {
+  private void pauseFor(String table, boolean untilHoldersEnd, Stopwatch trying)
+      throws IOException {
     Map<String, String> holders = holders(table);
     do {
       String state =
@@ -212,7 +215,8 @@ public final class Session implements Closeable {
   private Map<String, String> holders(String table) throws IOException {
     Map<String, String> holders = new TreeMap<>();
     if (!table.isEmpty()) {
-      transaction(sql -> sql.list(HOLDERS, row -> Map.entry(row.getString(1), row.getString(2)), table))
+      transaction(
+              sql -> sql.list(HOLDERS, row -> Map.entry(row.getString(1), row.getString(2)), table))
           .forEach(holder -> holders.put(holder.getKey(), holder.getValue()));
     }
     return holders;

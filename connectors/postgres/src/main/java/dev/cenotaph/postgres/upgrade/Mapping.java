@@ -51,7 +51,12 @@ final class Mapping {
    * @param above those of the tables that have been mapped, which come parents first
    */
   record Context(
-      int format, Schema schema, List<String> accept, boolean anyErased, List<OldTable> old, List<Mapping> above) {}
+      int format,
+      Schema schema,
+      List<String> accept,
+      boolean anyErased,
+      List<OldTable> old,
+      List<Mapping> above) {}
 
   Mapping(Context context, PersonalTable table, OldTable old, OldCode code) {
     this.context = context;
@@ -70,7 +75,8 @@ final class Mapping {
         continue;
       }
       Link.Join join = source.join;
-      if (join != null && context.above.stream().anyMatch(m -> m.table == join.target() && m.narrowed)) {
+      if (join != null
+          && context.above.stream().anyMatch(m -> m.table == join.target() && m.narrowed)) {
         underNarrowed.add(join);
       } else if (link.owns() && (join == null || join.via().where().isEmpty())) {
         whole.addAll(source.numbers);
@@ -105,7 +111,9 @@ final class Mapping {
   private Link.@Nullable Join asJoin(Link.Subject link, PostgresConfig.Via was) {
     String other = was.on().size() == 1 ? was.on().get(link.name()) : null;
     for (PersonalTable target : context.schema.tables) {
-      if (other != null && isTarget(target, was) && target.rule.listed().subject().contains(other)) {
+      if (other != null
+          && isTarget(target, was)
+          && target.rule.listed().subject().contains(other)) {
         return new Link.Parent(
             table,
             link.number(),
@@ -152,7 +160,9 @@ final class Mapping {
       Source source = sources.stream().filter(each -> each.link == link).findAny().orElse(null);
       String found = "o.of_" + link.number();
       owners.add(
-          (source == null ? stated((Link.Subject) link) : owners(source)) + " AS of_" + link.number());
+          (source == null ? stated((Link.Subject) link) : owners(source))
+              + " AS of_"
+              + link.number());
       doubts.add(found + " IS NULL");
       if (link.owns()) {
         owning.add(found + " = '{}'");
@@ -164,7 +174,8 @@ final class Mapping {
             "coalesce(split_part(%s[1], ':', 1)::bigint, %s)".formatted(found, unclaimed(subject)));
         // A subject column cannot say that its row has passed to another id.
         doubts.add(
-            "substr(%1$s[1], strpos(%1$s[1], ':') + 1) <> %2$s".formatted(found, subject.subject("t")));
+            "substr(%1$s[1], strpos(%1$s[1], ':') + 1) <> %2$s"
+                .formatted(found, subject.subject("t")));
       } else {
         values.add(found);
       }
@@ -181,7 +192,8 @@ final class Mapping {
     List<Column> columns = columns();
     return "SELECT %s, %s IS TRUE AS \" doubt\" FROM (SELECT %s OFFSET 0) o"
         .formatted(
-            Quote.list(columns, column -> values.get(columns.indexOf(column)) + " AS " + column.sql()),
+            Quote.list(
+                columns, column -> values.get(columns.indexOf(column)) + " AS " + column.sql()),
             Quote.any(doubts, test -> test),
             String.join(",\n", owners));
   }
@@ -217,7 +229,9 @@ final class Mapping {
     }
     String counts = join == null ? "true" : join.applies("t");
     if (join != null && underNarrowed.contains(join)) {
-      counts += " AND (NOT standing OR (owner = ANY (%s::text[])) IS NOT FALSE)".formatted(Owners.peek(join, "t"));
+      counts +=
+          " AND (NOT standing OR (owner = ANY (%s::text[])) IS NOT FALSE)"
+              .formatted(Owners.peek(join, "t"));
     }
     return Template.read("upgrade/owners.sql")
         .with("claims", String.join("\nUNION ALL ", claims))
@@ -239,7 +253,8 @@ final class Mapping {
           .formatted(subject.subject("t"));
     }
     return "(%s AND NOT EXISTS (SELECT FROM %s p WHERE %s) AND NOT %s)"
-        .formatted(join.present("t"), join.target().name, join.finds("t", "p"), code.isAnonymized());
+        .formatted(
+            join.present("t"), join.target().name, join.finds("t", "p"), code.isAnonymized());
   }
 
   /** Format 2 gave the kept rows under a key to its next holder, unless they were dated. */

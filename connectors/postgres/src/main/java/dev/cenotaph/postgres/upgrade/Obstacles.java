@@ -82,7 +82,9 @@ final class Obstacles {
     checkArgument(tables.isEmpty(), problem, String.join(", ", tables));
   }
 
-  /** What the older release did by default must now be chosen, or apps' writes would start to fail. */
+  /**
+   * What the older release did by default must now be chosen, or apps' writes would start to fail.
+   */
   static void requireChoices(PersonalTable table, OldTable old) {
     for (Link.Parent link : table.parentLinks()) {
       checkArgument(
@@ -95,7 +97,8 @@ final class Obstacles {
     }
     List<String> now = table.anonymized().stream().map(Column::name).toList();
     checkArgument(
-        old.listed().anonymize() == null || (table.anonymizes() && old.anonymized().containsAll(now)),
+        old.listed().anonymize() == null
+            || (table.anonymizes() && old.anonymized().containsAll(now)),
         "Upgrade %s with the \"anonymize\" that it has, and change that afterwards",
         table.name);
   }

@@ -23,7 +23,8 @@ final class OldCode {
   private static final Pattern ARGUMENT = Pattern.compile("\\$\\d+ AS \"((?:[^\"]|\"\")+)\"");
 
   private static final Pattern SHARES =
-      Pattern.compile("EXISTS (?=\\(SELECT \" \\d+\".subject, \" \\d+\".generation, false AS standing)");
+      Pattern.compile(
+          "EXISTS (?=\\(SELECT \" \\d+\".subject, \" \\d+\".generation, false AS standing)");
 
   private final OldTable table;
   private final String owner;
@@ -45,7 +46,11 @@ final class OldCode {
 
   /** The columns that the queries read. */
   List<String> columns() {
-    return ARGUMENT.matcher(owner).results().map(name -> name.group(1).replace("\"\"", "\"")).toList();
+    return ARGUMENT
+        .matcher(owner)
+        .results()
+        .map(name -> name.group(1).replace("\"\"", "\""))
+        .toList();
   }
 
   /** One link's claims, as (subject, generation, standing). */
@@ -70,10 +75,14 @@ final class OldCode {
         .results()
         .skip(link - table.listed().subject().size() - 1L)
         .findFirst()
-        .map(found -> "SELECT c.* FROM (SELECT t.*) old, LATERAL " + enclosed(spare, found.end()) + " c");
+        .map(
+            found ->
+                "SELECT c.* FROM (SELECT t.*) old, LATERAL " + enclosed(spare, found.end()) + " c");
   }
 
-  /** That the row has been anonymized. A restore can bring its values back, and leave the record. */
+  /**
+   * That the row has been anonymized. A restore can bring its values back, and leave the record.
+   */
   String isAnonymized() {
     if (anonymized.isEmpty()) {
       return "false";
@@ -81,7 +90,8 @@ final class OldCode {
     String hash = "sha256" + enclosed(anonymized, anonymized.indexOf(HASH));
     return "(%s AND EXISTS (SELECT FROM (SELECT t.*) old, (SELECT t.*) new, cenotaph.key k WHERE k.hash = %s OFFSET 0))"
         .formatted(
-            Quote.all(table.anonymized(), name -> "num_nulls(t." + Quote.name(name) + ") = 1"), hash);
+            Quote.all(table.anonymized(), name -> "num_nulls(t." + Quote.name(name) + ") = 1"),
+            hash);
   }
 
   /** What format 2 recorded the link's key under. */

@@ -71,7 +71,9 @@ final class Restamping {
         RETURN NULL;
       END""";
 
-  /** A row that an app has changed meanwhile has a new place, and a mark, so it is left for later. */
+  /**
+   * A row that an app has changed meanwhile has a new place, and a mark, so it is left for later.
+   */
   private static final String STAMP =
       """
       WITH " new" AS MATERIALIZED (
@@ -133,7 +135,8 @@ final class Restamping {
 
   String markingTrigger() {
     return markingFunction(true)
-        + trigger("aaa_cen_upgrade", "BEFORE INSERT OR UPDATE", table, table.object("upgrade_mark"));
+        + trigger(
+            "aaa_cen_upgrade", "BEFORE INSERT OR UPDATE", table, table.object("upgrade_mark"));
   }
 
   /** The children of a deleted parent keep their owners, so only a referrer's delete counts. */
@@ -215,7 +218,9 @@ final class Restamping {
         QUIETLY + stamp(table.name, "true") + ";",
         session -> {
           Pages.each(
-              session, table, (sql, part, rows) -> sql.script(QUIETLY + stamp(part, rows + unmarked)));
+              session,
+              table,
+              (sql, part, rows) -> sql.script(QUIETLY + stamp(part, rows + unmarked)));
           session.patiently(markingFunction(false));
         });
   }
@@ -258,7 +263,10 @@ final class Restamping {
                         Owners.stamped(join, "t", "o.owner")));
   }
 
-  /** Each of these does a batch of the work that writes have left, and says whether it was a full one. */
+  /**
+   * Each of these does a batch of the work that writes have left, and says whether it was a full
+   * one.
+   */
   List<Sql.Work<Boolean>> chores(Sql sql) throws SQLException {
     List<String> statements = new ArrayList<>();
     for (Link.Join join : joins()) {
@@ -298,7 +306,8 @@ final class Restamping {
 
   /** The same for the rows that have been stamped. */
   void requireNoDoubt(Sql sql) throws SQLException {
-    refuseAny(sql, "(SELECT) n WHERE " + Quote.any(List.of(IN_DOUBT, WRITTEN, REACHED), this::isMarked));
+    refuseAny(
+        sql, "(SELECT) n WHERE " + Quote.any(List.of(IN_DOUBT, WRITTEN, REACHED), this::isMarked));
   }
 
   private void refuseAny(Sql sql, String rest) throws SQLException {

@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The steps that take a database from format 1, 2 or 3 to the point where the fence is replaced. */
+/**
+ * The steps that take a database from format 1, 2 or 3 to the point where the fence is replaced.
+ */
 public final class Upgrade {
   private static final String TAKE_OWNERS =
       """
@@ -45,8 +47,10 @@ public final class Upgrade {
     this.format = format;
     this.schema = schema;
     List<OldTable> old = OldTable.all(sql, format);
-    undated = format == 1 ? List.of() : sql.texts("SELECT DISTINCT attached::text FROM cenotaph.dating");
-    boolean anyErased = sql.holds("SELECT EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)");
+    undated =
+        format == 1 ? List.of() : sql.texts("SELECT DISTINCT attached::text FROM cenotaph.dating");
+    boolean anyErased =
+        sql.holds("SELECT EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)");
     List<Mapping> mappings = new ArrayList<>();
     Mapping.Context context = new Mapping.Context(format, schema, accept, anyErased, old, mappings);
     for (PersonalTable table : schema.tables) {
@@ -100,8 +104,11 @@ public final class Upgrade {
   public List<Step> stamping() {
     List<Step> steps = new ArrayList<>();
     if (format > 1) {
-      steps.add(Step.plain("Letting the upgrade past the old fence", Sql.resource("upgrade/let-pass.sql")));
-      steps.add(Step.locked("Following the old agent's sweeps", List.of("cenotaph.key"), WATCH_RECORDS));
+      steps.add(
+          Step.plain(
+              "Letting the upgrade past the old fence", Sql.resource("upgrade/let-pass.sql")));
+      steps.add(
+          Step.locked("Following the old agent's sweeps", List.of("cenotaph.key"), WATCH_RECORDS));
     }
     for (Restamping table : work) {
       String name = table.table().name;
@@ -119,7 +126,10 @@ public final class Upgrade {
     return steps;
   }
 
-  /** Stamps the rows that writes have outdated, until one round finds little. It needs the stamps' indexes. */
+  /**
+   * Stamps the rows that writes have outdated, until one round finds little. It needs the stamps'
+   * indexes.
+   */
   public void catchUp(Session session) throws IOException {
     for (int round = 1; !work.isEmpty(); round++) {
       boolean behind = false;

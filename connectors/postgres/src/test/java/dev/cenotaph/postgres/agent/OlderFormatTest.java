@@ -29,7 +29,8 @@ class OlderFormatTest extends AttachedBank {
             false);
 
     try (SharedStore old = UnattachedStore.open(config).orElseThrow()) {
-      assertThat(((Inspector) old.verifier()).survey().getFaults(0).getMayHoldErasedRows()).isTrue();
+      assertThat(((Inspector) old.verifier()).survey().getFaults(0).getMayHoldErasedRows())
+          .isTrue();
 
       new Attachment(config).attach();
       assertThatIOException().isThrownBy(old::check).withMessageContaining("attached again");

@@ -51,11 +51,14 @@ class AttachChecksTest extends AttachedBank {
     server.sql(LETTERS);
     assertRefused(BY_NAME, "public.letters", "(0,1)", "\"accept\"");
 
-    Attachment vouching = new Attachment(accepting(BY_NAME, "public.letters"));
-    assertThat(vouching.plan()).contains("whoever has its name now");
-    vouching.attach();
+    sql(app, "INSERT INTO accounts VALUES ('cy', 'name of ann')");
+    assertRefused(BY_NAME, "public.letters", "whoever has their name now");
+    sql(app, "DELETE FROM accounts WHERE customer = 'cy'");
 
-    assertThat(server.sql("SELECT cenotaph_owner FROM letters")).containsExactly("{}", "{1:bo}", "{}");
+    new Attachment(accepting(BY_NAME, "public.letters")).attach();
+
+    assertThat(server.sql("SELECT cenotaph_owner FROM letters"))
+        .containsExactly("{}", "{1:bo}", "{}");
   }
 
   @Test
@@ -86,7 +89,8 @@ class AttachChecksTest extends AttachedBank {
 
     add("", homes.formatted(", \"strangers\": true"));
 
-    assertThat(server.sql("SELECT cenotaph_owner FROM homes ORDER BY id")).containsExactly("{1:ann,1:bo}", "{}");
+    assertThat(server.sql("SELECT cenotaph_owner FROM homes ORDER BY id"))
+        .containsExactly("{1:ann,1:bo}", "{}");
   }
 
   @Test
@@ -111,7 +115,8 @@ class AttachChecksTest extends AttachedBank {
 
   @Test
   void aRoleIsToldWhichGrantsItLacks() throws Exception {
-    PostgresConfig asLoader = new PostgresConfig(server.url("loader"), config.tables(), List.of(), null, false);
+    PostgresConfig asLoader =
+        new PostgresConfig(server.url("loader"), config.tables(), List.of(), null, false);
     server.sql("GRANT SELECT ON cenotaph.state TO loader");
 
     assertThatIOException()
@@ -130,7 +135,8 @@ class AttachChecksTest extends AttachedBank {
   }
 
   private PostgresConfig accepting(String entries, String table) {
-    return new PostgresConfig(config.url(), listing(entries).tables(), config.impersonal(), List.of(table), true);
+    return new PostgresConfig(
+        config.url(), listing(entries).tables(), config.impersonal(), List.of(table), true);
   }
 
   private void assertRefused(String entries, String... words) throws Exception {

@@ -59,7 +59,10 @@ class AttachLocksTest extends AttachedBank {
     change.get(1, MINUTES);
   }
 
-  /** It is the same for an app that waits for a second connection, where the server sees no deadlock. */
+  /**
+   * It is the same for an app that waits for a second connection, where the server sees no
+   * deadlock.
+   */
   @Test
   void itWaitsForALongTransactionWithNoAppQueuedBehindIt() throws Exception {
     sql(app, "BEGIN; LOCK accounts IN ACCESS SHARE MODE");
@@ -74,7 +77,10 @@ class AttachLocksTest extends AttachedBank {
 
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> lines.stream().anyMatch(line -> line.contains("public.accounts is in use by " + holder)));
+        .until(
+            () ->
+                lines.stream()
+                    .anyMatch(line -> line.contains("public.accounts is in use by " + holder)));
     server.sql("BEGIN; LOCK accounts, notes, payments IN ROW EXCLUSIVE MODE NOWAIT; COMMIT");
 
     sql(app, "COMMIT");

@@ -19,7 +19,8 @@ class ChangedLinksTest extends AttachedBank {
         "keep": {"for": "5 years", "why": "AML"}}""";
 
   private static final String BY_ADDED = CHECKS.formatted("\"subject\": \"added\"");
-  private static final String BY_BOTH = CHECKS.formatted("\"subject\": [\"holder\", \"added\"], \"owned\": {}");
+  private static final String BY_BOTH =
+      CHECKS.formatted("\"subject\": [\"holder\", \"added\"], \"owned\": {}");
   private static final String BACK_FILL = "UPDATE checks SET added = holder";
   private static final String SCANS = "SELECT cenotaph_owner FROM scans ORDER BY check_id";
 
@@ -59,7 +60,8 @@ class ChangedLinksTest extends AttachedBank {
 
   @Test
   void evenBeforeAPlainAttach() {
-    String swap = "ALTER TABLE checks RENAME holder TO aside; ALTER TABLE checks RENAME added TO holder";
+    String swap =
+        "ALTER TABLE checks RENAME holder TO aside; ALTER TABLE checks RENAME added TO holder";
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> add(swap, ""))
@@ -69,7 +71,8 @@ class ChangedLinksTest extends AttachedBank {
   @Test
   void aNewLinkMayNotGiveTheHiddenRowToALiveSubject() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Attachment(listing(BY_BOTH)).attachAfter("UPDATE checks SET added = 'bo'"))
+        .isThrownBy(
+            () -> new Attachment(listing(BY_BOTH)).attachAfter("UPDATE checks SET added = 'bo'"))
         .withMessageContainingAll("public.checks", "live subject");
   }
 
@@ -90,7 +93,9 @@ class ChangedLinksTest extends AttachedBank {
     behindTheFence("INSERT INTO scans SELECT 2, '{1:bo}' FROM generate_series(1, 90000)");
 
     add("", CHECKS.formatted("\"subject\": \"holder\", \"reference\": \"added\""));
-    assertThatIllegalArgumentException().isThrownBy(() -> add("", BY_BOTH)).withMessageContaining("--hold-locks");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("", BY_BOTH))
+        .withMessageContaining("--hold-locks");
 
     config = listing(BY_BOTH);
     new Attachment(config).attachAfter("");

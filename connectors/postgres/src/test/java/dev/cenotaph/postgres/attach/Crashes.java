@@ -18,15 +18,20 @@ public final class Crashes {
 
   /** Ends one before the first step whose title has these words. */
   public static void before(String title, PostgresConfig config) {
-    assertThatThrownBy(() -> attach(config, line -> line.contains(title))).isInstanceOf(Crash.class);
+    assertThatThrownBy(() -> attach(config, line -> line.contains(title)))
+        .isInstanceOf(Crash.class);
   }
 
-  /** Ends one before the first step of each kind, until one finishes. Returns how many were ended. */
+  /**
+   * Ends one before the first step of each kind, until one finishes. Returns how many were ended.
+   */
   public static int untilAttached(PostgresConfig config) throws IOException {
     Set<String> kinds = new HashSet<>();
     while (true) {
       try {
-        attach(config, line -> line.startsWith("[") && kinds.add(line.replaceAll("^\\S+|public\\S+", "")));
+        attach(
+            config,
+            line -> line.startsWith("[") && kinds.add(line.replaceAll("^\\S+|public\\S+", "")));
         return kinds.size();
       } catch (Crash expected) {
         // The next attach must get further.

@@ -68,9 +68,7 @@ class DiscoveryTest extends AttachedBank {
 
     assertThat(rules(draft))
         .containsExactly(
-            "member [member_id]",
-            "loan [member_id]",
-            "address member{address_id=address_id}");
+            "member [member_id]", "loan [member_id]", "address member{address_id=address_id}");
     assertThat(draft.impersonal()).containsExactly("public.town");
     assertThat(draft.undecided()).containsOnlyKeys("public.fee", "public.shop", "public.staff");
     assertThat(draft.undecided().get("public.fee")).contains("member_id; loan_id to public.loan");
@@ -112,7 +110,11 @@ class DiscoveryTest extends AttachedBank {
             "newsletter customers{email=email}",
             "swipes cards{card_id=id}");
     assertThat(draft.notes()).filteredOn(note -> note.contains("name alone")).hasSize(3);
-    assertThat(draft.notes()).anyMatch(note -> note.startsWith("public.customers leads to subjects in several ways: id; referrer"));
+    assertThat(draft.notes())
+        .anyMatch(
+            note ->
+                note.startsWith(
+                    "public.customers leads to subjects in several ways: id; referrer"));
     assertThat(draft.impersonal()).containsExactly("public.currencies");
     assertThat(draft.undecided().keySet())
         .map(DiscoveryTest::bare)
@@ -130,7 +132,8 @@ class DiscoveryTest extends AttachedBank {
             INSERT INTO users VALUES (1), (2); INSERT INTO profiles VALUES (1, 2, 1, 'two@example.test'); INSERT INTO photos VALUES (1)""",
             "users:id");
 
-    assertThat(draft.undecided().get("public.profiles")).contains("referred_by_id; user_id", "\"reference\"");
+    assertThat(draft.undecided().get("public.profiles"))
+        .contains("referred_by_id; user_id", "\"reference\"");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Attachment(read(draft)).attach())
         .withMessageContaining("public.profiles");
@@ -156,8 +159,10 @@ class DiscoveryTest extends AttachedBank {
             "users:id");
 
     assertThat(rules(draft)).containsExactly("users [id]", "cards [user_id]");
-    assertThat(draft.undecided().get("public.comments")).contains("object_id", "\"where\": {\"content_type_id\"");
-    assertThat(draft.undecided().get("public.pictures")).contains("imageable_id", "\"where\": {\"imageable_type\"");
+    assertThat(draft.undecided().get("public.comments"))
+        .contains("object_id", "\"where\": {\"content_type_id\"");
+    assertThat(draft.undecided().get("public.pictures"))
+        .contains("imageable_id", "\"where\": {\"imageable_type\"");
   }
 
   @Test

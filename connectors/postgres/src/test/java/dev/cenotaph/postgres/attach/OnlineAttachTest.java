@@ -88,7 +88,8 @@ class OnlineAttachTest extends AttachedBank {
 
     assertThat(server.sql(MISOWNED)).isEmpty();
     assertThat(faultDetails()).isEmpty();
-    assertThat(new Attachment(config).plan()).doesNotContain("-- Stamping", "-- Building", "-- Proving");
+    assertThat(new Attachment(config).plan())
+        .doesNotContain("-- Stamping", "-- Building", "-- Proving");
   }
 
   @Test
@@ -117,7 +118,9 @@ class OnlineAttachTest extends AttachedBank {
     Crashes.before("in force", config);
     assertThat(faultDetails()).anyMatch(fault -> fault.startsWith("public.lines"));
 
-    config = listing("""
+    config =
+        listing(
+            """
         {"name": "public.remarks", "via": {"table": "public.orders", "on": {"line": "id"}}}""");
     server.sql("DELETE FROM remarks WHERE id > 1");
     new Attachment(config).attach();
@@ -165,7 +168,10 @@ class OnlineAttachTest extends AttachedBank {
 
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> attach.isDone() || lines.stream().anyMatch(line -> line.contains("transaction of process")));
+        .until(
+            () ->
+                attach.isDone()
+                    || lines.stream().anyMatch(line -> line.contains("transaction of process")));
     assertThat(lines).noneMatch(line -> line.contains("in force"));
 
     sql(app, "COMMIT");

@@ -65,10 +65,7 @@ class RenamedColumnsTest extends AttachedBank {
     add(
         "CREATE TABLE gifts (n int, sender text, receiver text); INSERT INTO gifts VALUES (1, 'cy', NULL), (2, NULL, 'cy')",
         GIFTS.formatted("sender", "receiver"));
-    migrate(
-        "ALTER TABLE gifts RENAME receiver TO taker",
-        GIFTS.formatted("sender", "taker"),
-        true);
+    migrate("ALTER TABLE gifts RENAME receiver TO taker", GIFTS.formatted("sender", "taker"), true);
     assertThat(sql(app, "SELECT n FROM gifts")).isEmpty();
 
     server.sql("SELECT cenotaph.rows_are_new('gifts', 'cy')");
@@ -103,9 +100,7 @@ class RenamedColumnsTest extends AttachedBank {
 
   @Test
   void twoNamesThatChangePlacesAreAFaultUntilAttach() throws Exception {
-    add(
-        "CREATE TABLE gifts (sender text, receiver text)",
-        GIFTS.formatted("sender", "receiver"));
+    add("CREATE TABLE gifts (sender text, receiver text)", GIFTS.formatted("sender", "receiver"));
 
     server.sql(
         "ALTER TABLE gifts RENAME sender TO x; ALTER TABLE gifts RENAME receiver TO sender; ALTER TABLE gifts RENAME x TO receiver");

@@ -18,7 +18,10 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** A database that an older release attached and ran. The script {@code record} says what happened in it. */
+/**
+ * A database that an older release attached and ran. The script {@code record} says what happened
+ * in it.
+ */
 abstract class OldShop extends AttachedBank {
   private static final Map<String, String> CHOICES =
       Map.of(
@@ -45,8 +48,10 @@ abstract class OldShop extends AttachedBank {
   final void load(String dump, String entries) throws Exception {
     store.close();
     server.load("upgrade/" + dump + ".sql.gz");
-    server.sql("UPDATE cenotaph.state SET node = 'test'; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
-    List<String> tables = server.sql("SELECT 'public.' || tablename FROM pg_tables WHERE schemaname = 'public'");
+    server.sql(
+        "UPDATE cenotaph.state SET node = 'test'; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
+    List<String> tables =
+        server.sql("SELECT 'public.' || tablename FROM pg_tables WHERE schemaname = 'public'");
     config =
         new PostgresConfig(
             config.url(),
@@ -72,7 +77,8 @@ abstract class OldShop extends AttachedBank {
   /** Runs statements under the old fence, with the lease that its agent would give. */
   final void underTheOldFence(String statements) {
     try {
-      server.sql("SELECT cenotaph.publish(), setval('cenotaph.lease', cenotaph.epoch() + cenotaph.now_ms() + 60000)");
+      server.sql(
+          "SELECT cenotaph.publish(), setval('cenotaph.lease', cenotaph.epoch() + cenotaph.now_ms() + 60000)");
       server.sql(statements);
     } catch (SQLException e) {
       throw new IllegalStateException(e);
@@ -97,12 +103,14 @@ abstract class OldShop extends AttachedBank {
   /** Every row with all its columns. */
   final List<String> rows() throws SQLException {
     return server.sql(
-        forEachTable(name -> "SELECT '%1$s ' || to_jsonb(t)::text FROM %1$s t".formatted(name)) + " ORDER BY 1");
+        forEachTable(name -> "SELECT '%1$s ' || to_jsonb(t)::text FROM %1$s t".formatted(name))
+            + " ORDER BY 1");
   }
 
   /** Each row's id and stamp. */
   final String stamps(String table) throws SQLException {
-    return String.join(" ", server.sql("SELECT id || cenotaph_owner::text FROM " + table + " ORDER BY id"));
+    return String.join(
+        " ", server.sql("SELECT id || cenotaph_owner::text FROM " + table + " ORDER BY id"));
   }
 
   final void assertRefused(String... words) throws SQLException {
@@ -111,10 +119,16 @@ abstract class OldShop extends AttachedBank {
         .isThrownBy(() -> new Attachment(config).attach())
         .withMessageContainingAll(words);
     assertThat(rows()).isEqualTo(before);
-    assertThat(server.sql("SELECT relname FROM pg_class WHERE relname IN ('preparing', 'upgrade_owners')")).isEmpty();
+    assertThat(
+            server.sql(
+                "SELECT relname FROM pg_class WHERE relname IN ('preparing', 'upgrade_owners')"))
+        .isEmpty();
   }
 
   private String forEachTable(UnaryOperator<String> query) {
-    return Quote.join(config.tables(), " UNION ALL ", table -> query.apply(table.name().substring("public.".length())));
+    return Quote.join(
+        config.tables(),
+        " UNION ALL ",
+        table -> query.apply(table.name().substring("public.".length())));
   }
 }

@@ -17,7 +17,9 @@ class UpgradeRefusalsTest extends OldShop {
       """
       {"name": "public.transfers", "subject": "receiver", "reference": "sender"}""";
 
-  /** Release 0.3.0 took the referrer for an owner, and a comment on currency 1 for one on profile 1. */
+  /**
+   * Release 0.3.0 took the referrer for an owner, and a comment on currency 1 for one on profile 1.
+   */
   private static final String MENTIONS =
       """
       [{"name": "public.users", "subject": "id"},
@@ -27,8 +29,8 @@ class UpgradeRefusalsTest extends OldShop {
       {"name": "public.comments", "via": {"table": "public.profiles", "on": {"object_id": "id"}, "where": {"kind": "profile"}}}]""";
 
   /**
-   * Release 0.2.0 erased Ann, Di and Ed, who have kept rows, and erased and reopened Cy. Then two of
-   * its bugs struck: Flo took Di's address and got her kept order, and a change of type made it
+   * Release 0.2.0 erased Ann, Di and Ed, who have kept rows, and erased and reopened Cy. Then two
+   * of its bugs struck: Flo took Di's address and got her kept order, and a change of type made it
    * forget Ed's phone number and left Cy's history undated.
    */
   private static final String WITH_FAULTS =
@@ -48,12 +50,16 @@ class UpgradeRefusalsTest extends OldShop {
     assertRefused("public.addresses", "\"owned\"");
 
     load(3);
-    config = listing("""
+    config =
+        listing(
+            """
         {"name": "public.mails", "via": {"table": "public.people", "on": {"sent_to": "email"}}}""");
     assertRefused("public.mails", "\"reused\"");
 
     load(3);
-    config = listing("""
+    config =
+        listing(
+            """
         {"name": "public.transfers", "subject": ["sender", "receiver"]}""");
     assertRefused("public.transfers", "reference");
 
@@ -73,7 +79,8 @@ class UpgradeRefusalsTest extends OldShop {
     assertThat(export("ann")).noneMatch(row -> row.contains("receiver"));
     fence("ann", 2);
     sweep("ann", 99);
-    assertThat(sql(app, "SELECT concat(sender, '>', receiver) FROM transfers")).containsExactly(">bob");
+    assertThat(sql(app, "SELECT concat(sender, '>', receiver) FROM transfers"))
+        .containsExactly(">bob");
   }
 
   @Test
@@ -93,7 +100,9 @@ class UpgradeRefusalsTest extends OldShop {
     underTheOldFence("INSERT INTO mails VALUES (8, 'nobody@x')");
     assertRefused("public.mails", "ctid", "\"accept\"");
 
-    config = new PostgresConfig(config.url(), config.tables(), config.impersonal(), List.of("public.mails"), false);
+    config =
+        new PostgresConfig(
+            config.url(), config.tables(), config.impersonal(), List.of("public.mails"), false);
     upgrade();
 
     assertThat(stamps("mails")).contains("2{1:cy}").endsWith("8{}");
@@ -101,9 +110,12 @@ class UpgradeRefusalsTest extends OldShop {
 
   @ParameterizedTest
   @CsvSource({"2, mails, sent_to", "3, mails, sent_to", "3, people, email"})
-  void aColumnThatWasRenamedUnderTheOldFence(int format, String table, String column) throws Exception {
+  void aColumnThatWasRenamedUnderTheOldFence(int format, String table, String column)
+      throws Exception {
     load(format);
-    unwatched("ALTER TABLE %1$s RENAME %2$s TO aside; ALTER TABLE %1$s ADD %2$s text UNIQUE".formatted(table, column));
+    unwatched(
+        "ALTER TABLE %1$s RENAME %2$s TO aside; ALTER TABLE %1$s ADD %2$s text UNIQUE"
+            .formatted(table, column));
 
     assertRefused("public." + table, "renamed");
   }
@@ -111,7 +123,9 @@ class UpgradeRefusalsTest extends OldShop {
   @Test
   void aNewOwningLink() throws Exception {
     load(3);
-    config = listing("""
+    config =
+        listing(
+            """
         {"name": "public.receipts", "subject": ["person", "payer"], "anonymize": ["payer"]}""");
 
     assertRefused("public.receipts", "Upgrade without it");
@@ -122,12 +136,20 @@ class UpgradeRefusalsTest extends OldShop {
     load("format-2-faults", WITH_FAULTS);
     assertRefused("public.history", "rows_are_new");
     server.sql("SELECT cenotaph.rows_are_new('history', 'cy')");
+    assertRefused("public.logins", "unique index");
+    unwatched("ALTER TABLE users ADD UNIQUE (email), ADD UNIQUE (phone)");
     assertRefused("public.orders", "cannot tell");
-    underTheOldFence("DELETE FROM invoices WHERE card = 'card of di'; DELETE FROM orders WHERE ship_to = 'order of di'");
+    underTheOldFence(
+        "DELETE FROM invoices WHERE card = 'card of di'; DELETE FROM orders WHERE ship_to = 'order of di'");
+    assertRefused("public.calls", "cannot tell");
+    underTheOldFence("DELETE FROM calls WHERE about = 'call of ed'");
 
     upgrade();
 
-    assertThat(sql(app, "SELECT card FROM invoices UNION ALL SELECT what FROM history UNION ALL SELECT about FROM calls"))
+    assertThat(
+            sql(
+                app,
+                "SELECT card FROM invoices UNION ALL SELECT what FROM history UNION ALL SELECT about FROM calls"))
         .containsOnly("card of bo", "history of bo", "history of cy", "call of bo");
     assertThat(store.engine().sweep(List.of(all("ann"), new Target("cy", 2)), 9)).containsOnly(0);
   }

@@ -52,7 +52,8 @@ class UpgradeTest extends OldShop {
     upgrade();
 
     assertThat(stamps("addresses")).isEqualTo("1{1:ann} 2{1:bob} 4{1:ann} 5{1:eve}");
-    assertThat(stamps("mails")).isEqualTo("1{1:ann} 2{1:cy} 3{1:dee} 4{1:bob} 5{3:dee} 6{1:eve} 7{}");
+    assertThat(stamps("mails"))
+        .isEqualTo("1{1:ann} 2{1:cy} 3{1:dee} 4{1:bob} 5{3:dee} 6{1:eve} 7{}");
     assertThat(stamps("lines")).isEqualTo("1{1:ann} 2{1:bob} 3{1:bob} 5{1:eve}");
     assertThat(stamps("tickets")).isEqualTo("1{1:ann} 2{1:bob}");
     assertThat(stamps("bills")).isEqualTo("1{1:bob,1:cy} 2{1:bob} 3{1:bob} 4{1:dee} 5{}");
@@ -67,7 +68,8 @@ class UpgradeTest extends OldShop {
     fence("ann", 2);
     sweep("ann", 99);
 
-    assertThat(sql(app, "SELECT concat(id, payer) FROM bills")).containsOnly("1", "2", "3after", "4", "5");
+    assertThat(sql(app, "SELECT concat(id, payer) FROM bills"))
+        .containsOnly("1", "2", "3after", "4", "5");
     assertThat(server.sql("SELECT id FROM mails")).containsOnly("4", "5", "6", "7");
     assertThat(server.sql("SELECT id FROM addresses")).containsOnly("2", "5");
     assertThat(server.sql("SELECT id FROM tickets")).containsOnly("2");
@@ -79,7 +81,8 @@ class UpgradeTest extends OldShop {
     long due =
         Long.parseLong(
             server
-                .sql("SELECT (extract(epoch FROM at + '100 years') * 1000)::bigint FROM cenotaph.erasure WHERE subject = 'dee'")
+                .sql(
+                    "SELECT (extract(epoch FROM at + '100 years') * 1000)::bigint FROM cenotaph.erasure WHERE subject = 'dee'")
                 .get(0));
 
     upgrade();
@@ -118,7 +121,8 @@ class UpgradeTest extends OldShop {
 
     upgrade();
 
-    assertThat(server.sql("SELECT to_jsonb(t) FROM transfers t")).noneMatch(row -> row.contains("anonymized"));
+    assertThat(server.sql("SELECT to_jsonb(t) FROM transfers t"))
+        .noneMatch(row -> row.contains("anonymized"));
     assertThat(seen()).containsExactlyInAnyOrderElementsOf(server.sql("TABLE reference.seen"));
   }
 
@@ -129,7 +133,9 @@ class UpgradeTest extends OldShop {
         """
         CREATE VIEW generations AS SELECT cenotaph.generation('dee'); CREATE VIEW every_mail WITH (security_invoker) AS TABLE mails;
         CREATE TABLE labels (id int, line int); INSERT INTO labels VALUES (1, 2)""");
-    config = listing("""
+    config =
+        listing(
+            """
         {"name": "public.labels", "via": {"table": "public.lines", "on": {"line": "id"}}}""");
 
     upgrade();

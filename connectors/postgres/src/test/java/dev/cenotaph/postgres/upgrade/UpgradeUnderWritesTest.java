@@ -10,7 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Apps write under the old fence until the last step, and the stamps are as if they had written first. */
+/**
+ * Apps write under the old fence until the last step, and the stamps are as if they had written
+ * first.
+ */
 class UpgradeUnderWritesTest extends OldShop {
   private static final List<String> WRITES =
       List.of(
@@ -54,7 +57,9 @@ class UpgradeUnderWritesTest extends OldShop {
 
     upgradeWith(
         "Replacing the fence",
-        () -> underTheOldFence("DELETE FROM cenotaph.key WHERE subject = 'cy' AND kind ~ '^(shared|owed)'"));
+        () ->
+            underTheOldFence(
+                "DELETE FROM cenotaph.key WHERE subject = 'cy' AND kind ~ '^(shared|owed)'"));
 
     assertThat(stamps("bills")).startsWith("1{1:bob} ");
   }
@@ -65,7 +70,10 @@ class UpgradeUnderWritesTest extends OldShop {
 
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> upgradeWith("Replacing the fence", () -> underTheOldFence("INSERT INTO mails VALUES (8, 'f@x')")))
+            () ->
+                upgradeWith(
+                    "Replacing the fence",
+                    () -> underTheOldFence("INSERT INTO mails VALUES (8, 'f@x')")))
         .withMessageContainingAll("public.mails", "cannot tell");
     underTheOldFence("INSERT INTO people VALUES ('flo', 'f@x')");
     upgrade();

@@ -2,12 +2,12 @@ package dev.cenotaph.cli.postgres;
 
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.http.NodeProcess;
+import dev.cenotaph.postgres.agent.PostgresStore;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.attach.Discovery;
 import dev.cenotaph.postgres.attach.Doctor;
 import dev.cenotaph.postgres.attach.Draft;
 import dev.cenotaph.postgres.model.PostgresConfig;
-import dev.cenotaph.postgres.agent.PostgresStore;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -95,7 +95,8 @@ public final class PostgresCommand {
           Optional<Path> migration,
       @Option(
               names = "--hold-locks",
-              description = "Do it all in one transaction, which changing a large table's links needs.")
+              description =
+                  "Do it all in one transaction, which changing a large table's links needs.")
           boolean holdLocks)
       throws IOException {
     PostgresConfig config = PostgresConfig.read(file);
@@ -130,10 +131,11 @@ public final class PostgresCommand {
       @Parameters(paramLabel = "FILE") Path file,
       @Option(
               names = "--force",
-              description = "Even while it serves, or if that loses refusals or shows kept rows.")
+              description = "Even while it serves, or if that loses refusals or owners.")
           boolean force)
       throws IOException {
-    Attachment attachment = new Attachment(PostgresConfig.read(file), spec.commandLine().getErr()::println);
+    Attachment attachment =
+        new Attachment(PostgresConfig.read(file), spec.commandLine().getErr()::println);
     List<String> objections = attachment.objectionsToDetaching();
     if (!force && !objections.isEmpty()) {
       throw new Failure(
