@@ -141,7 +141,7 @@ public abstract class AttachedBank {
       tables.put(table.name(), table);
     }
     return new PostgresConfig(
-        config.url(), List.copyOf(tables.values()), config.impersonal(), null, true);
+        config.url(), List.copyOf(tables.values()), config.impersonal(), config.accept(), true);
   }
 
   public static Target all(String subject) {

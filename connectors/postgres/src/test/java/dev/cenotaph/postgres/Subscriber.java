@@ -2,10 +2,12 @@ package dev.cenotaph.postgres;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.cenotaph.postgres.model.PostgresConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 
 /** A second attached bank, on a server of its own, that the subscription s feeds from the first. */
 public final class Subscriber extends AttachedBank implements AutoCloseable {
@@ -28,6 +30,10 @@ public final class Subscriber extends AttachedBank implements AutoCloseable {
 
   /** Subscribes to a new publication of what is named, as after {@code FOR}. */
   public void subscribe(String published) throws Exception {
+    PostgresConfig was = publisher.config;
+    publisher.config =
+        new PostgresConfig(was.url(), was.tables(), was.impersonal(), List.of("p"), true);
+    publisher.add("", "");
     server.subscribeTo(publisher.server, published);
   }
 

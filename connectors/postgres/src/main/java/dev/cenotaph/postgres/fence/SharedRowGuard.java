@@ -133,7 +133,8 @@ public final class SharedRowGuard {
         });
   }
 
-  private static List<Link> clearing(PersonalTable table) {
+  /** The links by which an erased owner can fail a read. */
+  public static List<Link> clearing(PersonalTable table) {
     boolean severalLinks = table.owningLinks().size() > 1;
     return table.owningLinks().stream()
         .filter(link -> table.mayShare())

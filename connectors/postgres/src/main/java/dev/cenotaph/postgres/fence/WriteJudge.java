@@ -82,7 +82,9 @@ final class WriteJudge {
     return Quote.all(table.links, WriteJudge::statesNothing)
         + " AND NOT "
         + Scripts.marked(table, "NEW")
-        + (table.parentLinks().stream().anyMatch(Link::many) ? " AND NOT cenotaph.sweeping()" : "");
+        + (table.parentLinks().stream().anyMatch(link -> link.many() || link.reuse() != Reuse.NEVER)
+            ? " AND NOT cenotaph.sweeping()"
+            : "");
   }
 
   private static String statesNothing(Link link) {
@@ -195,7 +197,10 @@ final class WriteJudge {
                 Owners.PENDING,
                 Quote.any(
                     table.parentLinks().stream()
-                        .filter(link -> link.many() && !link.cleared().isEmpty())
+                        .filter(
+                            link ->
+                                link.reuse() != Reuse.NEVER
+                                    || (link.many() && !link.cleared().isEmpty()))
                         .toList(),
                     link -> link.present("NEW")));
   }

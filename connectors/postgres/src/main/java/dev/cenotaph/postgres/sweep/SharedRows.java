@@ -7,6 +7,7 @@ import dev.cenotaph.postgres.catalog.Subscriptions;
 import dev.cenotaph.postgres.fence.Retention;
 import dev.cenotaph.postgres.fence.SharedRowGuard;
 import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -32,7 +33,10 @@ public final class SharedRows {
    * That apps see the row {@code t}, and that the erasure of these owners changes what they see.
    */
   static String awaits(PersonalTable table, String going) {
-    return Fates.changes(table, going) + " AND " + Fates.shows(table);
+    // Reads fail by the stamp, even if the columns that it would clear are null already.
+    String guarded =
+        Quote.any(SharedRowGuard.clearing(table), link -> Fates.loses(link, "t", going));
+    return "(%s OR %s) AND %s".formatted(Fates.changes(table, going), guarded, Fates.shows(table));
   }
 
   /** Those of the targets that have such a row, which is not kept. */

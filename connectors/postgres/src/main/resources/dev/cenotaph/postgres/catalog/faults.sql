@@ -74,7 +74,8 @@ FROM member, unnest('{cenotaph_fence, cenotaph_twin}'::name[]) needed
 WHERE relkind <> 'f' AND NOT EXISTS (
   SELECT FROM pg_policy p WHERE polrelid = member.oid AND polname = needed
     AND NOT polpermissive AND polcmd = '*' AND polroles = '{0}'
-    AND strpos(polqual::text, ':funcid ' || 'cenotaph_private.validating'::regproc::oid || ' ') > 0)
+    AND strpos(polqual::text, ':funcid ' || 'cenotaph_private.validating'::regproc::oid || ' ') > 0
+    AND strpos(polwithcheck::text, ':funcid ' || 'cenotaph_private.require_judge'::regproc::oid || ' ') > 0)
 UNION ALL
 SELECT oid::regclass::text, format('has the trigger %s missing or not always enabled; attach again', needed), true
 FROM member m, unnest(triggers) needed WHERE NOT EXISTS (

@@ -6,11 +6,11 @@ CREATE OR REPLACE VIEW cenotaph_private.damaged AS
 SELECT * FROM (
   SELECT m.id, m.relation, relispartition, relowner, a.triggers, a.trigger_script,
     NOT (relrowsecurity AND relforcerowsecurity) AS unsecured,
-    -- A policy that was altered no longer depends on the function that judges.
-    (SELECT count(DISTINCT polname) FROM pg_policy p JOIN pg_depend ON classid = 'pg_policy'::regclass AND objid = p.oid
+    -- A policy that was altered no longer depends on the functions that judge reads and writes.
+    (SELECT count(DISTINCT (polname, refobjid)) FROM pg_policy p JOIN pg_depend ON classid = 'pg_policy'::regclass AND objid = p.oid
       WHERE polrelid = c.oid AND NOT polpermissive AND polroles = '{0}' AND refclassid = 'pg_proc'::regclass
-        AND (polname, polcmd, refobjid) IN (('cenotaph_fence', '*', 'cenotaph_private.validating'::regproc),
-          ('cenotaph_twin', '*', 'cenotaph_private.validating'::regproc))) < 2 AS lacks_policy,
+        AND polname IN ('cenotaph_fence', 'cenotaph_twin') AND polcmd = '*'
+        AND refobjid IN ('cenotaph_private.validating'::regproc, to_regproc('cenotaph_private.require_judge'))) < 4 AS lacks_policy,
     (SELECT count(*) FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ANY (a.triggers) AND tgenabled = 'A')
       < cardinality(a.triggers) AS lacks_trigger
   FROM cenotaph.member m JOIN cenotaph.attached a USING (id) JOIN pg_class c ON c.oid = m.relation

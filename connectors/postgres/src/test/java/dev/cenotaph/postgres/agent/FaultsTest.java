@@ -57,7 +57,7 @@ class FaultsTest extends AttachedBank {
 
     server.sql(
         """
-        CREATE TABLE notes_old (LIKE notes); INSERT INTO notes_old VALUES ('ann', 'old', 1);
+        CREATE TABLE notes_old (LIKE notes INCLUDING ALL); INSERT INTO notes_old VALUES ('ann', 'old', 1);
         ALTER TABLE notes_old INHERIT notes""");
 
     assertThat(faults()).isEmpty();

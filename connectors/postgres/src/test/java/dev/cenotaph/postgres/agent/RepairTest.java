@@ -2,6 +2,8 @@ package dev.cenotaph.postgres.agent;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
@@ -9,6 +11,7 @@ import dev.cenotaph.postgres.attach.Doctor;
 import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +32,7 @@ class RepairTest extends AttachedBank {
           "DROP POLICY cenotaph_fence ON payments_old",
           "ALTER POLICY cenotaph_fence ON payments USING (true)",
           "ALTER POLICY cenotaph_fence ON payments TO loader",
-          "ALTER POLICY cenotaph_insert ON payments WITH CHECK (true)");
+          "ALTER POLICY cenotaph_twin ON payments WITH CHECK (true)");
 
   private static final List<String> UNSECURING =
       List.of(
@@ -113,7 +116,7 @@ class RepairTest extends AttachedBank {
   }
 
   @Test
-  void soIsOneThatHasLostTheTableWhichItJoins() throws Exception {
+  void oneThatHasLostTheTableWhichItJoinsShowsNoErasedRow() throws Exception {
     add(
         "ALTER TABLE notes ADD UNIQUE (body); CREATE TABLE lines (note text); INSERT INTO lines VALUES ('note on ann')",
         """
@@ -122,7 +125,10 @@ class RepairTest extends AttachedBank {
 
     server.sql("DROP TABLE notes CASCADE");
 
-    assertFails("CE002", app, "TABLE lines");
+    List<String> seen = new ArrayList<>();
+    var unused = catchThrowable(() -> seen.addAll(sql(app, "TABLE lines")));
+    assertThat(seen).isEmpty();
+    assertThatException().isThrownBy(() -> sql(app, "INSERT INTO lines VALUES ('note on ann')"));
   }
 
   @Test

@@ -25,12 +25,14 @@ class SchemaTest extends AttachedBank {
   @Test
   void planChangesNothingAndAttachRewritesNothing() throws Exception {
     new Attachment(config).detach();
-    String files = "SELECT relfilenode FROM pg_class WHERE relnamespace = 2200 ORDER BY oid";
+    String files =
+        "SELECT relfilenode FROM pg_class WHERE relnamespace = 2200 AND relkind = 'r' ORDER BY oid";
     List<String> before = server.sql(files);
 
     String plan = new Attachment(config).plan();
     assertThat(server.sql("SELECT nspname FROM pg_namespace")).doesNotContain("cenotaph");
-    server.sql(plan);
+    assertThat(plan).contains("cenotaph_generation");
+    new Attachment(config).attach();
 
     assertThat(server.sql(files)).isEqualTo(before);
     assertThat(server.sql("SELECT DISTINCT cenotaph_generation FROM payments")).containsOnly("1");
@@ -85,7 +87,7 @@ class SchemaTest extends AttachedBank {
             "ALTER TABLE notes NO FORCE ROW LEVEL SECURITY",
             "DROP POLICY cenotaph_fence ON accounts",
             "ALTER POLICY cenotaph_fence ON notes USING (true)",
-            "ALTER POLICY cenotaph_insert ON notes WITH CHECK (true)",
+            "ALTER POLICY cenotaph_twin ON notes WITH CHECK (true)",
             "ALTER EVENT TRIGGER cenotaph DISABLE",
             "DROP TABLE notes; CREATE TABLE notes (customer text PRIMARY KEY)")) {
       unwatched(damage);

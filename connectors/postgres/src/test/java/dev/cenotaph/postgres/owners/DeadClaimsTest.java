@@ -80,7 +80,7 @@ class DeadClaimsTest extends AttachedBank {
     fence("pat", 3);
 
     sql(app, "UPDATE gifts SET id = 2, cenotaph_generation_receiver = 3");
-    assertFails("CE001", app, "UPDATE gifts SET receiver = NULL");
+    sql(app, "UPDATE gifts SET receiver = NULL");
 
     assertThat(store.list("pat", "", 9).getRowsList()).allMatch(row -> row.getGeneration() == 1);
     assertThat(inspect("pat").getRetainedList()).hasSize(1);
@@ -98,6 +98,7 @@ class DeadClaimsTest extends AttachedBank {
     assertFails("CE001", app, "INSERT INTO gifts SELECT * FROM gifts");
     sql(app, "DELETE FROM accounts WHERE customer = 'kim'");
 
+    erase("kim");
     assertThat(sql(app, "TABLE gifts")).isEmpty();
     assertThat(server.sql("SELECT receiver FROM gifts_sent")).containsExactly("pat");
   }
@@ -124,12 +125,14 @@ class DeadClaimsTest extends AttachedBank {
     fence("pat", 2);
     sql(app, "INSERT INTO statements VALUES (3, 1, 'Kim', '2001-01-01')");
 
-    assertThat(sweep("pat", 9)).isEqualTo(2);
+    assertThat(sweep("pat", 9)).isEqualTo(1);
     assertThat(sql(app, ADDRESSEES)).containsExactly("1", "1Pat", "1Kim");
-    assertThat(inspect("pat").getRetainedList()).extracting(Retained::getRows).containsExactly(1L);
+    assertThat(inspect("pat").getRetainedList())
+        .extracting(Retained::getRows)
+        .containsExactly(1L, 1L);
 
     sql(app, "UPDATE statements SET at = '2001-01-01'");
-    assertThat(sweep("pat", 9)).isEqualTo(1);
+    assertThat(sweep("pat", 9)).isEqualTo(2);
     assertThat(sql(app, ADDRESSEES)).containsExactly("1", "1", "1Kim");
   }
 }

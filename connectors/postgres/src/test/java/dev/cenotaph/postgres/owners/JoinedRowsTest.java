@@ -186,8 +186,7 @@ class JoinedRowsTest extends AttachedBank {
     fence("4", 2);
     assertThat(sql(app, SEEN)).doesNotContain("Ash");
 
-    assertThat(store.engine().sweep(List.of(all("3"), all("4")), 100))
-        .containsExactlyInAnyOrder(1, 2);
+    assertThat(store.engine().sweep(List.of(all("3"), all("4")), 100)).containsExactly(2, 2);
     assertThat(server.sql("SELECT street FROM homes")).containsExactly("Oak");
   }
 

@@ -67,13 +67,14 @@ class OwedRowsTest extends AttachedBank {
   }
 
   @Test
-  void aKeptRowMayChangeItsPartitionButNotLeaveItsKey() throws Exception {
+  void aKeptRowIsStillOwedInAnotherPartitionAndUnderAnotherKey() throws Exception {
     addBills(KEEP);
     erase("ann");
     sql(app, "INSERT INTO bills VALUES (2, 'open', 1, 'Bo'), (3, 'open', 1, 'Bo')");
 
     sql(app, "UPDATE bills SET state = 'paid'; UPDATE bills SET pot = 2 WHERE id = 3");
-    assertFails("CE001", app, "UPDATE bills SET pot = 2 WHERE id = 1");
+    sql(app, "INSERT INTO pots VALUES (3, 'cy'); UPDATE bills SET pot = 2 WHERE id = 1");
+    assertFails("CE001", app, "UPDATE bills SET pot = 3 WHERE id = 1");
     assertThat(sql(app, MEMOS)).containsExactly("1Ann", "2Bo", "3Bo");
     server.sql(FALL_DUE);
     sweep("ann", 100);
@@ -136,7 +137,7 @@ class OwedRowsTest extends AttachedBank {
     addBills("");
     add(
         """
-        CREATE TABLE slips (pot int REFERENCES pots, memo text) PARTITION BY LIST (pot);
+        CREATE TABLE slips (pot int REFERENCES pots, memo text, day int) PARTITION BY LIST (day);
         CREATE TABLE old_slips PARTITION OF slips DEFAULT; INSERT INTO slips VALUES (1, 'Ann')""",
         """
         {"name": "public.slips", "via": {"table": "public.pots", "on": {"pot": "id"}}, "anonymize": ["memo"]%s}"""

@@ -93,7 +93,7 @@ class ReferencesTest extends AttachedBank {
     assertThat(erase("5")).isEqualTo(2);
 
     assertThat(sql(app, COMMENTS)).containsExactly("on a currency");
-    assertFails("CE005", app, "INSERT INTO comments VALUES ('user', 5)");
+    assertFails("CE001", app, "INSERT INTO comments VALUES ('user', 5)");
     sql(app, "INSERT INTO comments VALUES ('currency', 5)");
   }
 

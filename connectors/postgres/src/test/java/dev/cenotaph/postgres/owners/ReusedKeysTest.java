@@ -1,8 +1,8 @@
 package dev.cenotaph.postgres.owners;
 
-import static org.assertj.core.api.Assertions.assertThatException;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
 
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
@@ -66,7 +66,13 @@ class ReusedKeysTest extends AttachedBank {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "TRUNCATE letters;", "DO $$ BEGIN LOCK letters; END $$;", "DELETE FROM letters;"})
+  @ValueSource(
+      strings = {
+        "",
+        "TRUNCATE letters;",
+        "DO $$ BEGIN LOCK letters; END $$;",
+        "DELETE FROM letters;"
+      })
   void aRowUnderAKeyThatIsNobodysIsRefusedUnlessItsWriterSaysSo(String before) throws Exception {
     addLetters(TRUST);
     sql(app, PAT_LEAVES);
@@ -258,10 +264,11 @@ class ReusedKeysTest extends AttachedBank {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aTableThatHasLostItsStampsGivesNoKeptRowToTheNextHolder(boolean takesTheKey) throws Exception {
+  void aTableThatHasLostItsStampsGivesNoKeptRowToTheNextHolder(boolean takesTheKey)
+      throws Exception {
     addLetters(TRUST + KEEP);
     erase("pat");
-    sql(app, takesTheKey ? KIM_TAKES_IT : "SELECT");
+    sql(app, takesTheKey ? KIM_TAKES_IT : "SELECT 1");
 
     server.sql("ALTER TABLE letters DROP cenotaph_owner CASCADE");
     assertFails("CE002", app, BODIES);

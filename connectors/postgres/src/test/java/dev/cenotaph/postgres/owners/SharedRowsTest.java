@@ -83,7 +83,7 @@ class SharedRowsTest extends AttachedBank {
   }
 
   @Test
-  void aRowCountsForTheOwnerItNamesThoughALinkThatCannotBeCutDeletesIt() throws Exception {
+  void aRowCountsForEachOwnerWhicheverKindOfLinkNamesThem() throws Exception {
     add(
         """
         CREATE TABLE pots (id int PRIMARY KEY, manager text);
@@ -98,8 +98,9 @@ class SharedRowsTest extends AttachedBank {
 
     assertThat(erase("cy")).isEqualTo(8);
 
-    assertThat(server.sql("TABLE pots")).isEmpty();
+    assertThat(sql(app, "TABLE pots")).isEmpty();
     assertThat(List.of(sweep("di", 2), sweep("di", 2), sweep("di", 2))).containsExactly(2L, 1L, 0L);
+    assertThat(server.sql("TABLE pots")).isEmpty();
   }
 
   @Test

@@ -39,7 +39,7 @@ record Comparison(OwnershipModel model, Connection app, Connection admin, Postgr
     List<String> wrong = new ArrayList<>(List.of("SELECT '' WHERE false"));
     for (Row row : model.rows(row -> model.visible(row) || erasure.fate(row) == Fate.KEPT)) {
       wrong.add(
-          "SELECT '%s, not ' || to_jsonb(t) FROM %s t WHERE id = %s AND NOT (%s)"
+          "SELECT '%s, not ' || to_jsonb(t)::text FROM %s t WHERE id = %s AND NOT (%s)"
               .formatted(row, row.table, row.id(), hasItsValues(row)));
     }
     assertThat(sql(admin, String.join(" UNION ALL ", wrong))).as("wrong values").isEmpty();
@@ -87,14 +87,7 @@ record Comparison(OwnershipModel model, Connection app, Connection admin, Postgr
   void checkWhatIsLeft(Owner owner) throws IOException {
     ErasureModel erasure = new ErasureModel(model);
     Finding finding = store.verifier().inspect(List.of(target(model, owner))).get(0);
-    List<Row> left =
-        model.rows(
-            row ->
-                row.owners().stream()
-                    .anyMatch(
-                        each ->
-                            each.subject() == owner.subject()
-                                && each.generation() <= owner.generation()));
+    List<Row> left = model.rows(row -> row.owners().stream().anyMatch(owner::follows));
     if (left.stream().noneMatch(row -> erasure.fate(row) == Fate.DELETED)) {
       assertThat(finding.getRows()).as("rows of %s left", owner).isZero();
     } else if (left.stream()
@@ -106,7 +99,7 @@ record Comparison(OwnershipModel model, Connection app, Connection admin, Postgr
                 .collect(toMap(Retained::getTable, Retained::getRows)))
         .as("rows of %s that are kept", owner)
         .isEqualTo(
-            left.stream()
+            model.rows(row -> left.contains(row) || owner.follows(row.mentioned)).stream()
                 .filter(row -> erasure.fate(row) == Fate.KEPT)
                 .collect(groupingBy(row -> "public." + row.table, counting())));
   }
@@ -125,9 +118,7 @@ record Comparison(OwnershipModel model, Connection app, Connection admin, Postgr
 
   private String hasItsValues(Row row) {
     SchemaSql sql = new SchemaSql(model.schema);
-    boolean awaitsSweep = row.mentioned != null && !model.isLive(row.mentioned);
     return row.table.types.keySet().stream()
-        .filter(column -> !(awaitsSweep && column.equals("friend")))
         .map(
             column ->
                 "(%s) IS NOT DISTINCT FROM (%s)"

@@ -1,11 +1,13 @@
 package dev.cenotaph.postgres.random;
 
+import com.google.common.collect.Sets;
 import dev.cenotaph.postgres.random.Shape.Kind;
 import dev.cenotaph.postgres.random.Shape.Link;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What the manual says that the erasures so far do to a model's rows. */
 final class ErasureModel {
@@ -36,26 +38,28 @@ final class ErasureModel {
     return model.visible(row) ? Fate.SHARED : Fate.DELETED;
   }
 
-  /** Before the acknowledgement, erased owners leave the rows that a co-owner can see. */
+  /** Before the acknowledgement, erased subjects leave the columns that someone else can see. */
   void conceal() {
-    for (Row row : model.rows(row -> model.visible(row) && owes(row) && !kept.contains(row))) {
-      clear(row);
-      row.justCleared = true;
+    for (Row row : model.rows(row -> model.visible(row) && !kept.contains(row))) {
+      Set<Owner> showing = new HashSet<>();
+      for (Link link : row.table.links) {
+        boolean hasAColumn = row.table.links.size() > 1 && link.kind() != Kind.REFERRER;
+        if (hasAColumn || link.equals(row.table.secretOf) || !row.table.anonymize.isEmpty()) {
+          showing.addAll(row.owners(link));
+        }
+      }
+      Stream.ofNullable(row.mentioned).forEach(showing::add);
+      clear(row, model.dead(showing));
     }
   }
 
   /** Returns the rows that must go and cannot, because one that stays refers to them. */
   List<Row> sweep() {
     Set<Row> going = new HashSet<>(model.rows(row -> fate(row) == Fate.DELETED));
-    model
-        .rows(row -> owes(row) && !kept.contains(row) && !going.contains(row))
-        .forEach(this::clear);
-    for (Row row : model.rows) {
-      row.justCleared = false;
-      if (row.mentioned != null && !model.isLive(row.mentioned)) {
-        row.values.put("friend", null);
-        row.mentioned = null;
-      }
+    for (Row row : model.rows(row -> !kept.contains(row))) {
+      Set<Owner> named = new HashSet<>(going.contains(row) ? Set.of() : row.owners());
+      Stream.ofNullable(row.mentioned).forEach(named::add);
+      clear(row, model.dead(named));
     }
     List<Row> needed;
     do {
@@ -93,17 +97,22 @@ final class ErasureModel {
         parent -> model.schema.foreignKeys.stream().anyMatch(key -> row.refersTo(key, parent)));
   }
 
-  private void clear(Row row) {
+  private void clear(Row row, Set<Owner> erased) {
     Link secretOf = row.table.secretOf;
-    if (secretOf == null || !model.dead(row.owners(secretOf)).isEmpty()) {
+    if (!Collections.disjoint(secretOf == null ? row.owners() : row.owners(secretOf), erased)) {
       row.table.cleared().forEach(column -> row.values.put(column, null));
       row.anonymized |= !row.table.cleared().isEmpty();
     }
     for (Link link : row.table.links) {
-      if (link.kind() != Kind.REFERRER && model.allDead(row.owners(link))) {
+      Set<Owner> left = Sets.difference(row.owners(link), erased);
+      if (link.kind() != Kind.REFERRER && left.isEmpty() && !row.owners(link).isEmpty()) {
         row.values.put(link.column(), null);
       }
-      row.stamp(link, model.live(row.owners(link)));
+      row.stamp(link, left);
+    }
+    if (row.mentioned != null && erased.contains(row.mentioned)) {
+      row.values.put("friend", null);
+      row.mentioned = null;
     }
   }
 }

@@ -165,9 +165,6 @@ final class OwnershipModel {
         } else if (key.onDelete().equals("SET NULL")) {
           // The key's action is not the app's own statement, so the stamp stays.
           child.values.put(key.column(), null);
-          if (!dead(child.owners()).isEmpty()) {
-            doubts.add(ERASED);
-          }
         }
       }
     }
@@ -177,6 +174,7 @@ final class OwnershipModel {
   /** Gives a subject a new id, in every stamp and in every column that names them. */
   void rename(int subject, int newId) {
     Owner from = new Owner(subject, generation(subject));
+    admit(subject);
     Owner to = admit(newId);
     for (Row row : rows) {
       for (Link link : row.table.links) {
@@ -197,17 +195,10 @@ final class OwnershipModel {
   private void relink(Row row, Link link) {
     Set<Owner> old = row.owners(link);
     boolean owesAnErasure = !dead(old).isEmpty();
-    if (row.justCleared || owesAnErasure) {
-      doubts.add(ERASED);
-    }
     if (row.values.get(link.column()) == null) {
-      unpredictable |= row.justCleared;
       requireGenerations(link.kind() == Kind.SUBJECT ? old : Set.of());
       row.stamp(link, row.table.moves ? dead(old) : old);
     } else if (link.toParent() && !joined(row, link).isEmpty() && hasTheSameOwners(row, link)) {
-      if (link.kind() != Kind.PARENT && !carriesEveryone) {
-        doubts.add(ERASED);
-      }
       unpredictable |= old.isEmpty() && joined(row, link).get(0).anonymized;
     } else {
       Set<Owner> next = admit(row, link);
@@ -252,7 +243,9 @@ final class OwnershipModel {
 
   private void requireGenerations(Set<Owner> owners) {
     objectIf(
-        !carriesEveryone && !live(owners).isEmpty() && live(owners).stream().allMatch(owner -> owner.generation() > 1),
+        !carriesEveryone
+            && !live(owners).isEmpty()
+            && live(owners).stream().allMatch(owner -> owner.generation() > 1),
         ERASED);
   }
 
@@ -263,7 +256,8 @@ final class OwnershipModel {
 
   private void followChange(Row before, Row row) {
     boolean ownersChanged = !before.owners().equals(row.owners());
-    if (ownersChanged) {
+    // A new row gets its first owners, and takes no children from its key's earlier holders.
+    if (ownersChanged && !awaitingReferrers.contains(row)) {
       handOn(before, row);
     }
     for (Shape table : schema.tables) {

@@ -142,6 +142,7 @@ class RacingWritersTest extends RandomHistory {
   private boolean eraseAmidWriters(String subject) throws Exception {
     synchronized (complete) {
       fence(subject, 2);
+      renew();
       store.engine().conceal(Duration.ofSeconds(1));
       for (int attempt = 0; attempt < 20; attempt++) {
         if (catchIOException(() -> sweep(subject, 1000)) == null && left(subject) == 0) {
@@ -154,6 +155,7 @@ class RacingWritersTest extends RandomHistory {
   }
 
   private void judge() throws Exception {
+    renew();
     for (String subject : complete) {
       assertThat(count(subject)).as("rows of %s after its erasure was complete", subject).isZero();
     }

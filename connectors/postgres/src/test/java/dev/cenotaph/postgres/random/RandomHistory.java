@@ -215,7 +215,7 @@ abstract class RandomHistory extends AttachedBank {
   }
 
   final void renew() throws IOException {
-    store.engine().grant(() -> Duration.ofMinutes(10));
+    store.engine().grant(() -> Duration.ofMinutes(1));
   }
 
   final List<Integer> liveSubjects() {

@@ -55,7 +55,7 @@ class RandomSubscriberTest extends RandomHistory {
     reopen();
     copy.catchUp();
 
-    copy.store.engine().grant(() -> Duration.ofMinutes(10));
+    copy.store.engine().grant(() -> Duration.ofMinutes(1));
     Comparison mirror =
         new Comparison(model, copy.connect("app"), copy.connect("postgres"), copy.store);
     mirror.checkVisibility();

@@ -21,9 +21,6 @@ final class Row {
 
   boolean anonymized;
 
-  /** It has lost an erased owner whose sweep is yet to come, and who may still be on its stamp. */
-  boolean justCleared;
-
   Row(Shape table, Map<String, @Nullable Integer> values) {
     this.table = table;
     this.values = new LinkedHashMap<>(values);
@@ -34,7 +31,6 @@ final class Row {
     copy.stamps.putAll(stamps);
     copy.mentioned = mentioned;
     copy.anonymized = anonymized;
-    copy.justCleared = justCleared;
     return copy;
   }
 

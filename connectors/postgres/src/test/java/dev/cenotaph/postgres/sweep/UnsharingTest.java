@@ -204,6 +204,17 @@ class UnsharingTest extends AttachedBank {
     assertThat(sql(app, GIFTS)).containsExactly(">bo:");
   }
 
+  @Test
+  void aRowThatAnEarlierErasureAnonymizedFailsNoRead() throws Exception {
+    sql(app, "INSERT INTO holders VALUES ('di', 1)");
+    erase("cy");
+
+    fence("di", 2);
+    store.engine().conceal(MINUTE);
+
+    assertThat(sql(app, "SELECT concat(pot, heading) FROM statements")).containsExactly("1");
+  }
+
   private void awaitGifts(String... expected) {
     await()
         .atMost(MINUTE)

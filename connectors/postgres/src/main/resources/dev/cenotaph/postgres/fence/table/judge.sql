@@ -47,7 +47,7 @@ BEGIN
       END IF;
     END IF;
     ${insert_steps}
-    -- What a sweep's trigger inserts for nobody, or under a shared parent, may be a copy of what is being erased.
+    -- What a sweep's trigger inserts for nobody, under a shared parent or under a reused key may be a copy of what is being erased.
     IF cenotaph.sweeping() AND ${may_be_a_copy} THEN
       RETURN NULL;
     END IF;
