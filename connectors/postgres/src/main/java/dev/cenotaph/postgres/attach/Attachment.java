@@ -53,16 +53,32 @@ public final class Attachment {
     try (Session session = openAlone()) {
       Plan plan;
       do {
-        progress.accept("Checking the tables");
-        plan = session.transaction(sql -> new Planner(sql, config).plan());
-        plan.notes().forEach(note -> progress.accept("check: " + note + "."));
+        plan = look(session);
         session.run(plan.steps());
       } while (!plan.isWhole());
     }
   }
 
+  /** Takes only the slow steps, which leave the rules in force as they are. */
+  public void prepare() throws IOException {
+    try (Session session = openAlone()) {
+      Plan plan;
+      do {
+        plan = look(session);
+        session.run(plan.preparing());
+      } while (plan.finishing().isEmpty());
+    }
+  }
+
+  private Plan look(Session session) throws IOException {
+    progress.accept("Checking the tables");
+    Plan plan = session.transaction(sql -> new Planner(sql, config).plan());
+    plan.notes().forEach(note -> progress.accept("check: " + note + "."));
+    return plan;
+  }
+
   /**
-   * The same in one transaction, after statements that change what the fence depends on, such as a
+   * An attach in one transaction, after statements that change what the fence depends on, such as a
    * column's type. They run with the fence off, while its locks keep everyone else out of the
    * tables. There may be none.
    */

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.attach;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Works out the steps from the state that a database is in to what its file describes. */
 final class Planner {
@@ -69,7 +71,7 @@ final class Planner {
               "Changing the links of " + names + ", with every table locked",
               Switch.script(sql, change),
               session -> Migration.run(session, config, ""));
-      return new Plan(List.of(all), List.of(), true);
+      return new Plan(List.of(), List.of(all), List.of(), true);
     }
     List<Step> steps = new ArrayList<>();
     if (format == 0) {
@@ -84,14 +86,13 @@ final class Planner {
     if (steps.size() > eventTriggers(change.schema()).size()) {
       steps.add(outlastSnapshots());
     }
-    steps.add(
+    Step enforce =
         Step.locked(
             "Putting the rules in force",
             change.lockedTables(sql),
             (earlier.isEmpty() ? "" : SharedScripts.functions() + Switch.TAKE_IN)
-                + Switch.script(sql, change)));
-    steps.addAll(Preparation.validations(sql, change.schema()));
-    return new Plan(steps, List.of(), true);
+                + Switch.script(sql, change));
+    return new Plan(steps, withProofs(enforce, change.schema()), List.of(), true);
   }
 
   /** A table that the older release did not have is attached afterwards. */
@@ -110,7 +111,7 @@ final class Planner {
     if (Preparing.isForOtherRules(sql, schema)) {
       return undo(change, Upgrade.undo() + Preparing.UNDO);
     }
-    Upgrade upgrade = new Upgrade(sql, format, schema, config.accept());
+    Upgrade upgrade = new Upgrade(sql, format, schema, config.accept(), change.anyErased());
     upgrade.requireNoDoubt(sql);
     List<Step> steps = new ArrayList<>(eventTriggers(schema));
     Set<NewIndex> indexes = new LinkedHashSet<>();
@@ -120,12 +121,12 @@ final class Planner {
       steps.addAll(preparation.columns());
       indexes.addAll(Preparation.indexes(schema, table));
     }
-    upgrade.lookUpIndexes(sql).forEach(index -> steps.add(index.step()));
+    steps.addAll(NewIndex.steps(sql, upgrade.lookUpIndexes(sql)));
     steps.addAll(upgrade.stamping());
     // The unique ones make each new stamp a change of key, which waits for more, so they come last.
-    indexes.stream().filter(index -> !index.unique()).forEach(index -> steps.add(index.step()));
-    steps.add(new Step("Stamping the rows that apps have written since", "", upgrade::catchUp));
-    indexes.stream().filter(NewIndex::unique).forEach(index -> steps.add(index.step()));
+    steps.addAll(NewIndex.steps(sql, Sets.filter(indexes, index -> !index.unique())));
+    steps.add(upgrade.catchingUp());
+    steps.addAll(NewIndex.steps(sql, Sets.filter(indexes, NewIndex::unique)));
     steps.add(outlastSnapshots());
     List<String> tables = change.lockedTables(sql);
     String script =
@@ -133,7 +134,7 @@ final class Planner {
             + Switch.fromFormat(format)
             + upgrade.carryOver()
             + Switch.script(sql, change);
-    steps.add(
+    Step replace =
         new Step(
             "Replacing the fence",
             Step.locked("", tables, script).sql(),
@@ -144,15 +145,23 @@ final class Planner {
                     locked -> {
                       upgrade.finish(locked);
                       return Session.script(script).run(locked);
-                    })));
-    steps.addAll(Preparation.validations(sql, schema));
-    return new Plan(steps, upgrade.notes(), known.size() == config.tables().size());
+                    }));
+    return new Plan(
+        steps,
+        withProofs(replace, schema),
+        upgrade.notes(sql),
+        known.size() == config.tables().size());
+  }
+
+  private List<Step> withProofs(Step enforce, Schema schema) throws SQLException {
+    return Stream.concat(Stream.of(enforce), Preparation.validations(sql, schema).stream())
+        .toList();
   }
 
   private Plan undo(Change change, String script) throws SQLException {
     String title = "Taking back an unfinished attach of other rules";
     return new Plan(
-        List.of(Step.locked(title, change.lockedTables(sql), script)), List.of(), false);
+        List.of(Step.locked(title, change.lockedTables(sql), script)), List.of(), List.of(), false);
   }
 
   /** The function that creates them is there only once Cenotaph's own tables are. */

@@ -174,11 +174,7 @@ final class Preparation {
         NewIndex.ifMissing(sql, link.target(), link.targetColumns()).ifPresent(indexes::add);
       }
     }
-    for (NewIndex index : indexes) {
-      if (!index.exists(sql)) {
-        steps.add(index.step());
-      }
-    }
+    steps.addAll(NewIndex.steps(sql, indexes));
     if (needsTriggers) {
       steps.add(
           Step.locked(

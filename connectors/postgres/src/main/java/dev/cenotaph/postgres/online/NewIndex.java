@@ -9,6 +9,8 @@ import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,11 +58,22 @@ public record NewIndex(PersonalTable table, boolean unique, String definition) {
     return "cenotaph_" + table.id + "_" + digest.substring(0, 8);
   }
 
-  public boolean exists(Sql sql) throws SQLException {
+  /** The steps that build those of the indexes that are not there yet. */
+  public static List<Step> steps(Sql sql, Collection<NewIndex> indexes) throws SQLException {
+    List<Step> steps = new ArrayList<>();
+    for (NewIndex index : indexes) {
+      if (!index.exists(sql)) {
+        steps.add(index.step());
+      }
+    }
+    return steps;
+  }
+
+  private boolean exists(Sql sql) throws SQLException {
     return !sql.texts(FIND, table.oid, name(), true).isEmpty();
   }
 
-  public Step step() {
+  private Step step() {
     return new Step(
         "Building an index on " + table.name,
         create("CONCURRENTLY ", name(), table.name) + ";",

@@ -94,10 +94,6 @@ public final class Session implements Closeable {
     }
   }
 
-  public void say(String line) {
-    progress.accept(line);
-  }
-
   /** News of a long step, which is dropped if it comes too soon after the last. */
   public void report(String news) {
     if (sinceReport.elapsed().compareTo(BETWEEN_REPORTS) >= 0) {

@@ -29,8 +29,9 @@ final class Obstacles {
           + " cenotaph.rows_are_old for each row of the view cenotaph.undated, and then upgrade";
 
   private static final String REPLICATED =
-      "%s is fed by a subscription. Its rows' owners must come from the publisher, so it cannot be"
-          + " upgraded in place. Upgrade the publisher, and subscribe a newly attached database to it";
+      "%s is fed by a subscription. Its rows' stamps must come from the publisher, so it needs a"
+          + " new copy. Drop the subscription, and upgrade both databases. Then empty the subscribed"
+          + " tables, and subscribe again";
 
   private static final String SUBSCRIBED =
       "SELECT DISTINCT root::text FROM cenotaph.member JOIN pg_subscription_rel ON srrelid = relation";

@@ -1,7 +1,9 @@
 package dev.cenotaph.postgres.upgrade;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
@@ -134,7 +136,10 @@ final class Restamping {
   }
 
   String markingTrigger() {
-    return markingFunction(true)
+    return "DELETE FROM cenotaph.upgrade_passes WHERE attached = "
+        + table.id
+        + ";\n"
+        + markingFunction(true)
         + trigger(
             "aaa_cen_upgrade", "BEFORE INSERT OR UPDATE", table, table.object("upgrade_mark"));
   }
@@ -208,6 +213,19 @@ final class Restamping {
         .formatted(name, events, on.name, function);
   }
 
+  /** An attach by the older release drops the triggers, and another file may give other stamps. */
+  boolean hasHadFirstPass(Sql sql) throws SQLException {
+    return sql.holds("SELECT to_regproc(?) IS NOT NULL", table.object("upgrade_mark"))
+        && sql.holds(
+            "SELECT EXISTS (SELECT FROM cenotaph.upgrade_passes WHERE attached = ? AND digest = ?)",
+            table.id,
+            digest());
+  }
+
+  private String digest() {
+    return Hashing.sha256().hashString(mapping.values(), UTF_8).toString();
+  }
+
   /** Stamps every row that has no mark. */
   Step firstPass() {
     String unmarked =
@@ -221,7 +239,10 @@ final class Restamping {
               session,
               table,
               (sql, part, rows) -> sql.script(QUIETLY + stamp(part, rows + unmarked)));
-          session.patiently(markingFunction(false));
+          session.patiently(
+              markingFunction(false)
+                  + "INSERT INTO cenotaph.upgrade_passes VALUES (%s, '%s')"
+                      .formatted(table.id, digest()));
         });
   }
 
@@ -306,6 +327,11 @@ final class Restamping {
 
   /** The same for the rows that have been stamped. */
   void requireNoDoubt(Sql sql) throws SQLException {
+    refuseAny(sql, "(SELECT) n WHERE " + isMarked(IN_DOUBT));
+  }
+
+  /** With no writer, any mark that is left is a doubt. */
+  void requireNoMark(Sql sql) throws SQLException {
     refuseAny(
         sql, "(SELECT) n WHERE " + Quote.any(List.of(IN_DOUBT, WRITTEN, REACHED), this::isMarked));
   }

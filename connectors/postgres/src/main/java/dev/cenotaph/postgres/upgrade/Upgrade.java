@@ -37,20 +37,27 @@ public final class Upgrade {
       CREATE OR REPLACE TRIGGER upgrade AFTER INSERT OR UPDATE OR DELETE ON cenotaph.key
       FOR EACH ROW EXECUTE FUNCTION cenotaph_rules.upgrade_record();""";
 
+  private static final String PUBLISHED =
+      """
+      SELECT DISTINCT format('The publication %I will carry the new columns, and an update of each stamped row', pubname)
+      FROM pg_publication_tables JOIN cenotaph.member ON relation = format('%I.%I', schemaname, tablename)::regclass""";
+
   private final int format;
   private final Schema schema;
   private final List<String> undated;
   private final List<Restamping> work = new ArrayList<>();
 
+  /** Those of them whose first pass is yet to be finished. */
+  private final List<Restamping> unstamped = new ArrayList<>();
+
   /** Throws {@link IllegalArgumentException} if the upgrade would have to guess. */
-  public Upgrade(Sql sql, int format, Schema schema, List<String> accept) throws SQLException {
+  public Upgrade(Sql sql, int format, Schema schema, List<String> accept, boolean anyErased)
+      throws SQLException {
     this.format = format;
     this.schema = schema;
     List<OldTable> old = OldTable.all(sql, format);
     undated =
         format == 1 ? List.of() : sql.texts("SELECT DISTINCT attached::text FROM cenotaph.dating");
-    boolean anyErased =
-        sql.holds("SELECT EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)");
     List<Mapping> mappings = new ArrayList<>();
     Mapping.Context context = new Mapping.Context(format, schema, accept, anyErased, old, mappings);
     for (PersonalTable table : schema.tables) {
@@ -69,6 +76,11 @@ public final class Upgrade {
         work.add(new Restamping(mapping, table -> requireNonNull(byTable.get(table))));
       }
     }
+    for (Restamping table : work) {
+      if (!table.hasHadFirstPass(sql)) {
+        unstamped.add(table);
+      }
+    }
   }
 
   /** Refuses a database whose old fence cannot say whose its rows are. */
@@ -83,7 +95,7 @@ public final class Upgrade {
 
   /** Reads the tables, and refuses any row whose owner is in doubt. */
   public void requireNoDoubt(Sql sql) throws SQLException {
-    for (Restamping table : work) {
+    for (Restamping table : unstamped) {
       table.requireNoDoubtAhead(sql);
     }
   }
@@ -110,7 +122,7 @@ public final class Upgrade {
       steps.add(
           Step.locked("Following the old agent's sweeps", List.of("cenotaph.key"), WATCH_RECORDS));
     }
-    for (Restamping table : work) {
+    for (Restamping table : unstamped) {
       String name = table.table().name;
       steps.add(Step.locked("Following writes to " + name, List.of(name), table.markingTrigger()));
       for (Link.Join join : table.joins()) {
@@ -122,7 +134,7 @@ public final class Upgrade {
                 table.queueingTrigger(join)));
       }
     }
-    work.forEach(table -> steps.add(table.firstPass()));
+    unstamped.forEach(table -> steps.add(table.firstPass()));
     return steps;
   }
 
@@ -143,6 +155,22 @@ public final class Upgrade {
         return;
       }
     }
+  }
+
+  public Step catchingUp() {
+    return new Step(
+        "Stamping the rows that apps have written since",
+        "",
+        session -> {
+          catchUp(session);
+          session.transaction(
+              sql -> {
+                for (Restamping table : work) {
+                  table.requireNoDoubt(sql);
+                }
+                return true;
+              });
+        });
   }
 
   /** Parents come first, so with no writer, one round leaves nothing. */
@@ -175,7 +203,7 @@ public final class Upgrade {
       }
     }
     for (Restamping table : work) {
-      table.requireNoDoubt(sql);
+      table.requireNoMark(sql);
     }
     sql.script(
         """
@@ -211,8 +239,8 @@ public final class Upgrade {
   }
 
   /** What apps could do under the older release, and now need a setting for. */
-  public List<String> notes() {
-    List<String> notes = new ArrayList<>();
+  public List<String> notes(Sql sql) throws SQLException {
+    List<String> notes = new ArrayList<>(sql.texts(PUBLISHED));
     List<String> fixed =
         schema.tables.stream().filter(table -> !table.moves()).map(table -> table.name).toList();
     if (!fixed.isEmpty()) {

@@ -12,7 +12,10 @@ BEGIN
   END LOOP;
 END $$;
 
--- The owners whose records the old agent has changed. A crash empties it, and also has every row stamped again.
+-- The tables whose rows have all been stamped once. A crash of the server empties the upgrade's queues, and this with them.
+CREATE UNLOGGED TABLE IF NOT EXISTS cenotaph.upgrade_passes (attached integer, digest text);
+
+-- The owners whose records the old agent has changed.
 CREATE UNLOGGED TABLE IF NOT EXISTS cenotaph.upgrade_owners (owner text COLLATE "C");
 ALTER TABLE cenotaph.upgrade_owners ENABLE ROW LEVEL SECURITY;
 

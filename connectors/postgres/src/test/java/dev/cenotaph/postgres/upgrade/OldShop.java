@@ -49,7 +49,7 @@ abstract class OldShop extends AttachedBank {
     store.close();
     server.load("upgrade/" + dump + ".sql.gz");
     server.sql(
-        "UPDATE cenotaph.state SET node = 'test'; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
+        "UPDATE cenotaph.state SET node = 'test', installed_by = pg_current_xact_id(); GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
     List<String> tables =
         server.sql("SELECT 'public.' || tablename FROM pg_tables WHERE schemaname = 'public'");
     config =

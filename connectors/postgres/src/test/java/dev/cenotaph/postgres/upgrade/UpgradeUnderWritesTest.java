@@ -50,6 +50,29 @@ class UpgradeUnderWritesTest extends OldShop {
     assertThat(stamps("mails")).startsWith("1{1:flo}").endsWith("8{1:flo}");
   }
 
+  /** A crash of the server loses the queued keys. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onceItIsPreparedOnlyACrashHasEveryRowStampedAgain(boolean crash) throws Exception {
+    load(3);
+    WRITES.forEach(this::underTheOldFence);
+    upgrade();
+    List<String> ifWrittenFirst = rows();
+    load(3);
+    new Attachment(config).prepare();
+    WRITES.forEach(this::underTheOldFence);
+    if (crash) {
+      server.kill();
+      server.boot();
+    }
+
+    assertThat(new Attachment(config).plan().contains("Stamping the rows of public.lines"))
+        .isEqualTo(crash);
+    upgrade();
+
+    assertThat(rows()).isEqualTo(ifWrittenFirst);
+  }
+
   /** The old agent ends a debt by a record of its own, and need not write the row. */
   @Test
   void aChangeToTheOldAgentsRecordsReachesTheStamps() throws Exception {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -97,11 +98,23 @@ public final class PostgresCommand {
               names = "--hold-locks",
               description =
                   "Do it all in one transaction, which changing a large table's links needs.")
-          boolean holdLocks)
+          boolean holdLocks,
+      @Option(
+              names = "--prepare",
+              description = "Take only the slow steps, and leave the rules in force as they are.")
+          boolean prepare)
       throws IOException {
     PostgresConfig config = PostgresConfig.read(file);
     Attachment attachment = new Attachment(config, spec.commandLine().getErr()::println);
-    if (migration.isPresent() || holdLocks) {
+    boolean atomic = migration.isPresent() || holdLocks;
+    if (prepare && atomic) {
+      throw new ParameterException(
+          spec.commandLine(), "--prepare cannot go with --after or --hold-locks");
+    } else if (prepare) {
+      attachment.prepare();
+      out().println("Prepared. Run attach without --prepare to put the rules in force.");
+      return;
+    } else if (atomic) {
       attachment.attachAfter(migration.isPresent() ? Files.readString(migration.get()) : "");
     } else {
       attachment.attach();
