@@ -101,7 +101,13 @@ final class Followers {
         .with("stamp", link.stamp().sql())
         .with("under_old_key", link.foundBy("t", "OLD"))
         .with("under_new_key", link.foundBy("t", "NEW"))
-        .with("unmarked", "NOT " + Scripts.marked(link.table(), "t"))
+        // A row that has been anonymized for its last owner never gets another.
+        .with(
+            "adoptable",
+            link.table().anonymizes()
+                ? "(NOT %s OR %s <> '{}')"
+                    .formatted(Scripts.marked(link.table(), "t"), Owners.of(link.table(), "t"))
+                : "true")
         .sql();
   }
 
@@ -115,6 +121,7 @@ final class Followers {
             table.anonymizes()
                 ? "%s AND %s = '{}'".formatted(Rule.ANONYMIZED.in("t"), Owners.of(table, "t"))
                 : "false")
+        .with("same_key", Scripts.same(link.targetColumns()))
         .with("referred", link.foundBy("t", "referrer"))
         .with("stamp", link.stamp().sql())
         .with("look_up", Owners.lookUp(link, "t"))

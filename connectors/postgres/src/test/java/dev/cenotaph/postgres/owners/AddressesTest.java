@@ -103,4 +103,16 @@ class AddressesTest extends AttachedBank {
     erase("pat");
     assertThat(export("lee").toString()).contains("Elm");
   }
+
+  @Test
+  void norDoesSomeoneWhoTakesOverARowThatPointsAtIt() throws Exception {
+    add(
+        "ALTER TABLE people DROP CONSTRAINT people_pkey, ALTER id DROP NOT NULL; INSERT INTO people VALUES (NULL, 1)",
+        "");
+    fence("pat", 2);
+
+    assertFails("CE004", app, "UPDATE people SET id = 'lee' WHERE id IS NULL");
+
+    assertThat(sql(app, STREETS)).containsExactly("Oak");
+  }
 }

@@ -282,4 +282,22 @@ class OwedRowsTest extends AttachedBank {
 
     assertThat(sql(app, "SELECT concat(body) FROM pages")).containsExactly("");
   }
+
+  @Test
+  void anAnonymizedRowThatHasAnOwnerFollowsAParentWhichGainsOne() throws Exception {
+    add(
+        """
+        CREATE TABLE boxes (id int PRIMARY KEY, who text); INSERT INTO boxes VALUES (1, NULL);
+        CREATE TABLE cards (sender text, receiver text, box int, text text); INSERT INTO cards VALUES ('cy', 'di', 1, 'Cy')""",
+        """
+        {"name": "public.boxes", "subject": "who"},
+        {"name": "public.cards", "subject": ["sender", "receiver"], "anonymize": ["text"],
+         "via": {"table": "public.boxes", "on": {"box": "id"}}}""");
+    erase("cy");
+
+    sql(app, "UPDATE boxes SET who = 'ed'");
+
+    assertThat(export("ed")).hasSize(2);
+    assertThat(erase("di")).isOne();
+  }
 }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,12 +89,19 @@ record Comparison(OwnershipModel model, Connection app, Connection admin, Postgr
     ErasureModel erasure = new ErasureModel(model);
     Finding finding = store.verifier().inspect(List.of(target(model, owner))).get(0);
     List<Row> left = model.rows(row -> row.owners().stream().anyMatch(owner::follows));
-    if (left.stream().noneMatch(row -> erasure.fate(row) == Fate.DELETED)) {
-      assertThat(finding.getRows()).as("rows of %s left", owner).isZero();
-    } else if (left.stream()
-        .anyMatch(row -> erasure.fate(row) == Fate.DELETED && row.owners().size() == 1)) {
-      assertThat(finding.getRows()).as("blocked rows of %s", owner).isPositive();
+    List<Row> blocked = model.rows(row -> erasure.fate(row) == Fate.DELETED);
+    if (!Collections.disjoint(left, blocked)
+        || blocked.stream().anyMatch(row -> owner.follows(row.mentioned))) {
+      // One that was kept is reported as retained until it has gone. One that is shared counts for
+      // its last owner.
+      long reported =
+          finding.getRows() + finding.getRetainedList().stream().mapToLong(Retained::getRows).sum();
+      assertThat(reported)
+          .as("rows of %s, of which some are blocked", owner)
+          .isGreaterThanOrEqualTo(left.stream().filter(row -> row.owners().size() == 1).count());
+      return;
     }
+    assertThat(finding.getRows()).as("rows of %s left", owner).isZero();
     assertThat(
             finding.getRetainedList().stream()
                 .collect(toMap(Retained::getTable, Retained::getRows)))

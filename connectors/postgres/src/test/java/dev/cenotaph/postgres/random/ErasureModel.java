@@ -56,8 +56,8 @@ final class ErasureModel {
   /** Returns the rows that must go and cannot, because one that stays refers to them. */
   List<Row> sweep() {
     Set<Row> going = new HashSet<>(model.rows(row -> fate(row) == Fate.DELETED));
-    for (Row row : model.rows(row -> !kept.contains(row))) {
-      Set<Owner> named = new HashSet<>(going.contains(row) ? Set.of() : row.owners());
+    for (Row row : model.rows(row -> !kept.contains(row) && !going.contains(row))) {
+      Set<Owner> named = new HashSet<>(row.owners());
       Stream.ofNullable(row.mentioned).forEach(named::add);
       clear(row, model.dead(named));
     }
@@ -83,12 +83,7 @@ final class ErasureModel {
 
   private void keep(Row row) {
     if (kept.add(row)) {
-      for (Row parent : referredToBy(row)) {
-        if (!model.visible(parent)
-            || !Collections.disjoint(model.dead(row.owners()), parent.owners())) {
-          keep(parent);
-        }
-      }
+      referredToBy(row).stream().filter(this::owes).forEach(this::keep);
     }
   }
 

@@ -141,8 +141,16 @@ final class OwnershipModel {
       }
     }
     if (row.anonymized) {
-      boolean refilled = row.table.cleared().stream().anyMatch(c -> row.values.get(c) != null);
-      objectIf(refilled || (before.owners().isEmpty() && !row.owners().isEmpty()), ERASED);
+      Link secretOf = row.table.secretOf;
+      boolean hasAnotherOwner = secretOf != null && !row.owners(secretOf).isEmpty();
+      objectIf(
+          !hasAnotherOwner
+              && row.table.cleared().contains(column)
+              && before.values.get(column) == null,
+          ERASED);
+      objectIf(
+          before.isNobodysForGood() && (!row.owners().isEmpty() || objections.contains(NO_OWNER)),
+          ERASED);
     }
     if (column.equals("friend")) {
       mention(row);
@@ -195,7 +203,8 @@ final class OwnershipModel {
   private void relink(Row row, Link link) {
     Set<Owner> old = row.owners(link);
     boolean owesAnErasure = !dead(old).isEmpty();
-    if (row.values.get(link.column()) == null) {
+    if (row.values.get(link.column()) == null
+        || (link.condition() != null && row.values.get(link.condition()) == null)) {
       requireGenerations(link.kind() == Kind.SUBJECT ? old : Set.of());
       row.stamp(link, row.table.moves ? dead(old) : old);
     } else if (link.toParent() && !joined(row, link).isEmpty() && hasTheSameOwners(row, link)) {
@@ -228,7 +237,7 @@ final class OwnershipModel {
     Set<Owner> owners = leadsTo(row, link);
     objectIf(parents.isEmpty(), NO_OWNER);
     objectIf(allDead(owners), ERASED);
-    objectIf(owners.isEmpty() && parents.stream().anyMatch(parent -> parent.anonymized), ERASED);
+    objectIf(parents.stream().anyMatch(Row::isNobodysForGood), ERASED);
     objectIf(link.kind() == Kind.CARRIED && !owners.isEmpty() && !carriesEveryone, ERASED);
     requireGenerations(link.kind() == Kind.TRUSTED ? live(owners) : Set.of());
     return live(owners);
@@ -286,6 +295,7 @@ final class OwnershipModel {
         Set<Owner> stamp = child.owners(link);
         if (link.toParent()
             && child.joins(link, parent)
+            && !child.isNobodysForGood()
             && (stamp.equals(old) || !Collections.disjoint(stamp, old))) {
           unpredictable |= !gained.isEmpty() && !visible(child);
           restamp(child, link, difference(union(stamp, gained), lost));
@@ -320,7 +330,7 @@ final class OwnershipModel {
     if (allDead(row.owners(link))) {
       (live(referrer.owners()).isEmpty() ? doubts : objections).add(KEY_IN_USE);
     }
-    if (row.anonymized && row.owners().isEmpty()) {
+    if (row.isNobodysForGood()) {
       unpredictable = true;
     }
     followReferrers(row, link);

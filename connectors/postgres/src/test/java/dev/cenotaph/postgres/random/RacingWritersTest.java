@@ -58,7 +58,7 @@ class RacingWritersTest extends RandomHistory {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void noRaceLosesARowLeavesOneOrGivesOneTheWrongOwner(long seed) {
+  void noRaceLosesARowLeavesOneOrGivesOneTheWrongOwner(long seed) throws SQLException {
     run(
         seed,
         () -> {

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.random;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -49,7 +50,7 @@ abstract class RandomHistory extends AttachedBank {
   }
 
   /** Attaches the seed's schema, and runs the history. A failure shows every step so far. */
-  final void run(long seed, Executable history) {
+  final void run(long seed, Executable history) throws SQLException {
     // Random's own first draws are alike for neighbouring seeds.
     random = new Random(new SplittableRandom(seed).nextLong());
     schema = new RandomSchema(random);
@@ -69,8 +70,8 @@ abstract class RandomHistory extends AttachedBank {
       history.execute();
     } catch (Throwable e) {
       throw new AssertionError(
-          "Seed %s: %s%n%s%n%s;%n%s"
-              .formatted(seed, e, schemaSql.entries(), tables, String.join("\n", log)),
+          "Seed %s: %s%n%s%n%s;%n%s%n%s"
+              .formatted(seed, e, schemaSql.entries(), tables, String.join("\n", log), bothSides()),
           e);
     }
   }
@@ -105,8 +106,11 @@ abstract class RandomHistory extends AttachedBank {
     outcomes.add(write.kind());
     OwnershipModel before = model;
     model = outcome;
-    // To delete a kept row frees those that it referred to.
-    conceal();
+    String written = model.rows.toString();
+    new ErasureModel(model).conceal();
+    if (!written.equals(model.rows.toString())) {
+      awaitReview();
+    }
     comparison().checkVisibility();
     comparison().checkValues();
     for (int subject : liveSubjects()) {
@@ -114,6 +118,21 @@ abstract class RandomHistory extends AttachedBank {
         comparison().checkExport(subject);
       }
     }
+  }
+
+  /**
+   * A hidden row has gained a live owner, or is kept no longer. The agent finds that in its time.
+   */
+  private void awaitReview() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(
+            () -> {
+              conceal();
+              comparison().checkVisibility();
+              comparison().checkValues();
+            });
   }
 
   /** Erases a live subject as far as the acknowledgement. */
@@ -224,6 +243,18 @@ abstract class RandomHistory extends AttachedBank {
 
   final <T> T any(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  private String bothSides() throws SQLException {
+    List<String> lines = new ArrayList<>();
+    for (Shape table : schema.tables) {
+      model.rows(row -> row.table == table).forEach(row -> lines.add("Model: " + row));
+      lines.addAll(
+          server.sql(
+              "SELECT 'Stored: %1$s ' || jsonb_strip_nulls(to_jsonb(t))::text FROM %1$s t"
+                  .formatted(table)));
+    }
+    return String.join("\n", lines);
   }
 
   private static List<Integer> rowsOf(OwnershipModel model, int subject) {

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.random;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +21,7 @@ class RandomHistoryTest extends RandomHistory {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void everyRowHasItsOwnersAtEveryStep(long seed) {
+  void everyRowHasItsOwnersAtEveryStep(long seed) throws SQLException {
     run(
         seed,
         () -> {

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.random;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.cenotaph.postgres.Subscriber;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -22,7 +23,7 @@ class RandomSubscriberTest extends RandomHistory {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void theSubscriberConfirmsNothingEarlyAndEndsAsTheModelSays(long seed) {
+  void theSubscriberConfirmsNothingEarlyAndEndsAsTheModelSays(long seed) throws SQLException {
     run(
         seed,
         () -> {

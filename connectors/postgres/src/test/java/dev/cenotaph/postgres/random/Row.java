@@ -70,6 +70,10 @@ final class Row {
     return all;
   }
 
+  boolean isNobodysForGood() {
+    return anonymized && !table.anonymize.isEmpty() && owners().isEmpty();
+  }
+
   void stamp(Link link, Set<Owner> owners) {
     stamps.put(link, Set.copyOf(owners));
   }

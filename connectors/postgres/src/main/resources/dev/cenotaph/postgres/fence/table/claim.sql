@@ -13,6 +13,8 @@ BEGIN
   END IF;
   FOR side IN (TG_OP = 'INSERT')::integer .. (TG_OP <> 'DELETE')::integer LOOP
     IF side = 0 THEN
+      -- A referrer that only changes its owners leaves no row, and must be judged as one that comes.
+      CONTINUE WHEN TG_OP = 'UPDATE' AND ${same_key};
       referrer := OLD;
       gained := '{}';
     ELSE

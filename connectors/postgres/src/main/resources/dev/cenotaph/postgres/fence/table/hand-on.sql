@@ -18,7 +18,7 @@ BEGIN
   voice := cenotaph_private.hush(${name}::regclass);
   UPDATE ${table} t SET ${stamp} = cenotaph_private.minus(
     t.${stamp} || cenotaph_private.minus(now, was), cenotaph_private.minus(was, now))
-  WHERE (${under_old_key} OR ${under_new_key}) AND (t.${stamp} && was OR (t.${stamp} = '{}' AND was = '{}' AND ${unmarked}));
+  WHERE (${under_old_key} OR ${under_new_key}) AND (t.${stamp} && was OR (t.${stamp} = '{}' AND was = '{}' AND ${adoptable}));
   PERFORM cenotaph_private.speak(voice);
   RETURN NULL;
 END ${quote};
