@@ -123,8 +123,7 @@ final class Migration {
     List<Step> steps = new ArrayList<>(Planner.eventTriggers(change.schema()));
     for (PersonalTable table : change.schema().tables) {
       Preparation preparation = new Preparation(sql, change, table);
-      preparation.requireFitIds();
-      preparation.requireNoneOfTheErased();
+      preparation.rows().requireFit();
       steps.addAll(preparation.stepsUnderLocks());
       if (outdated.contains(table)) {
         steps.addAll(stampAgain(table));

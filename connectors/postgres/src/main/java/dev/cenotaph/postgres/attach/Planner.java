@@ -80,7 +80,7 @@ final class Planner {
     steps.addAll(eventTriggers(change.schema()));
     for (PersonalTable table : change.schema().tables) {
       Preparation preparation = new Preparation(sql, change, table);
-      preparation.requireFitRows();
+      preparation.rows().requireFit();
       steps.addAll(preparation.steps());
     }
     if (steps.size() > eventTriggers(change.schema()).size()) {
@@ -117,7 +117,7 @@ final class Planner {
     Set<NewIndex> indexes = new LinkedHashSet<>();
     for (PersonalTable table : schema.tables) {
       Preparation preparation = new Preparation(sql, change, table);
-      preparation.requireFitIds();
+      preparation.rows().requireFitForUpgrade();
       steps.addAll(preparation.columns());
       indexes.addAll(Preparation.indexes(schema, table));
     }

@@ -2,7 +2,6 @@ package dev.cenotaph.postgres.attach;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.cenotaph.postgres.catalog.ReservedIds;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.FenceScript;
@@ -11,31 +10,19 @@ import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
-import dev.cenotaph.postgres.model.Reuse;
 import dev.cenotaph.postgres.model.Rule;
 import dev.cenotaph.postgres.online.NewIndex;
-import dev.cenotaph.postgres.online.Pages;
 import dev.cenotaph.postgres.online.Step;
-import dev.cenotaph.postgres.sweep.Spellings;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The steps that make one table ready for its rule, less those that have been taken. */
 final class Preparation {
   private static final String IS_PROVEN =
       "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::bigint AND conname = ? AND convalidated)";
-
-  private static final String CLEARED =
-      "%s has rows with no %s, such as %s. An earlier erasure may have set that to null, and nothing"
-          + " says whose they were. Delete them. If they are no erased subject's, name the table in \"accept\"";
-
-  private static final String TAKEN_KEYS =
-      "%s has rows that would go to whoever has their %s now, such as %s. An erased subject may have"
-          + " had that key before. Delete any rows that were theirs, and name the table in \"accept\"";
 
   private final Sql sql;
   private final Change change;
@@ -84,65 +71,9 @@ final class Preparation {
             .toList();
   }
 
-  /** Reads the table, so that an attach which would stop at one of its rows changes nothing. */
-  void requireFitRows() throws SQLException {
-    requireFitIds();
-    if (!unproven(sql, change.schema(), table).isEmpty()) {
-      backFill.requireNoOrphansAhead(sql, missing);
-    }
-    requireNoneOfTheErased();
-  }
-
-  /** No key of an erased subject's is on record, so only the team can know whose such rows were. */
-  void requireNoneOfTheErased() throws SQLException {
-    if (!change.anyErased() || change.accepts(table)) {
-      return;
-    }
-    for (Link link : table.owningLinks()) {
-      if (!missing.contains(link.stamp().name())) {
-        continue;
-      }
-      if (LinkCheck.isClearedByAKey(sql, link)) {
-        refuseAny("NOT " + link.present("t"), CLEARED, link);
-      }
-      if (link instanceof Link.Parent parent
-          && parent.reuse() != Reuse.NEVER
-          && !change.schema().enforced(parent)) {
-        refuseAny(link.present("t"), TAKEN_KEYS, link);
-      }
-    }
-  }
-
-  private void refuseAny(String rows, String problem, Link link) throws SQLException {
-    Optional<String> row = Pages.anyRow(sql, table.name + " t WHERE " + rows);
-    checkArgument(row.isEmpty(), problem, table.name, link.name(), row.orElse(""));
-  }
-
-  void requireFitIds() throws SQLException {
-    Schema.Entry was = change.was(table);
-    boolean proven = unproven(sql, change.schema(), table).isEmpty();
-    for (Link.Subject link : table.subjectLinks()) {
-      if (was != null && was.rule().retyped(link.column())) {
-        Spellings.requireStillFenced(sql, link);
-      }
-      if (!proven && link.type().isText()) {
-        Optional<String> row = unfitRow(link);
-        checkArgument(
-            row.isEmpty(), "%s %s. One is %s", table.name, ReservedIds.PROBLEM, row.orElse(""));
-      }
-    }
-  }
-
-  private Optional<String> unfitRow(Link.Subject link) throws SQLException {
-    try {
-      return Pages.anyRow(sql, table.name + " t WHERE " + ReservedIds.unfit(link, "t"));
-    } catch (SQLException e) {
-      checkArgument(
-          !"22021".equals(e.getSQLState()),
-          "%s has an id whose bytes are not UTF-8, which no request can name. Give it another id",
-          table.name);
-      throw e;
-    }
+  RowCheck rows() throws SQLException {
+    return new RowCheck(
+        sql, change, table, missing, unproven(sql, change.schema(), table).isEmpty());
   }
 
   List<Step> columns() {

@@ -8,7 +8,10 @@ BEGIN
       WHERE conrelid = ANY (tables) AND contype = 'c' AND conname ~ '^cenotaph_owner_' LOOP
     EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', item.relation, item.conname);
   END LOOP;
-  -- The fence's indexes go with these.
+  FOR item IN SELECT indexrelid::regclass AS index FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+      WHERE indrelid = ANY (tables) AND relname ~ '^cenotaph_[0-9]+_[0-9a-f]{8}' LOOP
+    EXECUTE format('DROP INDEX %s', item.index);
+  END LOOP;
   FOR item IN SELECT attrelid::regclass AS relation, attname FROM pg_attribute
       WHERE attrelid = ANY (tables) AND attname ~ '^cenotaph_(generation(_.*)?|owner(_[0-9]+)?|anonymized)$' LOOP
     EXECUTE format('ALTER TABLE %s DROP COLUMN %I', item.relation, item.attname);

@@ -77,6 +77,23 @@ class AttachChecksTest extends AttachedBank {
   }
 
   @Test
+  void soAreTheColumnsThatItLeftBeforeTheyWereCalledTheirOwners() throws Exception {
+    String gifts =
+        """
+        {"name": "public.gifts", "subject": ["sender", "receiver"], "owned": {%s}}""";
+    add(
+        "CREATE TABLE gifts (sender text, receiver text, signed text); INSERT INTO gifts VALUES ('ann', 'bo', 'Ann')",
+        gifts.formatted(""));
+    erase("ann");
+    String signed = gifts.formatted("\"sender\": [\"signed\"]");
+    assertRefused(signed, "public.gifts", "earlier erasure");
+
+    add("UPDATE gifts SET signed = NULL", signed);
+
+    assertThat(faultDetails()).isEmpty();
+  }
+
+  @Test
   void anAddressThatNobodyRefersToNeedsStrangers() throws Exception {
     server.sql(
         """

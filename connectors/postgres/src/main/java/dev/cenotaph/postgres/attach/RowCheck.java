@@ -1,0 +1,146 @@
+package dev.cenotaph.postgres.attach;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.ReservedIds;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Reuse;
+import dev.cenotaph.postgres.model.Rule;
+import dev.cenotaph.postgres.online.Pages;
+import dev.cenotaph.postgres.sweep.Spellings;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Reads a table's rows first, so that an attach which would stop at one of them changes nothing.
+ */
+final class RowCheck {
+  private static final String CLEARED =
+      "%s has rows with no %s, such as %s. An earlier erasure may have set that to null, and nothing"
+          + " says whose they were. Delete them. If they are no erased subject's, name the table in \"accept\"";
+
+  private static final String TAKEN_KEYS =
+      "%s has rows that would go to whoever has their %s now, such as %s. An erased subject may have"
+          + " had that key before. Delete any rows that were theirs, and name the table in \"accept\"";
+
+  private static final String LEFT_OVER =
+      "%s has rows with no %s that still have the columns which it owns, such as %s. An earlier erasure"
+          + " may have left those. Set them to null. If they are no erased subject's, name the table in \"accept\"";
+
+  private final Sql sql;
+  private final Change change;
+  private final PersonalTable table;
+  private final List<String> missing;
+  private final boolean proven;
+
+  /**
+   * The table lacks the columns in {@code missing}. It is proven if its constraints have been
+   * validated.
+   */
+  RowCheck(Sql sql, Change change, PersonalTable table, List<String> missing, boolean proven) {
+    this.sql = sql;
+    this.change = change;
+    this.table = table;
+    this.missing = missing;
+    this.proven = proven;
+  }
+
+  /** For a table whose stamps will be filled in from its joins. */
+  void requireFit() throws SQLException {
+    requireFitForUpgrade();
+    if (!proven) {
+      new BackFill(change, table).requireNoOrphansAhead(sql, missing);
+    }
+    requireNoneOfTheErased();
+  }
+
+  /** The same where the older release's records say whose each row is. */
+  void requireFitForUpgrade() throws SQLException {
+    requireFitIds();
+    requireNoColumnsLeft();
+  }
+
+  /**
+   * An erasure that took an owner off a row left the columns which the rule then gave to nobody.
+   */
+  private void requireNoColumnsLeft() throws SQLException {
+    Schema.Entry was = change.was(table);
+    if (was == null || !change.anyErased() || change.accepts(table)) {
+      return;
+    }
+    for (Link link : table.links) {
+      List<String> added = new ArrayList<>(owned(table.rule, link));
+      added.removeAll(owned(was.rule(), link));
+      if (!added.isEmpty()) {
+        String values = Quote.list(added, name -> table.column(name).in("t"));
+        refuseAny(
+            "NOT %s AND num_nonnulls(%s) > 0".formatted(link.present("t"), values),
+            LEFT_OVER,
+            link);
+      }
+    }
+  }
+
+  private static List<String> owned(Rule rule, Link link) {
+    Map<String, List<String>> owned = rule.listed().owned();
+    return owned == null ? List.of() : owned.getOrDefault(link.name(), List.of());
+  }
+
+  /** No key of an erased subject's is on record, so only the team can know whose such rows were. */
+  private void requireNoneOfTheErased() throws SQLException {
+    if (!change.anyErased() || change.accepts(table)) {
+      return;
+    }
+    for (Link link : table.owningLinks()) {
+      if (!missing.contains(link.stamp().name())) {
+        continue;
+      }
+      if (LinkCheck.isClearedByAKey(sql, link)) {
+        refuseAny("NOT " + link.present("t"), CLEARED, link);
+      }
+      if (link instanceof Link.Parent parent
+          && parent.reuse() != Reuse.NEVER
+          && !change.schema().enforced(parent)) {
+        refuseAny(link.present("t"), TAKEN_KEYS, link);
+      }
+    }
+  }
+
+  private void refuseAny(String rows, String problem, Link link) throws SQLException {
+    Optional<String> row = Pages.anyRow(sql, table.name + " t WHERE " + rows);
+    checkArgument(row.isEmpty(), problem, table.name, link.name(), row.orElse(""));
+  }
+
+  private void requireFitIds() throws SQLException {
+    Schema.Entry was = change.was(table);
+    for (Link.Subject link : table.subjectLinks()) {
+      if (was != null && was.rule().retyped(link.column())) {
+        Spellings.requireStillFenced(sql, link);
+      }
+      if (!proven && link.type().isText()) {
+        Optional<String> row = unfitRow(link);
+        checkArgument(
+            row.isEmpty(), "%s %s. One is %s", table.name, ReservedIds.PROBLEM, row.orElse(""));
+      }
+    }
+  }
+
+  private Optional<String> unfitRow(Link.Subject link) throws SQLException {
+    try {
+      return Pages.anyRow(sql, table.name + " t WHERE " + ReservedIds.unfit(link, "t"));
+    } catch (SQLException e) {
+      checkArgument(
+          !"22021".equals(e.getSQLState()),
+          "%s has an id whose bytes are not UTF-8, which no request can name. Give it another id",
+          table.name);
+      throw e;
+    }
+  }
+}
