@@ -10,37 +10,38 @@ import dev.cenotaph.postgres.model.Template;
 final class Policies {
   private static final String MEMBER = Scripts.MEMBER;
 
-  /**
-   * The server also checks a new row by USING, which a fence may have overtaken since the row was
-   * judged.
-   */
+  /** The server prepares it up to three times for each statement, so all that is rare is a call. */
   private static final String FENCE =
       """
-      USING (CASE ${short_way}
-          WHEN current_setting('cenotaph.withheld', true) <> '' THEN cenotaph_private.withhold(${id}, ${owners})
-          ELSE cenotaph_private.shows(${owners}, ${unseen}) END
-        OR ${validating} OR CASE WHEN ${unwritten} THEN cenotaph_private.admit_written(${owners}) ELSE false END)
+      USING (${shows} OR ${validating})
       WITH CHECK (cenotaph_private.has_judge(${oid}) OR cenotaph_private.require_judge(${oid}, ${owners}))""";
 
-  /** For a row with one owner, whose fence the statement's snapshot shows. It calls no function. */
+  private static final String LONG_WAY =
+      "cenotaph_private.passes(${id}, ${member}.ctid, ${owners}, ${unseen})";
+
+  /** A row with one live owner, whose fence the statement's snapshot shows, calls no function. */
   private static final String SHORT_WAY =
       """
-      WHEN (${unseen} ? ${subject}) IS FALSE THEN coalesce(
-            (SELECT " f".live FROM cenotaph_private.fence " f" WHERE " f".subject = ${subject}), 1)${is_its_generation}""";
+      CASE WHEN (${unseen} ? ${subject}) IS FALSE AND coalesce(
+          (SELECT " f".live FROM cenotaph_private.fence " f" WHERE " f".subject = ${subject}), 1)${is_its_generation}
+        THEN true ELSE ${long_way} END""";
 
   private Policies() {}
 
   /** A format, whose argument is the table or one of its partitions. */
   static String script(Schema schema, PersonalTable table) {
-    String owners = Owners.of(table, MEMBER);
+    String owners = Owners.byCall(table.owningLinks(), MEMBER);
     boolean oneOwner = table.owningLinks().size() == 1 && !table.mayShare();
-    String fence =
-        Scripts.withTable(Template.of(FENCE), table)
-            .with("short_way", oneOwner ? shortWay(table.owningLinks().get(0)) : "")
+    String longWay =
+        Scripts.withTable(Template.of(LONG_WAY), table)
             .with("owners", owners)
-            .with("unseen", oneOwner ? "NULL" : Scripts.UNSEEN)
+            .with("unseen", oneOwner ? "NULL" : "(SELECT cenotaph_private.unseen(0))")
+            .sql();
+    String fence =
+        Template.of(FENCE)
+            .with("shows", oneOwner ? shortWay(table.owningLinks().get(0), longWay) : longWay)
+            .with("owners", owners)
             .with("validating", Scripts.VALIDATING)
-            .with("unwritten", Scripts.UNWRITTEN)
             .with("oid", Scripts.MEMBER_OID)
             .sql();
     // See begin_write in link.sql.
@@ -59,8 +60,8 @@ final class Policies {
         + KeptRowGuard.truncateTrigger(schema, table);
   }
 
-  private static String shortWay(Link link) {
-    Template way = Template.of(SHORT_WAY).with("unseen", Scripts.UNSEEN);
+  private static String shortWay(Link link, String longWay) {
+    Template way = Template.of(SHORT_WAY).with("unseen", Scripts.UNSEEN).with("long_way", longWay);
     if (link instanceof Link.Subject subject) {
       return way.with("subject", subject.subject(MEMBER))
           .with("is_its_generation", " = " + subject.generation().in(MEMBER))
@@ -69,7 +70,7 @@ final class Policies {
     String owner = link.stamp().in(MEMBER) + "[1]";
     return way.with("subject", "substr(%1$s, strpos(%1$s, ':') + 1)".formatted(owner))
         .with(
-            "is_its_generation", "::text = split_part(%1$s, ':', 1) OR %1$s = '?'".formatted(owner))
+            "is_its_generation", "::text = split_part(%1$s, ':', 1)".formatted(owner))
         .sql();
   }
 }

@@ -15,9 +15,6 @@ final class Scripts {
   /** The same, as a value. */
   static final String MEMBER_OID = MEMBER + MEMBER + "::regclass";
 
-  /** A row that is being written has no place yet. */
-  static final String UNWRITTEN = MEMBER + ".ctid = '(4294967295,0)'";
-
   static final String VALIDATING = "cenotaph_private.validating(" + MEMBER_OID + ")";
 
   /**

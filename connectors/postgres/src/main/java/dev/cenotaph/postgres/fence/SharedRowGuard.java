@@ -7,7 +7,6 @@ import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * The SQL that fails a read of a shared row which an erased owner has yet to be taken out of. A
@@ -18,39 +17,22 @@ import java.util.function.UnaryOperator;
  * shared-rows.sql.
  */
 public final class SharedRowGuard {
-  private static final String OWN_SNAPSHOT =
-      "(SELECT current_setting('transaction_isolation') LIKE 'read %committed')";
-  private static final String UNCLEARED =
-      "(SELECT cenotaph_private.uncleared(" + OWN_SNAPSHOT + "))";
-
-  /** A cursor keeps the snapshot of the statement that declared it. */
-  private static final String UNSEEN =
-      """
-      CASE WHEN %s AND (SELECT cenotaph.sees_all() OR NOT cenotaph_private.has_cursors())
-        THEN '{}' ELSE %s END"""
-          .formatted(OWN_SNAPSHOT, Scripts.UNSEEN);
-
-  /**
-   * A row that has been locked or changed may have been cleared since the snapshot, with no new
-   * fence, as when it fell due. A sweep's own triggers must be able to read what it is clearing.
-   * The new version of a row whose update has waited for another has no table yet.
-   */
   private static final String POLICY =
       """
       ;
       CREATE POLICY cenotaph_shared ON ${member} AS RESTRICTIVE FOR SELECT USING (CASE
-        WHEN ${unwritten} OR ${member}.tableoid = 0 OR (isempty(${uncleared}) AND ${unseen} = '{}' AND NOT ${touched})
-          OR (SELECT cenotaph.sweeping()) THEN true
-        WHEN NOT cenotaph_private.owes(${owing}, ${uncleared}, ${unseen}, ${touched}) THEN true
+        WHEN ${owes} IS NOT TRUE THEN true
         WHEN ${kept} OR ${validating} THEN true
         ELSE cenotaph_private.not_yet_cleared(${member}.tableoid) END)""";
 
   private static final String CHECK =
       """
-      CASE WHEN isempty(${uncleared}) THEN true
-        WHEN NOT cenotaph_private.owes(${owing}, ${uncleared}, '{}', false) THEN true
+      CASE WHEN ${owes} IS NOT TRUE THEN true
         WHEN ${owners} <@ cenotaph_private.erased(${owners}) OR ${kept} THEN true
         ELSE cenotaph_private.not_yet_cleared(t.tableoid) END""";
+
+  private static final String OWES =
+      "cenotaph_private.owes((SELECT cenotaph_private.doubts()), ${owing}, ${row}.tableoid, ${row}.ctid, ${row}.xmax)";
 
   private static final String STILL_KEPT =
       """
@@ -73,13 +55,7 @@ public final class SharedRowGuard {
     return !guards(table)
         ? "true"
         : Template.of(CHECK)
-            .with("uncleared", UNCLEARED)
-            .with(
-                "owing",
-                owing(
-                    table,
-                    "t",
-                    owners -> "NOT %1$s <@ cenotaph_private.erased(%1$s)".formatted(owners)))
+            .with("owes", owes(table, "t"))
             .with("owners", Owners.of(table, "t"))
             .with("kept", kept(schema, table, "t"))
             .sql();
@@ -90,13 +66,7 @@ public final class SharedRowGuard {
     return !guards(table)
         ? ""
         : Scripts.withTable(Template.of(POLICY), table)
-            .with("unwritten", Scripts.UNWRITTEN)
-            .with("uncleared", UNCLEARED)
-            .with("unseen", UNSEEN)
-            .with("touched", "(NOT %s AND %s.xmax <> 0)".formatted(OWN_SNAPSHOT, row))
-            .with(
-                "owing",
-                owing(table, row, owners -> "cenotaph_private.shows(" + owners + ", NULL)"))
+            .with("owes", owes(table, row))
             .with("kept", kept(schema, table, row))
             .with("validating", Scripts.VALIDATING)
             .sql();
@@ -119,18 +89,17 @@ public final class SharedRowGuard {
         : "false";
   }
 
-  /** The owners whose erasure changes a column. A key is cut only when it has no live owner. */
-  private static String owing(PersonalTable table, String row, UnaryOperator<String> anyLive) {
-    return Quote.join(
-        clearing(table),
-        " || ",
-        link -> {
-          String owners = Owners.of(link, row);
-          return link.many() && link.cleared().isEmpty()
-              ? "CASE WHEN %s THEN %s ELSE %s END"
-                  .formatted(anyLive.apply(owners), Owners.NOBODY, owners)
-              : owners;
-        });
+  /** It asks about the owners whose erasure changes a column. A key is cut with its last owner. */
+  private static String owes(PersonalTable table, String row) {
+    String owing =
+        Quote.join(
+            clearing(table),
+            " || ",
+            link ->
+                link.many() && link.cleared().isEmpty()
+                    ? "cenotaph_private.if_all_erased(" + Owners.of(link, row) + ")"
+                    : Owners.byCall(List.of(link), row));
+    return Template.of(OWES).with("owing", owing).with("row", row).sql();
   }
 
   /** The links by which an erased owner can fail a read. */

@@ -32,6 +32,24 @@ public final class Owners {
     return links.isEmpty() ? NOBODY : "(" + Quote.join(links, " || ", link -> of(link, row)) + ")";
   }
 
+  /**
+   * The same for a policy, which the server prepares anew for each statement. A call costs less to
+   * prepare than the expression does, and more to run.
+   */
+  public static String byCall(List<? extends Link> links, String row) {
+    return links.isEmpty()
+        ? NOBODY
+        : Quote.join(
+            links,
+            " || ",
+            link ->
+                link instanceof Link.Subject subject
+                    ? "cenotaph_private.named(%s, %s, %s)"
+                        .formatted(
+                            subject.subject(row), subject.generation().in(row), link.stamp().in(row))
+                    : of(link, row));
+  }
+
   /** The owner in a subject link's own columns, or null. */
   public static String named(Link.Subject link, String row) {
     return "(%s::text || ':' || %s)".formatted(link.generation().in(row), link.subject(row));

@@ -273,14 +273,12 @@ END $$;
 
 -- Hides a row from such a statement. Any other reader would take that for the truth, so it fails. So does a
 -- statement that reaches over 32 subjects, since it is likely to be scanning the table.
-CREATE OR REPLACE FUNCTION cenotaph_private.withhold(attached integer, owners text[]) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION cenotaph_private.withhold(attached integer, owners text[], context text) RETURNS boolean
+LANGUAGE plpgsql AS $$
 DECLARE
   note jsonb := current_setting('cenotaph.withheld');
   met jsonb := (note -> 'owners') || (SELECT coalesce(jsonb_object_agg(owner, true), '{"?": true}') FROM unnest(owners) owner);
-  context text;
 BEGIN
-  GET DIAGNOSTICS context = PG_CONTEXT;
   IF (SELECT count(*) FROM jsonb_object_keys(met)) > 32 OR note ->> 'table' <> attached::text
       OR note ->> 'callers' <> regexp_replace(context, '^.*', '', 'n') THEN
     PERFORM cenotaph_private.cannot_judge();

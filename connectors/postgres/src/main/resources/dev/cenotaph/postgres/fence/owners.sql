@@ -9,6 +9,13 @@ RETURN substr(owner, strpos(owner COLLATE "C", ':') + 1);
 CREATE OR REPLACE FUNCTION cenotaph_private.generation_of(owner text) RETURNS bigint IMMUTABLE
 RETURN nullif(split_part(owner COLLATE "C", ':', 1), '?')::bigint;
 
+-- The owner that a subject link gives. It runs under an app's search path, so it names the schema of all that it uses.
+CREATE OR REPLACE FUNCTION cenotaph_private.named(subject text, generation bigint, stamp text[]) RETURNS text[]
+STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN CASE WHEN subject IS NULL THEN coalesce(stamp, '{}') ELSE ARRAY[pg_catalog.concat(generation, ':', subject)] END;
+END $$;
+
 CREATE OR REPLACE FUNCTION cenotaph_private.minus(owners text[], others text[]) RETURNS text[]
 IMMUTABLE STRICT LANGUAGE plpgsql AS $$
 BEGIN
@@ -56,8 +63,7 @@ BEGIN
 END $$;
 
 -- Whether a row shows: it has a live owner, or none at all. The second argument is what unseen() gave.
-CREATE OR REPLACE FUNCTION cenotaph_private.shows(owners text[], unseen jsonb) RETURNS boolean STABLE LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION cenotaph_private.shows(owners text[], unseen jsonb) RETURNS boolean STABLE LANGUAGE plpgsql AS $$
 DECLARE
   owner text;
   who text;

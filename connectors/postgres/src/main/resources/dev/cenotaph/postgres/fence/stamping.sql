@@ -215,11 +215,19 @@ BEGIN
     THEN cenotaph_private.current(subject, cenotaph_private.generation_of(owner)) END;
 END $$;
 
--- For a policy, about a new row that a fence has overtaken since it was judged. That refusal must be on record too.
-CREATE OR REPLACE FUNCTION cenotaph_private.admit_written(owners text[]) RETURNS boolean LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Whether a policy lets a row through. See withhold in link.sql for the first case. The server also asks about a new
+-- row, which has no place yet. If a fence has overtaken that one since it was judged, the refusal must be on record.
+CREATE OR REPLACE FUNCTION cenotaph_private.passes(attached integer, place tid, owners text[], unseen jsonb)
+RETURNS boolean STABLE LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  context text;
 BEGIN
-  RETURN cenotaph_private.inherit(owners, 'never', NULL) IS NOT NULL;
+  IF current_setting('cenotaph.withheld', true) <> '' THEN
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    RETURN cenotaph_private.withhold(attached, owners, context);
+  END IF;
+  RETURN cenotaph_private.shows(owners, unseen)
+    OR (place = '(4294967295,0)' AND cenotaph_private.inherit(owners, 'never', NULL) IS NOT NULL);
 END $$;
 
 -- An upsert locks the row that it meets, and then fails by the policy if that row is hidden, before

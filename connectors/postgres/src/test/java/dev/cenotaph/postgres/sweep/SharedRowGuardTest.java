@@ -329,7 +329,7 @@ class SharedRowGuardTest extends AttachedBank {
     erase("ann");
     store.engine().conceal(MINUTE);
     Positions progress = save(Positions.of(1));
-    assertThat(server.sql("SELECT cenotaph_private.uncleared(true)")).containsExactly("{}");
+    assertThat(server.sql("SELECT cenotaph_private.doubts() IS NULL")).containsExactly("t");
     return progress;
   }
 
