@@ -3,7 +3,6 @@ package dev.cenotaph.postgres.fence;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.cenotaph.postgres.catalog.ReservedIds;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
@@ -145,7 +144,8 @@ public final class FenceScript {
                 "%1$s IS NULL OR (%2$s IS NULL AND cardinality(%1$s) = 1)"
                     .formatted(stamp, column)));
         if (subject.type().isText()) {
-          checks.add(new Check(name + "_can_be_named", "NOT " + ReservedIds.unfit(column)));
+          checks.add(
+              new Check(name + "_can_be_named", "cenotaph.can_be_named(" + column + "::text)"));
         }
       } else if (link.many()) {
         checks.add(new Check(name + "_is_set", stamp + " IS NOT NULL"));

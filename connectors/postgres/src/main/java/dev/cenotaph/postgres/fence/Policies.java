@@ -69,8 +69,7 @@ final class Policies {
     }
     String owner = link.stamp().in(MEMBER) + "[1]";
     return way.with("subject", "substr(%1$s, strpos(%1$s, ':') + 1)".formatted(owner))
-        .with(
-            "is_its_generation", "::text = split_part(%1$s, ':', 1)".formatted(owner))
+        .with("is_its_generation", "::text = split_part(%1$s, ':', 1)".formatted(owner))
         .sql();
   }
 }

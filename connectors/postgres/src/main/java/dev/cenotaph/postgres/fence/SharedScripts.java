@@ -1,7 +1,9 @@
 package dev.cenotaph.postgres.fence;
 
+import dev.cenotaph.postgres.catalog.ReservedIds;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Template;
 import java.util.List;
 
 /** The part of the fence that is the same in every database. */
@@ -30,7 +32,8 @@ public final class SharedScripts {
 
   /** It may be repeated. */
   public static String functions() {
-    return Quote.join(FUNCTIONS, "\n", name -> Sql.resource("fence/" + name + ".sql"));
+    return Quote.join(FUNCTIONS, "\n", name -> Sql.resource("fence/" + name + ".sql"))
+        + Template.read("fence/ids.sql").with("unfit", ReservedIds.unfit("id")).sql();
   }
 
   /** For the end of any script that creates an object. */

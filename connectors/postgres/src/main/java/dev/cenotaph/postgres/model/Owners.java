@@ -46,7 +46,9 @@ public final class Owners {
                 link instanceof Link.Subject subject
                     ? "cenotaph_private.named(%s, %s, %s)"
                         .formatted(
-                            subject.subject(row), subject.generation().in(row), link.stamp().in(row))
+                            subject.subject(row),
+                            subject.generation().in(row),
+                            link.stamp().in(row))
                     : of(link, row));
   }
 
