@@ -33,8 +33,9 @@ subject only if it has previewed them.
 ## A stall that was found beside it
 
 A batch that named one subject 10,000 times, after 600 reopenings, held the state machine for 30 s. The judge read the subject's whole history for each
-line, to learn only its last entry. `FenceLog.latest` reads that entry alone. The first idea was to remember each subject within a batch, which would
-have left a batch of distinct subjects with long histories as slow as before.
+line, to learn only its last entry. `FenceLog.latest` reads that entry alone, and that seemed enough. On a busy machine the batch still got 503, and held
+others for 7.6 s. The index grew its answer by one element at a time, so a look-up of a subject with 1,200 fences copied 5.8 MB, on store nodes too.
+It now doubles the array, and a batch looks each subject up once.
 
 ## What it costs
 

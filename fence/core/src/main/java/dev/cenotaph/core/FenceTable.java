@@ -80,15 +80,18 @@ final class FenceTable {
   /** The positions of the entries with this hash, ascending. */
   long[] positions(long hash) {
     long[] found = NO_POSITIONS;
+    int count = 0;
     long entry;
     for (int i = home(hash); (entry = slots.get(i)) != 0; i = next(i)) {
       if ((entry ^ hash) >>> 32 == 0) {
-        found = Arrays.copyOf(found, found.length + 1);
-        found[found.length - 1] = entry & MAX_POSITION;
+        if (count == found.length) {
+          found = Arrays.copyOf(found, 2 * count + 1);
+        }
+        found[count++] = entry & MAX_POSITION;
       }
     }
-    Arrays.sort(found);
-    return found;
+    Arrays.sort(found, 0, count);
+    return count == found.length ? found : Arrays.copyOf(found, count);
   }
 
   void free() {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -16,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +45,22 @@ class FenceLogTest {
       assertThat(log.generation("../X")).isEqualTo(1);
       assertThat(log.latest(uuid)).isEqualTo(5);
       assertThat(log.latest("../X")).isZero();
+    }
+  }
+
+  @Test
+  void aLookUpOfALongHistoryAllocatesInProportionToIt() {
+    int length = 2000;
+    try (FenceLog log = open()) {
+      log.append(LongStream.range(2, length + 2).mapToObj(next -> fence("ann", next)).toList());
+      assertThat(log.history("ann")).hasSize(length).isSorted();
+      var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+      long before = threads.getCurrentThreadAllocatedBytes();
+
+      long latest = log.latest("ann");
+
+      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100L * length);
+      assertThat(latest).isEqualTo(length);
     }
   }
 

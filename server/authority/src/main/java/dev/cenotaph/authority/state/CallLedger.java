@@ -110,6 +110,7 @@ final class CallLedger {
     boolean anySpared = stampedAfter(ANY_SPARED, seen);
     return stampedAfter(CONFIRMATION, seen)
         || change.getErase().getSubjectsList().stream()
+            .distinct()
             .filter(this::wouldAffect)
             .map(SubjectChange::getSubject)
             .anyMatch(

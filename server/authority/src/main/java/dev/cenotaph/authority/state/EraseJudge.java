@@ -22,7 +22,7 @@ final class EraseJudge {
   private final HoldLedger holds;
   private final Intent intent;
   private final List<Fence> tombstones = new ArrayList<>();
-  private final Map<String, EraseResult> erased = new HashMap<>();
+  private final Map<String, EraseResult> known = new HashMap<>();
   private final EraseReply.Builder reply = EraseReply.newBuilder();
 
   EraseJudge(FenceLog log, HoldLedger holds, Change change, Intent who) {
@@ -61,7 +61,7 @@ final class EraseJudge {
 
   private EraseResult judge(SubjectChange change, long seenRevision) {
     String subject = change.getSubject();
-    EraseResult now = erased.containsKey(subject) ? erased.get(subject) : present(log, subject);
+    EraseResult now = known.computeIfAbsent(subject, first -> present(log, first));
     if (now.getErasureId() != 0 || !expects(change, now.getGeneration())) {
       return now;
     }
@@ -77,7 +77,7 @@ final class EraseJudge {
         EraseResult.newBuilder()
             .setErasureId(log.position() + tombstones.size())
             .setGeneration(now.getGeneration() + 1);
-    erased.put(subject, result.build());
+    known.put(subject, result.build());
     return result.setCreated(true).build();
   }
 }

@@ -44,7 +44,7 @@ class GenerationsTest extends AuthorityFixture {
 
   @Test
   void reopensOnlyACompleteErasureAtTheExpectedGeneration() {
-    assertRefused(change("a", 0), "not erased");
+    assertRefused(change("a", 1), "not erased");
     long id = erase("a");
     confirm(receipt(owner("a"), id));
     assertRefused(change("a", 0), "waits for search");
@@ -53,7 +53,7 @@ class GenerationsTest extends AuthorityFixture {
 
     assertThat(answer(authority.reopen(change("a", 2), "bob")).getGeneration()).isEqualTo(3);
     assertThat(answer(authority.reopen(change("a", 2), "bob")).getGeneration()).isEqualTo(3);
-    assertRefused(change("a", 0), "not erased");
+    assertRefused(change("a", 3), "not erased");
     assertThat(answer(authority.erasure(id + 1))).isEmpty();
   }
 
@@ -61,9 +61,9 @@ class GenerationsTest extends AuthorityFixture {
   void keepsWhoAndWhenThroughErasingAndReopeningTwice() {
     long start = loop.epochMillis();
     for (int round = 0; round < 2; round++) {
-      complete(erase("a"), "a");
+      complete(eraseAt(2 * round + 1), "a");
       loop.pass(Duration.ofSeconds(1));
-      answer(authority.reopen(change("a", 0), "bob"));
+      answer(authority.reopen(change("a", 2 * round + 2), "bob"));
     }
 
     assertThat(answer(node(2).operations().history("a")))
@@ -81,7 +81,7 @@ class GenerationsTest extends AuthorityFixture {
     repeatAllCommands();
     assertThat(answer(authority.subject("a")).getGeneration()).isEqualTo(3);
 
-    complete(erase("a"), "a");
+    complete(eraseAt(3), "a");
     repeatAllCommands();
     assertThat(answer(authority.subject("a")).getGeneration()).isEqualTo(4);
   }
@@ -120,6 +120,10 @@ class GenerationsTest extends AuthorityFixture {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> authority.erase(Collections.nCopies(10_001, change("a", 0)), "ann"));
     assertThat(answer(participants.head()).getPosition()).isZero();
+  }
+
+  private long eraseAt(long generation) {
+    return answer(authority.erase(List.of(change("a", generation)), "ann")).get(0).getErasureId();
   }
 
   private void repeatAllCommands() {

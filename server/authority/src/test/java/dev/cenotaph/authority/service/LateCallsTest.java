@@ -61,7 +61,7 @@ class LateCallsTest extends AuthorityFixture {
   void aRepeatedReopeningLiftsNoLaterTombstone() {
     complete(erase("a"), "a");
     answer(authority.reopen(change("a", 0), keyed("reopen")));
-    complete(erase("a"), "a");
+    complete(ended(eraseAgain("a", keyed("second"))).join().get(0).getErasureId(), "a");
 
     assertThat(answer(authority.reopen(change("a", 0), keyed("reopen"))).getGeneration())
         .isEqualTo(3);
@@ -103,7 +103,7 @@ class LateCallsTest extends AuthorityFixture {
   void anAbandonedErasureUndoesNoReopening() {
     Requester gaveUp = givesUpThen(() -> reopen("a", erase("a")));
 
-    assertFails(eraseCall("a", gaveUp), UnavailableException.class);
+    assertFails(eraseAgain("a", gaveUp), UnavailableException.class);
     assertThat(generation("a")).isEqualTo(3);
   }
 
@@ -203,7 +203,7 @@ class LateCallsTest extends AuthorityFixture {
         };
 
     Requester patient = new Requester("ann", "", "patient", OptionalLong.empty(), once);
-    assertThat(erase("a", patient).getGeneration()).isEqualTo(4);
+    assertThat(ended(eraseAgain("a", patient)).join().get(0).getGeneration()).isEqualTo(4);
   }
 
   @Test
@@ -237,12 +237,12 @@ class LateCallsTest extends AuthorityFixture {
   @Test
   void noNodeRaisesTheRevisionThatACallerNamed() {
     reopen("a", erase("a"));
-    assertFails(eraseCall("a", seeing(0)), OvertakenException.class);
+    assertFails(eraseAgain("a", seeing(0)), OvertakenException.class);
     assertThat(generation("a")).isEqualTo(3);
 
     assertThat(erase("b", seeing(0)).getCreated()).isTrue();
     long revision = answer(authority.controls().read(View::revision));
-    assertThat(erase("a", seeing(revision)).getCreated()).isTrue();
+    assertThat(ended(eraseAgain("a", seeing(revision))).join().get(0).getCreated()).isTrue();
   }
 
   @Test
@@ -292,6 +292,11 @@ class LateCallsTest extends AuthorityFixture {
 
   private CompletableFuture<List<EraseResult>> eraseCall(String subject, Requester caller) {
     return authority.erase(List.of(change(subject, 0)), caller, RequestTerms.NONE);
+  }
+
+  /** Names the generation that a first reopening gives. */
+  private CompletableFuture<List<EraseResult>> eraseAgain(String subject, Requester caller) {
+    return authority.erase(List.of(change(subject, 3)), caller, RequestTerms.NONE);
   }
 
   private EraseResult erase(String subject, Requester caller) {
