@@ -14,6 +14,7 @@ import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
@@ -39,6 +40,10 @@ final class Connectors {
     http.setRequestHeaderSize(16 << 10);
     // The cache would otherwise hand back an earlier token that differs only in letter case.
     http.setHeaderCacheCaseSensitive(true);
+    if (config.tls() != null) {
+      // A node has one certificate and one site, and a health check calls it by its IP address.
+      http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    }
     // Accepting has its own thread, because at the limit it waits for other sockets to close.
     ServerConnector connector =
         new ServerConnector(

@@ -1,5 +1,6 @@
 package dev.cenotaph.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Tls;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -55,6 +57,18 @@ class HttpsTest {
           .contains("a-0");
       assertThatThrownBy(() -> client.send(readyz("http", server), BodyHandlers.ofString()))
           .isInstanceOf(IOException.class);
+      assertThat(probeAs("10.1.2.3", ssl, server))
+          .as("an address that the certificate lacks")
+          .startsWith("HTTP/1.1 200");
+    }
+  }
+
+  /** As a load balancer does, which does not check the certificate's names. */
+  private static String probeAs(String host, SSLContext ssl, HttpServer server) throws IOException {
+    try (Socket socket = ssl.getSocketFactory().createSocket("127.0.0.1", server.port())) {
+      String request = "GET /readyz HTTP/1.1\r\nHost: " + host + "\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      return new String(socket.getInputStream().readAllBytes(), US_ASCII);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.cenotaph.cli.cluster.DownCommand;
 import dev.cenotaph.cli.cluster.InitCommand;
 import dev.cenotaph.cli.cluster.RecoverCommand;
 import dev.cenotaph.cli.cluster.RestoreCommand;
+import dev.cenotaph.cli.cluster.RunCommand;
 import dev.cenotaph.cli.cluster.ScrubCommand;
 import dev.cenotaph.cli.cluster.StartCommand;
 import dev.cenotaph.cli.cluster.StopCommand;
@@ -82,6 +83,7 @@ public final class Cenotaph {
           UpCommand.class,
           DownCommand.class,
           StartCommand.class,
+          RunCommand.class,
           StopCommand.class,
           UpgradeCommand.class,
           BackupCommand.class,

@@ -58,7 +58,7 @@ final class HostChooser {
   }
 
   Placement choose() {
-    Topology asked = file.resolve(this::defaultCopies);
+    Topology asked = file.resolve(defaultAuthorityNodes(), this::defaultCopies);
     placeAuthority(asked.places().subList(0, asked.authorityNodes()));
     // The stores that exist come first, so that new ones go where there is room.
     Map<String, StoreSpec> placed = new HashMap<>();
@@ -79,6 +79,25 @@ final class HostChooser {
                 .map(PlannedNode::name)
                 .filter(n -> host.equals(chosen.get(n)))
                 .toList());
+  }
+
+  /**
+   * Five, if each can have a host of its own. A cluster keeps its number, and so does a file that
+   * places them by name.
+   */
+  private int defaultAuthorityNodes() {
+    if (!earlier.authority().isEmpty()) {
+      return earlier.authority().size();
+    }
+    List<String> named =
+        hosts.stream()
+            .flatMap(host -> host.named().stream())
+            .filter(name -> name.matches("authority-[0-9]+"))
+            .toList();
+    int room = named.isEmpty() ? open.size() : named.size();
+    return room >= Topology.ADVISED_AUTHORITY_NODES
+        ? Topology.ADVISED_AUTHORITY_NODES
+        : Topology.DEFAULT_AUTHORITY_NODES;
   }
 
   private int defaultCopies(StoreSpec store) {

@@ -1,17 +1,21 @@
 package dev.cenotaph.launcher;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import com.sun.management.OperatingSystemMXBean;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.io.File;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The command line of a node's JVM, sized for a machine that it shares with the other nodes. */
@@ -22,6 +26,12 @@ public final class Jvm {
   private static final long MAX_HEAP_MIB = 1792;
 
   private static final long MIN_HEAP_MIB = 256;
+  private static final long MAX_DEDICATED_HEAP_MIB = 8192;
+
+  /** Classes, compiled code, threads and buffers. */
+  private static final long OUTSIDE_HEAP_MIB = 256;
+
+  private static final Pattern MAX_HEAP = Pattern.compile("-Xmx([0-9]{1,9})([mMgG])");
 
   /** The part of the heaps that goes to a node with one copy, which the two limits are for. */
   private static final int SHARES_OF_A_NODE = 4;
@@ -53,10 +63,34 @@ public final class Jvm {
 
   /** Options later in the command win, so {@code extra} can override any of the defaults. */
   public static List<String> command(Layout layout, String node, List<String> extra) {
+    return command(
+        layout, node, Machine.shared(), System.getenv().getOrDefault(OPTIONS_VARIABLE, ""), extra);
+  }
+
+  /** For a node that logs to standard output, and may have a container to itself. */
+  static List<String> foregroundCommand(Layout layout, String node) {
+    return command(
+        layout,
+        node,
+        Machine.ofForegroundNode(),
+        System.getenv().getOrDefault(OPTIONS_VARIABLE, ""),
+        List.of("-Dlogback.configurationFile=logback-foreground.xml"));
+  }
+
+  static List<String> command(
+      Layout layout, String node, Machine machine, String operatorsOptions, List<String> extra) {
+    List<String> chosen = Splitter.on(' ').omitEmptyStrings().splitToList(operatorsOptions);
+    long heapMib =
+        chosenHeapMib(chosen)
+            .orElseGet(
+                () ->
+                    machine.dedicated()
+                        ? dedicatedHeapMib(layout, node, machine.memoryMib())
+                        : heapMib(layout, node, machine.memoryMib()));
     NodeFolder folder = layout.folder(node);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(sizing(layout, node));
+    command.addAll(sizing(layout, node, machine, heapMib));
     command.add("-XX:+ExitOnOutOfMemoryError");
     // Updates to the shared statistics file can stall a collection behind the disk's write-back.
     command.add("-XX:+PerfDisableSharedMem");
@@ -66,24 +100,33 @@ public final class Jvm {
       command.add("--enable-native-access=ALL-UNNAMED");
       command.add("--sun-misc-unsafe-memory-access=allow");
     }
-    Splitter.on(' ')
-        .omitEmptyStrings()
-        .split(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
-        .forEach(command::add);
+    command.addAll(chosen);
     command.addAll(List.of("-cp", classPath()));
     command.addAll(extra);
     command.addAll(List.of(mainClass(layout.spec(node)), folder.config().toString()));
     return command;
   }
 
-  private static List<String> sizing(Layout layout, String node) {
-    int nodes = layout.nodes().size();
-    int cores = Runtime.getRuntime().availableProcessors();
+  /**
+   * The other sizes follow an operator's {@code -Xmx}, since a JVM with more at first cannot start.
+   */
+  private static OptionalLong chosenHeapMib(List<String> options) {
+    return Streams.findLast(
+        options.stream()
+            .map(MAX_HEAP::matcher)
+            .filter(Matcher::matches)
+            .mapToLong(
+                size ->
+                    Long.parseLong(size.group(1))
+                        << (size.group(2).equalsIgnoreCase("g") ? 10 : 0)));
+  }
+
+  private static List<String> sizing(Layout layout, String node, Machine machine, long heapMib) {
+    List<String> sharing = machine.dedicated() ? List.of(node) : layout.nodes();
+    int nodes = sharing.size();
+    int cores = machine.cores();
     int seen = Math.min(cores, MAX_CORES_SEEN);
-    int networkThreads = networkThreads(layout, node, cores);
-    long memoryMib =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    long heapMib = heapMib(layout, node, memoryMib);
+    int networkThreads = networkThreads(layout, node, sharing, cores);
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -91,7 +134,7 @@ public final class Jvm {
                 "-Dorg.apache.ratis.thirdparty.io.netty.leakDetection.level=disabled",
                 "-Xmx" + heapMib + "m",
                 // The fence index is in direct buffers, and grows for as long as the cluster lives.
-                "-XX:MaxDirectMemorySize=" + memoryMib + "m",
+                "-XX:MaxDirectMemorySize=" + machine.memoryMib() + "m",
                 "-XX:ActiveProcessorCount=" + seen,
                 "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + networkThreads,
                 "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + networkThreads,
@@ -118,6 +161,21 @@ public final class Jvm {
         memoryMib * 2 / 3 * shares / allShares,
         MIN_HEAP_MIB * shares / SHARES_OF_A_NODE,
         MAX_HEAP_MIB * shares / SHARES_OF_A_NODE);
+  }
+
+  /**
+   * The kernel kills a process that passes its limit. So what the JVM itself needs comes off first,
+   * and half of the rest is left for the engines' own memory and the page cache.
+   */
+  private static long dedicatedHeapMib(Layout layout, String node, long limitMib) {
+    long leastMib = OUTSIDE_HEAP_MIB + 2 * MIN_HEAP_MIB * shares(layout, node) / SHARES_OF_A_NODE;
+    checkArgument(
+        limitMib >= leastMib,
+        "%s needs a memory limit of at least %s MiB, and has %s MiB",
+        node,
+        leastMib,
+        limitMib);
+    return Math.min((limitMib - OUTSIDE_HEAP_MIB) / 2, MAX_DEDICATED_HEAP_MIB);
   }
 
   /** Each further copy brings its own buffers, and in some engines an index on the heap. */
@@ -154,11 +212,11 @@ public final class Jvm {
    * A busy thread handles many messages each time it wakes, so there are few. The clients'
    * connections are the stores', so a store leaves no share for the authority.
    */
-  private static int networkThreads(Layout layout, String node, int cores) {
+  private static int networkThreads(Layout layout, String node, List<String> nodes, int cores) {
     long sharing =
         layout.spec(node).store() == null
-            ? layout.nodes().size()
-            : layout.nodes().stream().filter(other -> layout.spec(other).store() != null).count();
+            ? nodes.size()
+            : nodes.stream().filter(other -> layout.spec(other).store() != null).count();
     return Ints.constrainToRange((int) (cores / sharing / 2), 1, MAX_CORES_SEEN);
   }
 

@@ -1,11 +1,13 @@
 package dev.cenotaph.launcher;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
@@ -26,7 +28,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -71,13 +75,12 @@ public final class LocalNode {
 
   /** Starts the process in the background, and returns false if it was running already. */
   public synchronized boolean start() throws IOException {
-    try (FileChannel turn = FileChannel.open(folder.path().resolve("start.lock"), CREATE, WRITE)) {
+    try (FileChannel turn = FileChannel.open(folder.startLock(), CREATE, WRITE)) {
       turn.lock();
       if (isRunning()) {
         return false;
       }
-      MoreFiles.deleteDirectoryContents(
-          Files.createDirectories(folder.temporary()), RecursiveDeleteOption.ALLOW_INSECURE);
+      clearTemporaryFiles();
       if (folder.output().toFile().length() > MAX_OUTPUT_BYTES) {
         DurableFiles.rename(folder.output(), Path.of(folder.output() + ".1"));
       }
@@ -88,18 +91,49 @@ public final class LocalNode {
               .redirectInput(new File("/dev/null"))
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(folder.output().toFile()));
-      // By default glibc keeps up to eight arenas a core, each holding on to freed memory.
-      builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
-      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+      builder.environment().putAll(environment());
       Process process = builder.start();
       try {
-        DurableFiles.replace(folder.pidFile(), (process.pid() + "\n").getBytes(US_ASCII));
+        writePid(process.pid());
       } catch (IOException e) {
         process.destroyForcibly();
         throw e;
       }
       return true;
     }
+  }
+
+  /**
+   * Prepares the node to run in the foreground, and gives the command for that. The process with
+   * this id must become that command, in the node's folder.
+   */
+  public synchronized List<String> foregroundCommand(long pid) throws IOException {
+    try (FileChannel turn = FileChannel.open(folder.startLock(), CREATE, WRITE)) {
+      turn.lock();
+      checkArgument(!isRunning(), "%s is already running", name);
+      List<String> words = new ArrayList<>(List.of("env"));
+      environment().forEach((variable, value) -> words.add(variable + "=" + value));
+      words.addAll(Jvm.foregroundCommand(layout, name));
+      clearTemporaryFiles();
+      writePid(pid);
+      return words;
+    }
+  }
+
+  /** By default glibc keeps up to eight arenas a core, each holding on to freed memory. */
+  private static Map<String, String> environment() {
+    return Maps.transformEntries(
+        Map.of("MALLOC_ARENA_MAX", "4", "GLIBC_TUNABLES", "glibc.malloc.hugetlb=1"),
+        System.getenv()::getOrDefault);
+  }
+
+  private void clearTemporaryFiles() throws IOException {
+    MoreFiles.deleteDirectoryContents(
+        Files.createDirectories(folder.temporary()), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private void writePid(long pid) throws IOException {
+    DurableFiles.replace(folder.pidFile(), (pid + "\n").getBytes(US_ASCII));
   }
 
   /** The process's id, unless it has ended or the id has since gone to another process. */

@@ -20,6 +20,11 @@ public record NodeFolder(Path path) {
     return path.resolve("node.pid");
   }
 
+  /** Whoever starts the node locks this first. */
+  Path startLock() {
+    return path.resolve("start.lock");
+  }
+
   /** The newest file of the node's log, which is JSON Lines. */
   public Path messages() {
     return path.resolve("node.log");

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> standbys) {
   static final int DEFAULT_AUTHORITY_NODES = 3;
+  static final int ADVISED_AUTHORITY_NODES = 5;
 
   public Topology {
     checkArgument(

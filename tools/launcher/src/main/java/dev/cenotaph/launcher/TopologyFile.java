@@ -104,13 +104,13 @@ record TopologyFile(
   }
 
   Topology resolve() {
-    return resolve(store -> 1);
+    return resolve(Topology.DEFAULT_AUTHORITY_NODES, store -> 1);
   }
 
   /**
    * Asks {@code defaultCopies} about each store that may have several, if the file does not say.
    */
-  Topology resolve(ToIntFunction<StoreSpec> defaultCopies) {
+  Topology resolve(int defaultAuthorityNodes, ToIntFunction<StoreSpec> defaultCopies) {
     checkArgument(listed().stream().allMatch(Objects::nonNull), "stores holds a null");
     counts()
         .forEach(
@@ -134,7 +134,7 @@ record TopologyFile(
     chosenLeases().keySet().forEach(name -> named(name, "leases"));
     chosenSchedules().keySet().forEach(name -> named(name, "schedules"));
     return new Topology(
-        requireNonNullElse(authorityNodes, Topology.DEFAULT_AUTHORITY_NODES),
+        requireNonNullElse(authorityNodes, defaultAuthorityNodes),
         listed().stream()
             .map(this::resolve)
             .map(store -> withCopies(store, defaultCopies).checkLease())

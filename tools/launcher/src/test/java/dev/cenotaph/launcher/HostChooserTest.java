@@ -44,6 +44,19 @@ class HostChooserTest {
   }
 
   @Test
+  void aNewClusterOnFiveHostsHasFiveAuthorityNodesAndAnOldOneKeepsItsThree() {
+    assertThat(init(hosts(5, 0), NEW).authority())
+        .map(this::host)
+        .hasSize(5)
+        .doesNotHaveDuplicates();
+    assertThat(init("`authority_nodes`: 3, " + hosts(5, 0), NEW).authority()).hasSize(3);
+
+    ClusterMap onFour = init(hosts(4, 0), NEW);
+    assertThat(onFour.authority()).hasSize(3);
+    assertThat(init(hosts(6, 0), onFour).authority()).isEqualTo(onFour.authority());
+  }
+
+  @Test
   void copiesAreOnDifferentHostsAndInAsManyZonesAsThereAre() {
     for (int hosts = 3; hosts <= 9; hosts++) {
       for (int zones = 0; zones <= Math.min(hosts, 4); zones++) {

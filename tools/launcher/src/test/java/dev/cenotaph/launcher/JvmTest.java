@@ -1,0 +1,54 @@
+package dev.cenotaph.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JvmTest {
+  private Layout layout;
+
+  @BeforeEach
+  void layOut(@TempDir Path dir) throws IOException {
+    var topology = new Topology(3, List.of(new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null)));
+    layout = Layout.create(dir, new Plan(topology, Ports.findFree(topology)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"768, 256", "2048, 896", "4096, 1920", "65536, 8192"})
+  void aHeapFollowsItsContainersLimit(long limitMib, long heapMib) {
+    assertThat(command(new Machine(2, limitMib, true), "")).contains("-Xmx" + heapMib + "m");
+  }
+
+  @Test
+  void nodesWithNoLimitShareTheMachine() {
+    assertThat(command(new Machine(2, 6144, false), "")).contains("-Xmx1024m");
+  }
+
+  @Test
+  void aLimitThatIsTooLowIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> command(new Machine(2, 512, true), ""))
+        .withMessage("ledger-0 needs a memory limit of at least 768 MiB, and has 512 MiB");
+  }
+
+  @Test
+  void theOtherSizesFollowAnOperatorsHeap() {
+    assertThat(command(new Machine(8, 65536, false), "-Xmx1g -Xmx448m"))
+        .filteredOn(option -> option.matches("-Xm[sn].*"))
+        .containsExactly("-Xms192m", "-Xmn89m");
+  }
+
+  private List<String> command(Machine machine, String options) {
+    return Jvm.command(layout, "ledger-0", machine, options, List.of());
+  }
+}
