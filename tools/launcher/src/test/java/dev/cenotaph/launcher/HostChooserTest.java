@@ -96,7 +96,8 @@ class HostChooserTest {
         hosts(7, 1)
             .replace("h5.z0.example`, `zone`: `z0", "h5.z1.example`, `zone`: `z1")
             .replace("h6.z0.example`, `zone`: `z0", "h6.z2.example`, `zone`: `z2");
-    assertThat(most(init(lopsided, NEW).authority(), this::zone)).isOne();
+    assertThat(most(init("`authority_nodes`: 3, " + lopsided, NEW).authority(), this::zone))
+        .isOne();
     assertThat(most(init("`authority_nodes`: 5, " + lopsided, NEW).authority(), this::zone))
         .isEqualTo(2);
     assertThat(most(init("`authority_nodes`: 5, " + hosts(5, 0), NEW).authority(), this::host))
@@ -144,7 +145,7 @@ class HostChooserTest {
 
   @Test
   void aNodeIsNeverMovedUnlessTheFileNamesItsNewHost() {
-    ClusterMap first = init(ledger(1) + hosts(6, 0), NEW);
+    ClusterMap first = init("`authority_nodes`: 3, " + ledger(1) + hosts(6, 0), NEW);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> init(ledger(1) + hosts(6, 0).replace("h3", "h9"), first))
         .withMessageContaining("ledger-0 has its data on h3.z0.example");
