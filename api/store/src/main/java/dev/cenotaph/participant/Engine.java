@@ -24,6 +24,15 @@ public interface Engine {
   long[] sweep(List<Target> targets, int limit) throws IOException;
 
   /**
+   * Takes back that claim for a target of the sweep that has just returned. It lets an engine end a
+   * call that is spending long on other things than removing rows. The target is swept again, and
+   * each call must get further.
+   */
+  default boolean stoppedShort(Target target) {
+    return false;
+  }
+
+  /**
    * Makes every sweep so far durable, and saves the progress in the same durable unit as the rows,
    * so that no crash or restore can bring back a row and keep the progress that covers it.
    */

@@ -12,8 +12,15 @@ public interface JobQueue extends RowEngine {
    * Hands out the oldest waiting jobs, and hides them until they are acknowledged or the visibility
    * runs out. A job that has been delivered too often is left for {@link #exhausted} instead.
    * Called on the engine loop, so that a redelivery cannot cross a sweep.
+   *
+   * <p>It stops when the budget is spent, perhaps with no job. The next take goes on from there.
    */
-  List<StoredRow> take(int max, Duration visibility, ReadFilter filter) throws IOException;
+  List<StoredRow> take(int max, Duration visibility, ReadFilter filter, WorkBudget budget)
+      throws IOException;
+
+  default List<StoredRow> take(int max, Duration visibility, ReadFilter filter) throws IOException {
+    return take(max, visibility, filter, WorkBudget.unlimited());
+  }
 
   /**
    * The offsets of the jobs that takes have passed over since the last call, for which the caller
@@ -37,5 +44,10 @@ public interface JobQueue extends RowEngine {
    */
   List<Long> unloggedDeadLetters(long after) throws IOException;
 
-  Page deadLetters(String cursor, int limit, ReadFilter filter) throws IOException;
+  Page deadLetters(String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException;
+
+  default Page deadLetters(String cursor, int limit, ReadFilter filter) throws IOException {
+    return deadLetters(cursor, limit, filter, WorkBudget.unlimited());
+  }
 }

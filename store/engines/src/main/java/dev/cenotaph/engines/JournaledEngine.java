@@ -152,6 +152,11 @@ public final class JournaledEngine implements Engine, Closeable {
   }
 
   @Override
+  public boolean stoppedShort(Target target) {
+    return rows.stoppedShort(target);
+  }
+
+  @Override
   public void commit(Positions progress) {
     orHalt(JOURNAL_FAILED, () -> journal.commit(progress));
   }
@@ -268,10 +273,11 @@ public final class JournaledEngine implements Engine, Closeable {
     List<Target> left = targets;
     while (!left.isEmpty()) {
       long[] removed = rows.sweep(left, REDO_ROWS);
+      List<Target> swept = left;
       left =
           IntStream.range(0, removed.length)
-              .filter(i -> removed[i] >= REDO_ROWS)
-              .mapToObj(left::get)
+              .filter(i -> removed[i] >= REDO_ROWS || rows.stoppedShort(swept.get(i)))
+              .mapToObj(swept::get)
               .toList();
     }
   }

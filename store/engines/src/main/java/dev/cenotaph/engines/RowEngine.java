@@ -26,6 +26,10 @@ import java.util.Optional;
  * called from any thread at the same time, sees all that finished before it began, and should not
  * hold up that loop. An empty cursor starts a listing, and one that is malformed is an {@link
  * IllegalArgumentException}.
+ *
+ * <p>The engine loop and the readers' threads serve every subject, so no call's work there may grow
+ * with a subject's size. A read pays a {@link WorkBudget} for the rows that it visits. The forms
+ * that take none are for a thread of the caller's own. A sweep or a batch of changes makes its own.
  */
 public interface RowEngine extends Closeable {
   /** Opens the engine in a folder, which it creates if there is none. */
@@ -37,6 +41,11 @@ public interface RowEngine extends Closeable {
 
   /** See {@link dev.cenotaph.participant.Engine#sweep}. */
   long[] sweep(List<Target> targets, int limit) throws IOException;
+
+  /** See {@link dev.cenotaph.participant.Engine#stoppedShort}. */
+  default boolean stoppedShort(Target target) {
+    return false;
+  }
 
   /** Makes every change and sweep so far durable. */
   void flush() throws IOException;
@@ -70,7 +79,12 @@ public interface RowEngine extends Closeable {
     } while (!cursor.isEmpty());
   }
 
-  Verifier verifier();
+  /** As {@link Verifier#count}. */
+  long[] count(List<Target> targets, WorkBudget budget) throws IOException;
+
+  default Verifier verifier() {
+    return targets -> count(targets, WorkBudget.unlimited());
+  }
 
   /** Its removals are durable only after the next {@link #flush}. */
   RowScan rawScan();
@@ -83,10 +97,26 @@ public interface RowEngine extends Closeable {
   void purge(Purge purge) throws IOException;
 
   /** The subject's newest row with this key. */
-  Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException;
+  Optional<StoredRow> get(String subject, String key, ReadFilter filter, WorkBudget budget)
+      throws IOException;
 
-  Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException;
+  default Optional<StoredRow> get(String subject, String key, ReadFilter filter)
+      throws IOException {
+    return get(subject, key, filter, WorkBudget.unlimited());
+  }
+
+  Page list(String subject, String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException;
+
+  default Page list(String subject, String cursor, int limit, ReadFilter filter)
+      throws IOException {
+    return list(subject, cursor, limit, filter, WorkBudget.unlimited());
+  }
 
   /** Every subject's rows. */
-  Page scan(String cursor, int limit, ReadFilter filter) throws IOException;
+  Page scan(String cursor, int limit, ReadFilter filter, WorkBudget budget) throws IOException;
+
+  default Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+    return scan(cursor, limit, filter, WorkBudget.unlimited());
+  }
 }

@@ -11,5 +11,11 @@ public interface TextSearch extends RowEngine {
    *
    * @param cursor empty, or the last page's if their values did not fit in it
    */
-  Page search(String query, String cursor, int limit, ReadFilter filter) throws IOException;
+  Page search(String query, String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException;
+
+  default Page search(String query, String cursor, int limit, ReadFilter filter)
+      throws IOException {
+    return search(query, cursor, limit, filter, WorkBudget.unlimited());
+  }
 }

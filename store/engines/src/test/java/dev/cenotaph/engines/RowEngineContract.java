@@ -38,6 +38,11 @@ public abstract class RowEngineContract extends CustodyContract {
 
   protected abstract RowEngine open(Path folder) throws IOException;
 
+  /** The same, without any sizes that {@link #open} makes tiny to reach more cases. */
+  protected RowEngine openForManyRows(Path folder) throws IOException {
+    return open(folder);
+  }
+
   /** Writes a row into a closed engine's folder, where a look-up by subject will not find it. */
   protected abstract void plant(Path folder, Change.Put row) throws Exception;
 
@@ -62,6 +67,42 @@ public abstract class RowEngineContract extends CustodyContract {
       run.checkEverything();
     } finally {
       store.close();
+    }
+  }
+
+  @Test
+  final void noStepOnASharedThreadGrowsWithASubject(@TempDir Path folder) throws IOException {
+    int rows = WorkBudget.STEP_ROWS + 1000;
+    var usual =
+        LargeSubjectRun.work(folder.resolve("usual"), this::openForManyRows, appends(), rows);
+    var tenfold =
+        LargeSubjectRun.work(
+            folder.resolve("tenfold"), this::openForManyRows, appends(), 10 * rows);
+
+    assertThat(tenfold)
+        .allSatisfy(
+            (call, work) -> assertThat(work).as(call).isLessThan(3 * usual.get(call) + 100_000));
+  }
+
+  @Test
+  final void aLargeDeleteIsWholeInTheNextSnapshotAndFlush(@TempDir Path folder) throws IOException {
+    int rows = 5 * WorkBudget.STEP_ROWS;
+    List<Change> changes = new ArrayList<>();
+    for (String subject : List.of("ann", "bob")) {
+      IntStream.range(0, appends() ? rows : 1)
+          .forEach(i -> changes.add(put(changes.size() + 1, subject, 1, "k", "")));
+    }
+    try (RowEngine engine = openForManyRows(folder.resolve("live"))) {
+      engine.apply(changes);
+      engine.apply(List.of(new Change.Delete(3L * rows, "ann", 1, "k")));
+      engine.snapshot(folder.resolve("copy"));
+      engine.apply(List.of(new Change.Delete(3L * rows + 1, "bob", 1, "k")));
+      engine.flush();
+    }
+    try (RowEngine copy = openForManyRows(folder.resolve("copy"));
+        RowEngine live = openForManyRows(folder.resolve("live"))) {
+      assertThat(copy.verifier().count(everyRowOf("ann"))).containsExactly(0);
+      assertThat(live.verifier().count(everyRowOf("bob"))).containsExactly(0);
     }
   }
 

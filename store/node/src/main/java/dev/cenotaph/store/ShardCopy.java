@@ -42,7 +42,7 @@ public final class ShardCopy implements Store, Closeable {
   private static final Duration UPKEEP_RETRY = Duration.ofSeconds(30);
   private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
-  /** A read waits for this inside the gate, where it holds up the sweeps of later erasures. */
+  /** A take waits for this inside the gate, where it holds up the sweeps of later erasures. */
   private static final Duration CONFIRM_DEADLINE = Duration.ofSeconds(5);
 
   private final ThreadLoop upkeep;
@@ -123,27 +123,36 @@ public final class ShardCopy implements Store, Closeable {
   }
 
   @Override
-  public <T> CompletableFuture<T> read(Query<T> query) {
-    return role.incarnation().read(confirmPrimary(), unlessOut(query));
+  public <T> CompletableFuture<T> read(Query<T> query, BooleanSupplier wanted) {
+    return role.incarnation().read(confirmPrimary(), unlessOut(query), wanted);
   }
 
   @Override
-  public CompletableFuture<long[]> count(List<String> subjects) {
+  public CompletableFuture<?> passGate() {
+    return role.incarnation().pass(confirmPrimary()).thenRun(this::requireNotOut);
+  }
+
+  @Override
+  public CompletableFuture<long[]> count(List<String> subjects, BooleanSupplier wanted) {
     String loss = role.loss();
     return loss != null
         ? CompletableFuture.failedFuture(out(loss))
-        : role.incarnation().read(NOW, unlessOut(Store.counting(subjects)));
+        : role.incarnation().read(NOW, unlessOut(Store.counting(subjects)), wanted);
   }
 
-  /** The barrier that lets a query through may be the one that tells of a write-off. */
   private <T> Query<T> unlessOut(Query<T> query) {
-    return (engine, filter) -> {
-      String loss = role.loss();
-      if (loss != null) {
-        throw out(loss);
-      }
-      return query.run(engine, filter);
+    return (engine, filter, budget) -> {
+      requireNotOut();
+      return query.run(engine, filter, budget);
     };
+  }
+
+  /** The barrier that lets a call through may be the one that tells of a write-off. */
+  private void requireNotOut() {
+    String loss = role.loss();
+    if (loss != null) {
+      throw out(loss);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.cenotaph.store;
 
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -38,22 +39,31 @@ public interface Store {
   /** Starts staging a value that may be too large for memory, for a write that carries these. */
   Upload upload(String subject, long generation);
 
-  /** Runs a query on a worker thread, behind the gate and after every acknowledged write. */
-  <T> CompletableFuture<T> read(Query<T> query);
+  /**
+   * Runs a query on a worker thread, behind the gate and after every acknowledged write.
+   *
+   * @param wanted says whether the caller still waits. A long query ends once it does not.
+   */
+  <T> CompletableFuture<T> read(Query<T> query, BooleanSupplier wanted);
 
-  /** A read of the engine, which may block. */
+  /**
+   * Completes when a {@link #read} would be allowed, without waiting for a thread or the engine.
+   */
+  CompletableFuture<?> passGate();
+
+  /** A read of the engine, which may block. If it overruns its budget, it is run again. */
   interface Query<T> {
-    T run(RowEngine engine, ReadFilter filter) throws IOException;
+    T run(RowEngine engine, ReadFilter filter, WorkBudget budget) throws IOException;
   }
 
   /** Each subject's rows of any generation, from the verifier. Any copy answers. */
-  CompletableFuture<long[]> count(List<String> subjects);
+  CompletableFuture<long[]> count(List<String> subjects, BooleanSupplier wanted);
 
   /** The same count, as a query that only the primary would {@link #read}. */
   static Query<long[]> counting(List<String> subjects) {
     List<Target> everyRow =
         subjects.stream().map(name -> new Target(name, Long.MAX_VALUE)).toList();
-    return (engine, filter) -> engine.verifier().count(everyRow);
+    return (engine, filter, budget) -> engine.count(everyRow, budget);
   }
 
   /**

@@ -59,7 +59,12 @@ class AcksTest {
   void guessedIdsAndListedJobsThatWereNeverTakenFinishNothing() throws Exception {
     long taken = take(queue, 1, LONG).get(0);
     List<Long> listed =
-        ids(queue.store().read((rows, filter) -> rows.scan("", 10, filter)).get().rows());
+        ids(
+            queue
+                .store()
+                .read((rows, filter, budget) -> rows.scan("", 10, filter), () -> true)
+                .get()
+                .rows());
     assertThat(listed).hasSize(3).startsWith(taken);
     List<Long> guesses = new ArrayList<>(listed.subList(1, 3));
     LongStream.rangeClosed(1, 1000).forEach(i -> guesses.addAll(List.of(i, taken + i, taken - i)));
@@ -93,7 +98,11 @@ class AcksTest {
     List<Long> ids = take(queue, 3, Duration.ZERO);
     until(() -> take(queue, 3, Duration.ZERO).isEmpty());
 
-    var dead = queue.store().read((rows, filter) -> ((JobQueue) rows).deadLetters("", 9, filter));
+    var dead =
+        queue
+            .store()
+            .read(
+                (rows, filter, budget) -> ((JobQueue) rows).deadLetters("", 9, filter), () -> true);
     assertThat(ids(dead.get().rows())).isEqualTo(ids);
     queue.store().ack(ids).get();
     assertThat(queue.keysOf("ann")).isEmpty();

@@ -23,7 +23,10 @@ class ConfirmedReadsTest {
       }
 
       // It leads on for over a second, in which these must wait and not answer.
-      var read = primary.store().read((rows, filter) -> rows.list("ann", "", 1, filter));
+      var read =
+          primary
+              .store()
+              .read((rows, filter, budget) -> rows.list("ann", "", 1, filter), () -> true);
       var take = primary.store().take(1, Duration.ofHours(1), Duration.ZERO, () -> true);
       var ack = primary.store().ack(List.of(Long.MAX_VALUE));
 

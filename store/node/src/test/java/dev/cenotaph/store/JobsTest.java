@@ -152,7 +152,8 @@ class JobsTest {
 
   private List<StoredRow> deadLetters() throws Exception {
     return node.store()
-        .read((engine, filter) -> ((JobQueue) engine).deadLetters("", 10, filter))
+        .read(
+            (engine, filter, budget) -> ((JobQueue) engine).deadLetters("", 10, filter), () -> true)
         .get()
         .rows();
   }

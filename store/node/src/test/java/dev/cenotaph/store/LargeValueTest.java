@@ -87,7 +87,10 @@ class LargeValueTest {
 
   private boolean holdsIt(TestNode node) throws Exception {
     return node.store()
-        .read((engine, filter) -> engine.get("ann", "scan", filter).orElseThrow().value().load())
+        .read(
+            (engine, filter, budget) ->
+                engine.get("ann", "scan", filter).orElseThrow().value().load(),
+            () -> true)
         .get()
         .equals(large);
   }

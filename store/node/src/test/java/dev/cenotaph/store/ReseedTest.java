@@ -87,7 +87,11 @@ class ReseedTest {
     assertThat(absent.keysOf("cy")).containsExactly("once");
     if (kind == StoreKind.QUEUE) {
       var dead =
-          absent.store().read((rows, filter) -> ((JobQueue) rows).deadLetters("", 9, filter));
+          absent
+              .store()
+              .read(
+                  (rows, filter, budget) -> ((JobQueue) rows).deadLetters("", 9, filter),
+                  () -> true);
       assertThat(dead.get().rows()).extracting(StoredRow::key).containsExactly("once");
     }
     for (StoredRow job : taken) {
@@ -205,7 +209,7 @@ class ReseedTest {
     Value stored =
         empty
             .store()
-            .read((rows, filter) -> rows.get("bob", "scan", filter))
+            .read((rows, filter, budget) -> rows.get("bob", "scan", filter), () -> true)
             .get()
             .orElseThrow()
             .value();

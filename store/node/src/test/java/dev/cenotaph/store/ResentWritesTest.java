@@ -222,7 +222,9 @@ class ResentWritesTest {
 
   private List<String> rows() throws Exception {
     List<String> rows = new ArrayList<>();
-    var page = node.store().read((engine, filter) -> engine.list("ann", "", 1000, filter));
+    var page =
+        node.store()
+            .read((engine, filter, budget) -> engine.list("ann", "", 1000, filter), () -> true);
     for (StoredRow row : page.get(60, SECONDS).rows()) {
       rows.add(row.key() + "=" + row.value().load().toStringUtf8());
     }

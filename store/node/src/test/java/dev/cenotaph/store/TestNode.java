@@ -310,7 +310,10 @@ final class TestNode implements AutoCloseable {
   /** Whether it runs, and answers reads as its shard's primary. */
   boolean leads() {
     ShardCopy now = node;
-    return now != null && now.read((engine, filter) -> true).exceptionally(failure -> false).join();
+    return now != null
+        && now.read((engine, filter, budget) -> true, () -> true)
+            .exceptionally(failure -> false)
+            .join();
   }
 
   /** Whether it is this process, and serves. */
@@ -391,12 +394,13 @@ final class TestNode implements AutoCloseable {
   }
 
   long count(String subject) throws Exception {
-    return node.count(List.of(subject)).get(60, SECONDS)[0];
+    return node.count(List.of(subject), () -> true).get(60, SECONDS)[0];
   }
 
   List<String> keysOf(String subject) throws Exception {
     Page page =
-        node.read((engine, filter) -> engine.list(subject, "", 1000, filter)).get(60, SECONDS);
+        node.read((engine, filter, budget) -> engine.list(subject, "", 1000, filter), () -> true)
+            .get(60, SECONDS);
     return page.rows().stream().map(row -> row.key()).sorted().toList();
   }
 

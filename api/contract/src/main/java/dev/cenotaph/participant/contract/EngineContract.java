@@ -272,7 +272,7 @@ public abstract class EngineContract {
     for (int i = 0; i < MAX_CHUNKS; i++) {
       long removed = store.engine().sweep(List.of(target), CHUNK)[0];
       total += removed;
-      if (removed < CHUNK) {
+      if (removed < CHUNK && !store.engine().stoppedShort(target)) {
         return total;
       }
     }

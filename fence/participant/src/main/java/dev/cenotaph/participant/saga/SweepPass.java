@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -52,7 +53,7 @@ public final class SweepPass {
   }
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
-  private record Swept(long[] removed, long nanos, long atMs) {}
+  private record Swept(long[] removed, BitSet stoppedShort, long nanos, long atMs) {}
 
   /** Rows that the verifier found after a sweep. */
   private record Left(Sweep sweep, long rows, boolean onlyNewer) {}
@@ -128,14 +129,19 @@ public final class SweepPass {
           // table to the subject, or feed a copy of the data.
           long atMs = tools.surveyor.requireSound().getNowMs();
           long began = loop.nanos();
-          long[] removed = checked(tools.engine.sweep(deletable(part), limit), part);
-          return new Swept(removed, loop.nanos() - began, atMs);
+          List<Target> targets = deletable(part);
+          long[] removed = checked(tools.engine.sweep(targets, limit), part);
+          BitSet stoppedShort = new BitSet();
+          for (int i = 0; i < removed.length; i++) {
+            stoppedShort.set(i, tools.engine.stoppedShort(targets.get(i)));
+          }
+          return new Swept(removed, stoppedShort, loop.nanos() - began, atMs);
         },
         swept -> {
           long[] removed = swept.removed;
           tools.budget.removed(LongStream.of(removed).sum());
           for (int i = 0; i < removed.length; i++) {
-            part.get(i).claimsDone = removed[i] < limit;
+            part.get(i).claimsDone = removed[i] < limit && !swept.stoppedShort.get(i);
             part.get(i).sweptAtMs = swept.atMs;
           }
           tools.counts.swept(part, removed, receipts);

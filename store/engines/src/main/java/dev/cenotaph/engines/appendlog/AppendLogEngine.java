@@ -3,24 +3,22 @@ package dev.cenotaph.engines.appendlog;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
-import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.PendingDeletes;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,15 +28,10 @@ import java.util.function.LongSupplier;
 public final class AppendLogEngine implements RowEngine {
   private static final int SEGMENT_ROWS = 1 << 21;
 
-  /** Bounds the work of one page of a scan that meets only removed or hidden records. */
-  private static final int SCAN_RECORDS = 100_000;
-
   private final SegmentFolder segments;
   private final LogSweeper sweeper;
+  private final LogDeleter deleter;
   private final LongSupplier freeBytes;
-
-  /** Held while a delete marks several records, of which a reader must see all or none. */
-  private final StampedLock deleting = new StampedLock();
 
   public AppendLogEngine(Path folder) throws IOException {
     this(folder, SEGMENT_ROWS);
@@ -52,10 +45,13 @@ public final class AppendLogEngine implements RowEngine {
     this.freeBytes = freeBytes;
     segments = new SegmentFolder(folder, segmentRows);
     sweeper = new LogSweeper(segments);
+    deleter = new LogDeleter(segments);
   }
 
   @Override
   public void apply(List<Change> changes) throws IOException {
+    deleter.pending.awaitRoom();
+    WorkBudget deleting = WorkBudget.oneStep();
     segments.writing(
         () -> {
           for (Change change : changes) {
@@ -66,7 +62,7 @@ public final class AppendLogEngine implements RowEngine {
                 putBack(put);
               }
             } else if (change instanceof Change.Delete delete) {
-              delete(delete);
+              deleter.apply(delete, deleting);
             }
           }
           segments.publish();
@@ -81,11 +77,13 @@ public final class AppendLogEngine implements RowEngine {
 
   @Override
   public void flush() throws IOException {
+    deleter.pending.awaitAll();
     segments.flush();
   }
 
   @Override
   public void snapshot(Path folder) throws IOException {
+    deleter.pending.awaitAll();
     segments.snapshot(folder);
   }
 
@@ -98,8 +96,9 @@ public final class AppendLogEngine implements RowEngine {
   }
 
   @Override
-  public Verifier verifier() {
-    return targets -> segments.reading(() -> new LogVerifier(segments).count(targets));
+  public long[] count(List<Target> targets, WorkBudget budget) throws IOException {
+    deleter.pending.await(targets, budget);
+    return segments.reading(() -> new LogVerifier(segments).count(targets, budget));
   }
 
   @Override
@@ -113,48 +112,36 @@ public final class AppendLogEngine implements RowEngine {
   }
 
   @Override
-  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
-    return betweenDeletes(() -> find(subject, key, filter));
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return segments.reading(() -> find(subject, key, filter, budget));
   }
 
   @Override
-  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
-    return betweenDeletes(() -> pageOf(subject, cursor, limit, filter));
+  public Page list(String subject, String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return segments.reading(() -> pageOf(subject, cursor, new Pager(limit, filter, budget)));
   }
 
   @Override
-  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
-    return betweenDeletes(() -> pageOfAll(cursor, limit, filter));
+  public Page scan(String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return segments.reading(() -> pageOfAll(cursor, new Pager(limit, filter, budget)));
   }
 
   @Override
   public void close() throws IOException {
+    deleter.pending.close();
     segments.close();
   }
 
-  /** Only a read that has met a delete takes the lock, and so can hold up the next one. */
-  private <T> T betweenDeletes(Io.Call<T> read) throws IOException {
-    long stamp = deleting.tryOptimisticRead();
-    if (stamp != 0) {
-      T result = segments.reading(read);
-      if (deleting.validate(stamp)) {
-        return result;
-      }
-    }
-    stamp = deleting.readLock();
-    try {
-      return segments.reading(read);
-    } finally {
-      deleting.unlockRead(stamp);
-    }
-  }
-
-  private Optional<StoredRow> find(String subject, String key, ReadFilter filter)
+  private Optional<StoredRow> find(String subject, String key, ReadFilter filter, WorkBudget budget)
       throws IOException {
     if (filter.deadThrough(subject) == Long.MAX_VALUE) {
       return Optional.empty();
     }
-    SubjectRecords records = new SubjectRecords(subject);
+    PendingDeletes.View deletes = deleter.pending.view();
+    SubjectRecords records = new SubjectRecords(subject, budget);
     AtomicReference<StoredRow> newest = new AtomicReference<>();
     SubjectRecords.Visitor untilShown =
         (record, place) -> {
@@ -168,52 +155,74 @@ public final class AppendLogEngine implements RowEngine {
         break;
       }
     }
-    return Optional.ofNullable(newest.get());
+    return Optional.ofNullable(newest.get()).filter(row -> !deletes.hides(row));
   }
 
-  private Page pageOf(String subject, String cursor, int limit, ReadFilter filter)
-      throws IOException {
+  private Page pageOf(String subject, String cursor, Pager page) throws IOException {
     long from = offsetAfter(cursor);
-    PageBuilder page = new PageBuilder(limit);
-    if (filter.deadThrough(subject) == Long.MAX_VALUE) {
-      return new Page(page.rows(), "");
-    }
-    SubjectRecords records = new SubjectRecords(subject);
-    SubjectRecords.Visitor collect =
-        (record, place) -> {
-          if (filter.shows(subject, record.generation())) {
-            page.add(record.row());
-          }
-          return !page.isFull();
-        };
-    for (Segment segment : segments.from(from)) {
-      if (!records.visit(segment, segment.placeOf(from), collect)) {
-        return new Page(
-            page.rows(), Long.toString(page.rows().get(page.rows().size() - 1).offset()));
+    if (page.filter.deadThrough(subject) != Long.MAX_VALUE) {
+      SubjectRecords records = new SubjectRecords(subject, page.budget);
+      for (Segment segment : segments.from(from)) {
+        if (!records.visit(segment, segment.placeOf(from), (record, place) -> page.offer(record))) {
+          break;
+        }
       }
     }
-    return new Page(page.rows(), "");
+    return page.finish();
   }
 
-  private Page pageOfAll(String cursor, int limit, ReadFilter filter) throws IOException {
+  private Page pageOfAll(String cursor, Pager page) throws IOException {
     long from = offsetAfter(cursor);
-    PageBuilder page = new PageBuilder(limit);
-    int budget = SCAN_RECORDS;
     for (Segment segment : segments.from(from)) {
       long end = segment.end();
       long place = segment.placeOf(from);
       RecordReader records = segment.records(RecordReader.DENSE_BYTES);
       for (; place < end; place = Place.after(place, records.length())) {
+        page.budget.spend(1);
         records.moveTo(Place.position(place));
-        if (!segment.isRemoved(place) && filter.shows(records.subject(), records.generation())) {
-          page.add(records.row());
-        }
-        if (page.isFull() || --budget == 0) {
-          return new Page(page.rows(), Long.toString(records.offset()));
+        if (!(segment.isRemoved(place) ? page.pass(records) : page.offer(records))) {
+          return page.finish();
         }
       }
     }
-    return new Page(page.rows(), "");
+    return page.finish();
+  }
+
+  /** Collects one page. Its methods say whether it wants another record. */
+  private final class Pager {
+    final ReadFilter filter;
+    final WorkBudget budget;
+    private final PendingDeletes.View deletes = deleter.pending.view();
+    private final PageBuilder page;
+    private String next = "";
+
+    Pager(int limit, ReadFilter filter, WorkBudget budget) {
+      this.filter = filter;
+      this.budget = budget;
+      page = new PageBuilder(limit);
+    }
+
+    boolean offer(RecordReader record) throws IOException {
+      if (filter.shows(record.subject(), record.generation())) {
+        StoredRow row = record.row();
+        if (!deletes.hides(row)) {
+          page.add(row);
+        }
+      }
+      return pass(record);
+    }
+
+    boolean pass(RecordReader record) {
+      if (page.isFull() || budget.isSpent()) {
+        next = Long.toString(record.offset());
+      }
+      return next.isEmpty();
+    }
+
+    /** A delete that began meanwhile must not leave only a key's older rows in the page. */
+    Page finish() {
+      return new Page(page.rows().stream().filter(row -> !deletes.hides(row)).toList(), next);
+    }
   }
 
   /**
@@ -233,33 +242,6 @@ public final class AppendLogEngine implements RowEngine {
     if (segment.isRemoved(place)) {
       segment.setRemoved(place, false);
       sweeper.forget();
-    }
-  }
-
-  private void delete(Change.Delete delete) throws IOException {
-    segments.publish();
-    SubjectRecords records = new SubjectRecords(delete.subject());
-    List<Runnable> marks = new ArrayList<>();
-    for (Segment segment : segments.all()) {
-      records.visitKey(
-          segment,
-          delete.key(),
-          (record, place) -> {
-            if (record.offset() < delete.offset()) {
-              marks.add(() -> segment.setRemoved(place, true));
-            }
-            return true;
-          });
-    }
-    if (marks.size() <= 1) {
-      marks.forEach(Runnable::run);
-      return;
-    }
-    long stamp = deleting.writeLock();
-    try {
-      marks.forEach(Runnable::run);
-    } finally {
-      deleting.unlockWrite(stamp);
     }
   }
 

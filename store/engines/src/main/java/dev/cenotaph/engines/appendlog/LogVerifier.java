@@ -1,23 +1,22 @@
 package dev.cenotaph.engines.appendlog;
 
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
 import java.util.List;
 
 /** Counts rows by reading every record that the index names and that has not been removed. */
-final class LogVerifier implements Verifier {
+final class LogVerifier {
   private final SegmentFolder segments;
 
   LogVerifier(SegmentFolder segments) {
     this.segments = segments;
   }
 
-  @Override
-  public long[] count(List<Target> targets) throws IOException {
+  long[] count(List<Target> targets, WorkBudget budget) throws IOException {
     long[] counts = new long[targets.size()];
     List<SubjectRecords> subjects =
-        targets.stream().map(target -> new SubjectRecords(target.subject())).toList();
+        targets.stream().map(target -> new SubjectRecords(target.subject(), budget)).toList();
     // A segment at a time, so that its filter stays in the processor's cache.
     for (Segment segment : segments.all()) {
       for (int i = 0; i < counts.length; i++) {

@@ -48,7 +48,9 @@ final class SegmentFolder implements Closeable {
   private final AtomicBoolean syncing = new AtomicBoolean();
   private long unsyncedBytes;
   private final Lock writer = new ReentrantLock();
-  private final ReadWriteLock readers = new ReentrantReadWriteLock();
+
+  /** A purge puts a new lock here and waits on the old, so that no reader waits for a slow one. */
+  private volatile ReadWriteLock readers = new ReentrantReadWriteLock();
 
   /** Segments that a purge has taken out of the view, and whose files are still there. */
   private final List<Segment> replaced = new ArrayList<>();
@@ -149,7 +151,18 @@ final class SegmentFolder implements Closeable {
 
   /** Runs work that reads, while no purge closes a segment. */
   <T> T reading(Io.Call<T> work) throws IOException {
-    return holding(readers.readLock(), work);
+    while (true) {
+      ReadWriteLock present = readers;
+      if (present.readLock().tryLock()) {
+        try {
+          if (present == readers) {
+            return work.call();
+          }
+        } finally {
+          present.readLock().unlock();
+        }
+      }
+    }
   }
 
   /** Returns the sealed segments, which by then hold every record that had been removed. */
@@ -183,7 +196,9 @@ final class SegmentFolder implements Closeable {
       save(view);
     }
     // Readers that start from now on have the new view.
-    holding(readers.writeLock(), () -> true);
+    ReadWriteLock earlierReaders = readers;
+    readers = new ReentrantReadWriteLock();
+    holding(earlierReaders.writeLock(), () -> true);
     // This takes seconds, for which a flush must not wait.
     for (Segment segment : old) {
       segment.discard();

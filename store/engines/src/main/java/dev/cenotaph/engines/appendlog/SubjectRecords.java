@@ -3,6 +3,7 @@ package dev.cenotaph.engines.appendlog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Lists;
+import dev.cenotaph.engines.WorkBudget;
 import java.io.IOException;
 import java.util.List;
 
@@ -11,15 +12,21 @@ final class SubjectRecords {
   /** Below this mean distance between records, reading what lies between beats a call for each. */
   private static final int DENSE_GAP_BYTES = 4096;
 
+  /** Passing this many removed places costs about as much as reading one record. */
+  private static final int REMOVED_PER_ROW = 32;
+
   private final String subject;
   private final long hash;
+  private final WorkBudget budget;
+  private int removedPlaces;
 
   /** Receives a record that has not been removed, and says whether to go on. */
   interface Visitor {
     boolean visit(RecordReader record, long place) throws IOException;
   }
 
-  SubjectRecords(String subject) {
+  SubjectRecords(String subject, WorkBudget budget) {
+    this.budget = budget;
     this.subject = subject;
     hash = hashOf(subject);
   }
@@ -42,7 +49,7 @@ final class SubjectRecords {
       for (int i = run.countBelow(from); i < run.size(); i++) {
         long place = run.place(i);
         if (place < end
-            && !segment.isRemoved(place)
+            && isPresent(segment, place)
             && records.moveTo(Place.position(place)).subject().equals(subject)
             && !visitor.visit(records, place)) {
           return false;
@@ -59,7 +66,7 @@ final class SubjectRecords {
     KeyIndex.Visitor ifMatches =
         place ->
             place >= end
-                || segment.isRemoved(place)
+                || !isPresent(segment, place)
                 || !records.moveTo(Place.position(place)).key().equals(key)
                 || !records.subject().equals(subject)
                 || visitor.visit(records, place);
@@ -100,6 +107,15 @@ final class SubjectRecords {
               });
     }
     return goOn[0];
+  }
+
+  /** Pays for the place, whose record the caller reads if it is still there. */
+  private boolean isPresent(Segment segment, long place) {
+    boolean present = !segment.isRemoved(place);
+    if (present || ++removedPlaces % REMOVED_PER_ROW == 0) {
+      budget.spend(1);
+    }
+    return present;
   }
 
   private static int meanGapBytes(Run run) throws IOException {

@@ -6,11 +6,11 @@ import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -70,6 +70,11 @@ public final class BlobEngine implements RowEngine {
   }
 
   @Override
+  public boolean stoppedShort(Target target) {
+    return index.stoppedShort(target);
+  }
+
+  @Override
   public void flush() throws IOException {
     indexedPacks.flush();
     reclaimer.startIfDue();
@@ -86,8 +91,8 @@ public final class BlobEngine implements RowEngine {
   }
 
   @Override
-  public Verifier verifier() {
-    return index.verifier();
+  public long[] count(List<Target> targets, WorkBudget budget) throws IOException {
+    return index.count(targets, budget);
   }
 
   @Override
@@ -103,19 +108,22 @@ public final class BlobEngine implements RowEngine {
   }
 
   @Override
-  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
-    Optional<StoredRow> indexed = index.get(subject, key, filter);
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    Optional<StoredRow> indexed = index.get(subject, key, filter, budget);
     return indexed.isEmpty() ? indexed : withBytes(indexed.get(), filter);
   }
 
   @Override
-  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
-    return page(rows -> index.list(subject, cursor, rows, filter), limit, filter);
+  public Page list(String subject, String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return page(rows -> index.list(subject, cursor, rows, filter, budget), limit, filter);
   }
 
   @Override
-  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
-    return page(rows -> index.scan(cursor, rows, filter), limit, filter);
+  public Page scan(String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return page(rows -> index.scan(cursor, rows, filter, budget), limit, filter);
   }
 
   @Override

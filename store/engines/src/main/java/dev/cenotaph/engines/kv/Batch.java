@@ -50,6 +50,10 @@ public final class Batch implements AutoCloseable {
     changes.deleteRange(table.handle, first, RowKeys.after(last));
   }
 
+  public int size() {
+    return changes.count();
+  }
+
   /** Makes the changes visible, though not durable, and empties the batch. */
   public void write() throws RocksDBException {
     if (changes.count() > 0) {

@@ -8,10 +8,10 @@ import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,8 +27,6 @@ import java.util.Optional;
 public final class KeyValueEngine implements RowEngine {
   private static final Rocks.Family ROWS = new Rocks.Family("rows-1", Rocks.Layout.STAGED);
   static final int HEADER_BYTES = 2 * Long.BYTES;
-  private static final Listing LISTING =
-      new Listing(entry -> decode(entry.key(), entry.value()), RowKeys::cursor);
 
   private final Rocks rocks;
   private final Table rows;
@@ -64,6 +62,11 @@ public final class KeyValueEngine implements RowEngine {
   }
 
   @Override
+  public boolean stoppedShort(Target target) {
+    return sweeper.isUnfinished(target);
+  }
+
+  @Override
   public void flush() throws IOException {
     releaseAll();
     rocks.flush();
@@ -81,9 +84,8 @@ public final class KeyValueEngine implements RowEngine {
   }
 
   @Override
-  public Verifier verifier() {
-    Verifier stored = new KeyValueVerifier(rocks, rows);
-    return targets -> reading(subjectsOf(targets), () -> stored.count(targets));
+  public long[] count(List<Target> targets, WorkBudget budget) throws IOException {
+    return reading(subjectsOf(targets), () -> new KeyValueVerifier(rows).count(targets, budget));
   }
 
   @Override
@@ -97,7 +99,8 @@ public final class KeyValueEngine implements RowEngine {
   }
 
   @Override
-  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter, WorkBudget budget)
+      throws IOException {
     byte[] entry = RowKeys.of(subject, key);
     return reading(List.of(subject), () -> Optional.ofNullable(rows.get(entry)))
         .map(value -> decode(entry, value))
@@ -105,14 +108,18 @@ public final class KeyValueEngine implements RowEngine {
   }
 
   @Override
-  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
-    return reading(List.of(subject), () -> LISTING.ofSubject(rows, subject, cursor, limit, filter));
+  public Page list(String subject, String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return reading(
+        List.of(subject),
+        () -> new Listing(rows, limit, filter, budget).ofSubject(subject, cursor));
   }
 
   @Override
-  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
+  public Page scan(String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
     releaseAll();
-    return rocks.call(() -> LISTING.from(rows, RowKeys.resume(new byte[0], cursor), limit, filter));
+    return rocks.call(() -> new Listing(rows, limit, filter, budget).ofAll(cursor));
   }
 
   @Override
@@ -141,7 +148,7 @@ public final class KeyValueEngine implements RowEngine {
     return targets.stream().map(Target::subject).toList();
   }
 
-  private static StoredRow decode(byte[] entry, byte[] value) {
+  static StoredRow decode(byte[] entry, byte[] value) {
     ByteBuffer header = ByteBuffer.wrap(value);
     ByteString bytes =
         UnsafeByteOperations.unsafeWrap(value, HEADER_BYTES, value.length - HEADER_BYTES);

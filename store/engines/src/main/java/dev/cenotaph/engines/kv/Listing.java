@@ -1,55 +1,68 @@
 package dev.cenotaph.engines.kv;
 
 import dev.cenotaph.engines.Page;
-import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.ReadFilter;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import org.rocksdb.RocksDBException;
 
 /**
- * A way to read a table's entries as pages of rows. A cursor always names a row that was shown, so
- * it gives away nothing of an erased subject.
- *
- * @param cursor makes the cursor that continues after a key
+ * Reads one page of a key-value table. A cursor names a row that was shown, or else a place between
+ * two subjects, so it gives away no id or key of an erased subject.
  */
-public record Listing(Decoder decoder, Function<byte[], String> cursor) {
-  /** Gives the row that the current entry stands for, or null if there is none. */
-  public interface Decoder {
-    @Nullable StoredRow row(Scanner entry) throws RocksDBException;
-  }
+record Listing(Table table, int limit, ReadFilter filter, WorkBudget budget) {
+  private static final byte[] EVERY_KEY = {};
 
-  /** A page of one subject's rows, from a table that has {@link RowKeys}. */
-  public Page ofSubject(Table table, String subject, String after, int limit, ReadFilter filter)
-      throws RocksDBException {
+  /** A seek costs about as much as this many steps. */
+  private static final int SEEK_ROWS = 16;
+
+  Page ofSubject(String subject, String cursor) throws RocksDBException {
     byte[] prefix = RowKeys.prefix(subject);
-    byte[] from = RowKeys.resume(prefix, after);
+    byte[] from = RowKeys.resume(prefix, cursor);
     try (Scanner entries = table.subjects()) {
-      boolean any = filter.shows(subject, Long.MAX_VALUE) && entries.seek(prefix, from);
-      return page(entries, any, limit, filter);
+      return page(entries, filter.shows(subject, Long.MAX_VALUE) && entries.seek(prefix, from));
     }
   }
 
-  /** A page of all rows from a key onwards. */
-  public Page from(Table table, byte[] from, int limit, ReadFilter filter) throws RocksDBException {
+  Page ofAll(String cursor) throws RocksDBException {
+    byte[] from = RowKeys.resumeAll(cursor);
     try (Scanner entries = table.inOrder()) {
-      return page(entries, entries.seek(new byte[0], from), limit, filter);
+      return page(entries, entries.seek(EVERY_KEY, from));
     }
   }
 
-  private Page page(Scanner entries, boolean any, int limit, ReadFilter filter)
-      throws RocksDBException {
+  private Page page(Scanner entries, boolean any) throws RocksDBException {
     PageBuilder page = new PageBuilder(limit);
-    for (boolean more = any; more; more = entries.next()) {
-      StoredRow row = decoder.row(entries);
-      if (row != null && filter.shows(row.subject(), row.generation())) {
-        page.add(row);
-        if (page.isFull()) {
-          byte[] last = entries.key();
-          return new Page(page.rows(), entries.next() ? cursor.apply(last) : "");
+    for (boolean more = any; more; ) {
+      budget.spend(1);
+      byte[] entry = entries.key();
+      String subject = RowKeys.subject(entry);
+      if (filter.shows(subject, entries.leadingLong())) {
+        page.add(KeyValueEngine.decode(entry, entries.value()));
+        more = entries.next();
+        if (more && (page.isFull() || budget.isSpent())) {
+          return new Page(page.rows(), RowKeys.cursor(entry));
+        }
+      } else {
+        more = filter.shows(subject, Long.MAX_VALUE) ? entries.next() : skip(entries, subject);
+        if (more && budget.isSpent() && RowKeys.hash(entries.key()) != RowKeys.hash(entry)) {
+          return new Page(page.rows(), RowKeys.cursorBetween(entry, entries.key()));
         }
       }
     }
     return new Page(page.rows(), "");
+  }
+
+  /** Goes past a subject that is wholly hidden, however many rows it has. */
+  private boolean skip(Scanner entries, String subject) throws RocksDBException {
+    byte[] prefix = RowKeys.prefix(subject);
+    // A planted entry may lie under another hash than its subject's.
+    if (!RowKeys.startsWith(entries.key(), prefix)) {
+      return entries.next();
+    }
+    budget.spendUpTo(SEEK_ROWS);
+    byte[] beyond = Arrays.copyOf(prefix, prefix.length);
+    beyond[beyond.length - 1] = 1;
+    return entries.seekOn(beyond);
   }
 }

@@ -57,6 +57,21 @@ public final class RowKeys {
     return CURSORS.encode(entry);
   }
 
+  /**
+   * The cursor that continues at the second of two entries with different hashes. It has only as
+   * many bits of that hash as it takes to tell them apart.
+   */
+  static String cursorBetween(byte[] before, byte[] next) {
+    long firstDifference = Long.highestOneBit(hash(before) ^ hash(next));
+    return CURSORS.encode(Longs.toByteArray(hash(next) & -firstDifference));
+  }
+
+  /** Where a listing of every subject starts or continues. */
+  static byte[] resumeAll(String cursor) {
+    boolean between = CURSORS.canDecode(cursor) && CURSORS.decode(cursor).length == HASH_BYTES;
+    return between ? CURSORS.decode(cursor) : resume(new byte[0], cursor);
+  }
+
   /** The bytes of a cursor. */
   static byte[] entryOf(String cursor) {
     return CURSORS.decode(cursor);

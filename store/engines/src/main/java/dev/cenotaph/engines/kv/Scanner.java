@@ -3,6 +3,7 @@ package dev.cenotaph.engines.kv;
 import java.nio.ByteBuffer;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 
 /** Steps through a table's entries as they were when it was made. */
 public final class Scanner implements AutoCloseable {
@@ -10,9 +11,16 @@ public final class Scanner implements AutoCloseable {
   private final byte[] head = new byte[Long.BYTES];
   private byte[] prefix = {};
   private byte[] key = {};
+  private boolean mayGiveUp;
+  private boolean gaveUp;
 
   Scanner(RocksIterator entries) {
     this.entries = entries;
+  }
+
+  Scanner thatMayGiveUp() {
+    mayGiveUp = true;
+    return this;
   }
 
   /** Goes to the first entry at or after {@code from}, and says if it has the prefix. */
@@ -20,6 +28,16 @@ public final class Scanner implements AutoCloseable {
     this.prefix = prefix;
     entries.seek(from);
     return arrive();
+  }
+
+  /** The same, with the prefix of the last seek. */
+  boolean seekOn(byte[] from) throws RocksDBException {
+    return seek(prefix, from);
+  }
+
+  /** Whether it ended among too many deleted entries, as only an {@link IdWalk}'s does. */
+  boolean gaveUp() {
+    return gaveUp;
   }
 
   /** Goes to the table's last entry, and says if there is one. */
@@ -62,7 +80,14 @@ public final class Scanner implements AutoCloseable {
   private boolean arrive() throws RocksDBException {
     if (!entries.isValid()) {
       // A read error must never pass for the end of the rows.
-      entries.status();
+      try {
+        entries.status();
+      } catch (RocksDBException e) {
+        gaveUp = mayGiveUp && e.getStatus().getCode() == Status.Code.Incomplete;
+        if (!gaveUp) {
+          throw e;
+        }
+      }
       return false;
     }
     key = entries.key();

@@ -1,12 +1,11 @@
 package dev.cenotaph.engines.kv;
 
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -22,6 +21,9 @@ public final class Sweeper {
   /** Adds to the batch whatever must go with an entry. */
   public interface Dependants {
     void delete(byte[] entry) throws RocksDBException;
+
+    /** Is told of an entry that stays, because its generation is higher than the target's. */
+    default void spare(byte[] entry) {}
   }
 
   /** The subject has no entry of this generation or lower before the key. */
@@ -55,23 +57,23 @@ public final class Sweeper {
   public long[] sweep(List<Target> targets, int limit) throws RocksDBException {
     long[] removed = new long[targets.size()];
     Map<String, Bookmark> reached = new HashMap<>();
-    Set<String> changed = new HashSet<>();
+    Map<String, Long> sweptThrough = new HashMap<>();
+    WorkBudget sparing = WorkBudget.oneStep();
     batch.begin();
     try (Scanner entries = table.subjects()) {
       for (int i = 0; i < removed.length; i++) {
         Target target = targets.get(i);
-        if (changed.contains(target.subject())) {
-          // A subject erased twice has two targets, which must not both count the same rows.
+        // A subject erased twice has two targets, which must not both count the same rows.
+        Long earlier = sweptThrough.get(target.subject());
+        if (earlier != null) {
+          if (earlier >= target.throughGeneration()) {
+            continue;
+          }
           batch.write();
           entries.refresh();
         }
-        removed[i] = sweep(entries, target, limit);
-        if (removed[i] > 0) {
-          changed.add(target.subject());
-        }
-        if (removed[i] >= limit) {
-          reached.put(target.subject(), new Bookmark(target.throughGeneration(), entries.key()));
-        }
+        sweptThrough.put(target.subject(), target.throughGeneration());
+        removed[i] = sweep(entries, target, limit, sparing, reached);
       }
     }
     batch.write();
@@ -82,7 +84,15 @@ public final class Sweeper {
     return removed;
   }
 
-  private long sweep(Scanner entries, Target target, int limit) throws RocksDBException {
+  /** Whether the sweep that has just returned may have left entries of this target. */
+  public boolean isUnfinished(Target target) {
+    return bookmarks.containsKey(target.subject());
+  }
+
+  /** The limit bounds the entries that go, and {@code sparing} those that stay. */
+  private long sweep(
+      Scanner entries, Target target, int limit, WorkBudget sparing, Map<String, Bookmark> reached)
+      throws RocksDBException {
     long through = target.throughGeneration();
     byte[] prefix = RowKeys.prefix(target.subject());
     Bookmark bookmark = bookmarks.remove(target.subject());
@@ -91,14 +101,20 @@ public final class Sweeper {
     List<byte[]> run = new ArrayList<>();
     long removed = 0;
     for (boolean more = entries.seek(prefix, from); more; more = entries.next()) {
+      boolean stop;
       if (through == Long.MAX_VALUE || entries.leadingLong() <= through) {
         run.add(entries.key());
         dependants.delete(entries.key());
-        if (++removed >= limit) {
-          break;
-        }
+        stop = ++removed >= limit;
       } else {
         delete(run);
+        dependants.spare(entries.key());
+        sparing.spendUpTo(1);
+        stop = sparing.isSpent();
+      }
+      if (stop) {
+        reached.put(target.subject(), new Bookmark(through, entries.key()));
+        break;
       }
     }
     delete(run);

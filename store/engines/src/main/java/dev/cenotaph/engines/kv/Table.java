@@ -2,6 +2,7 @@ package dev.cenotaph.engines.kv;
 
 import static java.lang.Integer.MAX_VALUE;
 
+import dev.cenotaph.engines.WorkBudget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -73,5 +74,10 @@ public final class Table {
   /** Reads in key order, with no filter, and leaves the cache alone. */
   public Scanner inOrder() {
     return new Scanner(db.newIterator(handle, tuning.wholeTable));
+  }
+
+  /** Walks the entries whose keys are this prefix, which is empty or a subject's, and an id. */
+  public IdWalk walk(byte[] prefix, WorkBudget budget) {
+    return new IdWalk(db, handle, prefix, budget);
   }
 }

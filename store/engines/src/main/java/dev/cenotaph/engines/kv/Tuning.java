@@ -89,8 +89,15 @@ final class Tuning implements AutoCloseable {
           .setKeepLogFileNum(2);
 
   final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);
-  final ReadOptions oneSubject = own(new ReadOptions()).setPrefixSameAsStart(true);
-  final ReadOptions wholeTable = own(new ReadOptions()).setTotalOrderSeek(true).setFillCache(false);
+  final ReadOptions oneSubject = own(reading(true));
+  final ReadOptions wholeTable = own(reading(false));
+
+  /** The caller closes them. */
+  static ReadOptions reading(boolean oneSubject) {
+    return oneSubject
+        ? new ReadOptions().setPrefixSameAsStart(true)
+        : new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
+  }
 
   ColumnFamilyOptions table(Rocks.Layout layout) {
     ColumnFamilyOptions options =

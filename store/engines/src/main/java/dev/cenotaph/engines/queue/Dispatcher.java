@@ -2,17 +2,21 @@ package dev.cenotaph.engines.queue;
 
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.PendingDeletes;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.Batch;
+import dev.cenotaph.engines.kv.IdWalk;
 import dev.cenotaph.engines.kv.PageBuilder;
+import dev.cenotaph.engines.kv.Rocks;
 import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.engines.kv.Sweeper;
-import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -26,15 +30,16 @@ final class Dispatcher {
   private static final byte[] DELIVERED_THROUGH = {1};
   private static final byte LOGGED = 1;
   private static final int UNLOGGED_AT_ONCE = 4096;
-  private static final long NONE_WAITING = Long.MAX_VALUE;
   private static final long IDS_BETWEEN_FLOORS = 1024;
 
   /** How long an exhausted job waits for its log record before it is found again. */
   private static final long EXHAUSTED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private final Rocks rocks;
   private final JobTables tables;
   private final Batch batch;
   private final Sweeper sweeper;
+  final PendingDeletes deletes;
   private final Leases leases = new Leases();
 
   /** Every job with a lower id is taken, dead or erased. */
@@ -57,16 +62,35 @@ final class Dispatcher {
    * Whether any dead letter exists. Most queues have none, and so need not write a tombstone to
    * that table for each job.
    */
-  private boolean anyDead;
+  private volatile boolean anyDead;
 
-  Dispatcher(JobTables tables, Batch batch) throws RocksDBException {
+  Dispatcher(Rocks rocks, JobTables tables, Batch batch) throws RocksDBException {
+    this.rocks = rocks;
     this.tables = tables;
     this.batch = batch;
-    sweeper = new Sweeper(tables.bySubject(), batch, entry -> deleteRecord(JobTables.id(entry)));
+    sweeper = new Sweeper(tables.bySubject(), batch, new Records());
+    deletes = new PendingDeletes(new JobDeleter(rocks, tables, () -> anyDead));
     byte[] mark = tables.marks().get(DELIVERED_THROUGH);
     deliveredThrough = mark == null ? 0 : Longs.fromByteArray(mark);
     try (Scanner dead = tables.dead().inOrder()) {
       anyDead = dead.seek(EVERY_KEY, EVERY_KEY);
+    }
+  }
+
+  /** What a sweep of the index means for the jobs themselves. */
+  private final class Records implements Sweeper.Dependants {
+    @Override
+    public void delete(byte[] entry) throws RocksDBException {
+      deleteRecord(JobTables.id(entry));
+    }
+
+    /**
+     * A job that is newer than a tombstone was passed over as hidden. A reopening makes it live,
+     * and is followed by a sweep.
+     */
+    @Override
+    public void spare(byte[] entry) {
+      cursor = Math.min(cursor, JobTables.id(entry));
     }
   }
 
@@ -85,11 +109,12 @@ final class Dispatcher {
   void apply(List<Change> changes) throws IOException, RocksDBException {
     batch.begin();
     firstUnwritten = Long.MAX_VALUE;
+    WorkBudget deleting = WorkBudget.oneStep();
     for (Change change : changes) {
       if (change instanceof Change.Put put) {
         enqueue(put);
       } else if (change instanceof Change.Delete delete) {
-        delete(delete);
+        delete(delete, deleting);
       } else if (change instanceof Change.Ack ack) {
         acknowledge(ack.jobId());
       } else if (change instanceof Change.DeadLetter dead) {
@@ -136,6 +161,10 @@ final class Dispatcher {
     return sweeper.sweep(targets, limit);
   }
 
+  boolean isUnfinished(Target target) {
+    return sweeper.isUnfinished(target);
+  }
+
   /** Deletes a job, whether or not the index has it. */
   void remove(Job job) throws RocksDBException {
     batch.begin();
@@ -144,13 +173,18 @@ final class Dispatcher {
   }
 
   /** One call to take jobs. */
-  record Request(PageBuilder taken, long nowNanos, long endNanos, ReadFilter filter) {}
+  record Request(
+      PageBuilder taken,
+      long nowNanos,
+      long endNanos,
+      Predicate<StoredRow> shown,
+      WorkBudget budget) {}
 
   void take(Request request) throws IOException, RocksDBException {
     batch.begin();
     // All are found before any is leased again, or a visibility of zero would deliver one twice.
     redeliver(request);
-    if (cursor != NONE_WAITING && hasRoom(request)) {
+    if (cursor != IdWalk.END && hasRoom(request) && !request.budget().isSpent()) {
       deliverWaiting(request);
     }
     batch.write();
@@ -165,24 +199,24 @@ final class Dispatcher {
    * A copy that hands nothing out goes by the acks, or its first take as primary would have to pass
    * the tombstone of every job finished before.
    */
-  private void raiseFloorIfDue() throws RocksDBException {
+  private void raiseFloorIfDue() throws IOException, RocksDBException {
     long reached = Math.max(deliveredThrough, highestAcknowledged);
     if (reached - floorRaisedAt < IDS_BETWEEN_FLOORS) {
       return;
     }
     floorRaisedAt = reached;
-    try (Scanner records = tables.records().inOrder()) {
-      boolean any = records.seek(EVERY_KEY, JobTables.idKey(floor));
-      floor = any ? JobTables.id(records.key()) : reached;
-    }
+    long oldest =
+        tables.records().walk(EVERY_KEY, WorkBudget.oneStep()).from(floor, (id, entry) -> false);
+    floor = oldest == IdWalk.END ? reached : oldest;
   }
 
   private void redeliver(Request request) throws IOException, RocksDBException {
-    while (!request.taken().isFull()) {
+    while (!request.taken().isFull() && !request.budget().isSpent()) {
       Leases.Lease ended = leases.removeEnded(request.nowNanos());
       if (ended == null) {
         return;
       }
+      request.budget().spend(1);
       Job job = tables.job(ended.jobId());
       if (job != null) {
         deliver(job, ended.deliveries(), request);
@@ -191,13 +225,15 @@ final class Dispatcher {
   }
 
   private void deliverWaiting(Request request) throws IOException, RocksDBException {
-    try (Scanner records = tables.records().inOrder()) {
-      boolean more = records.seek(EVERY_KEY, JobTables.idKey(cursor));
-      for (; more && hasRoom(request); more = records.next()) {
-        deliver(Job.decode(JobTables.id(records.key()), records.value()), 0, request);
-      }
-      cursor = more ? JobTables.id(records.key()) : NONE_WAITING;
-    }
+    IdWalk.Visitor whileThereIsRoom =
+        (id, record) -> {
+          boolean room = hasRoom(request);
+          if (room) {
+            deliver(Job.decode(id, record.value()), 0, request);
+          }
+          return room;
+        };
+    cursor = tables.records().walk(EVERY_KEY, request.budget()).from(cursor, whileThereIsRoom);
     batch.value(Long.BYTES).putLong(deliveredThrough);
     batch.put(tables.marks(), DELIVERED_THROUGH);
   }
@@ -207,12 +243,10 @@ final class Dispatcher {
         && leases.size() + request.taken().rows().size() < QueueEngine.MAX_TAKEN;
   }
 
-  /** A job that the filter hides is erased for good, and is left for the sweep. */
+  /** A job that is not shown is erased or deleted, and is left for whoever removes it. */
   private void deliver(Job job, int before, Request request) throws IOException, RocksDBException {
     StoredRow row = counted(job).row();
-    if (job.dead()
-        || leases.holds(job.id())
-        || !request.filter().shows(row.subject(), row.generation())) {
+    if (job.dead() || leases.holds(job.id()) || !request.shown().test(row)) {
       return;
     }
     if (before >= QueueEngine.MAX_DELIVERIES) {
@@ -263,8 +297,9 @@ final class Dispatcher {
   private void bury(long id) throws IOException, RocksDBException {
     // The job may have been enqueued or finished earlier in this very batch.
     batch.write();
+    PendingDeletes.View deleted = deletes.view();
     Job job = tables.job(id);
-    if (job != null) {
+    if (job != null && !deleted.hides(job.row())) {
       save(new Job(job.withDeliveries(QueueEngine.MAX_DELIVERIES).row(), true));
       batch.value(1).put(LOGGED);
       batch.put(tables.dead(), JobTables.idKey(id));
@@ -273,20 +308,22 @@ final class Dispatcher {
     }
   }
 
-  private void delete(Change.Delete delete) throws RocksDBException {
+  private void delete(Change.Delete delete, WorkBudget budget)
+      throws IOException, RocksDBException {
     batch.write();
     tables.keys().written(delete.offset());
-    tables
-        .keys()
-        .visit(
-            delete.subject(),
-            delete.key(),
-            id -> {
-              if (id < delete.offset()) {
-                deleteJob(delete.subject(), id);
-              }
-              return true;
-            });
+    deletes.apply(
+        delete,
+        () ->
+            rocks.call(
+                () -> {
+                  List<Long> jobs = new ArrayList<>();
+                  tables.visit(delete, budget, jobs::add);
+                  for (long id : jobs) {
+                    deleteJob(delete.subject(), id);
+                  }
+                  return true;
+                }));
   }
 
   private void save(Job job) throws IOException, RocksDBException {

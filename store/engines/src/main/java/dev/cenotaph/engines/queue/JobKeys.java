@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.RowKeys;
-import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.engines.kv.Table;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +48,9 @@ final class JobKeys {
   interface Visitor {
     boolean visit(long id) throws RocksDBException;
   }
+
+  /** The ids from one up to another, which is left out. */
+  record Ids(long from, long below) {}
 
   /** Jobs in a range of ids, each as its key's hash above its distance from the first; sorted. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -88,13 +93,11 @@ final class JobKeys {
     writtenThrough = offset;
   }
 
-  /** Visits the subject's jobs that have this key, newest first. */
-  void visit(String subject, String key, Visitor visitor) throws RocksDBException {
+  /** Visits the subject's jobs that have this key and an id in a range, newest first. */
+  void visit(String subject, String key, Ids ids, WorkBudget budget, Visitor visitor)
+      throws IOException, RocksDBException {
     byte[] wanted = key.getBytes(US_ASCII);
-    Known known =
-        readOn(subject, Objects.requireNonNullElse(remembered.getIfPresent(subject), NOTHING));
-    highestRemembered.accumulateAndGet(known.through, Math::max);
-    remembered.put(subject, known);
+    Known known = knownBelow(subject, ids.below, budget);
     long hash = hashOf(wanted, 0);
     int finished = 0;
     for (Chunk chunk : Lists.reverse(known.chunks)) {
@@ -102,47 +105,85 @@ final class JobKeys {
       for (int i = found < 0 ? -found - 2 : found;
           i >= 0 && chunk.jobs[i] >> ID_BITS == hash;
           i--) {
+        budget.spend(1);
         long id = chunk.firstId + Integer.toUnsignedLong((int) chunk.jobs[i]);
+        if (id < ids.from) {
+          return;
+        }
         byte[] entry = bySubject.get(JobTables.subjectKey(subject, id));
         if (entry == null && ++finished == MOST_FINISHED) {
           remembered.invalidate(subject);
         }
-        if (hasKey(entry, wanted) && !visitor.visit(id)) {
+        if (id < ids.below && hasKey(entry, wanted) && !visitor.visit(id)) {
           return;
         }
       }
     }
   }
 
-  private Known readOn(String subject, Known known) throws RocksDBException {
-    long through = Math.max(known.through, writtenThrough);
-    List<Chunk> chunks = new ArrayList<>(known.chunks);
-    try (Scanner index = bySubject.subjects()) {
-      boolean more =
-          index.seek(RowKeys.prefix(subject), JobTables.subjectKey(subject, known.through + 1));
-      while (more) {
-        long next = JobTables.id(index.key());
-        Chunk open = chunks.isEmpty() ? null : chunks.get(chunks.size() - 1);
-        if (open != null && open.jobs.length < SMALL_CHUNK_JOBS && open.reaches(next)) {
-          chunks.remove(chunks.size() - 1);
-        } else {
-          open = new Chunk(next, new long[0]);
-        }
-        int count = open.jobs.length;
-        long[] jobs = Arrays.copyOf(open.jobs, count + 16);
-        while (more && count < CHUNK_JOBS && open.reaches(JobTables.id(index.key()))) {
-          long id = JobTables.id(index.key());
-          through = Math.max(through, id);
-          jobs = count < jobs.length ? jobs : Arrays.copyOf(jobs, 2 * count);
-          jobs[count++] = hashOf(index.value(), Long.BYTES) << ID_BITS | (id - open.firstId);
-          more = index.next();
-        }
-        jobs = Arrays.copyOf(jobs, count);
+  /**
+   * Each step's work is kept, in case the caller gives up. A delete reads no further than its own
+   * offset, since a replay may still be putting later jobs back.
+   */
+  private Known knownBelow(String subject, long below, WorkBudget budget)
+      throws IOException, RocksDBException {
+    Known known = Objects.requireNonNullElse(remembered.getIfPresent(subject), NOTHING);
+    for (long next = known.through + 1; next < below; ) {
+      long complete = Math.min(writtenThrough, below - 1);
+      ChunkBuilder chunks = new ChunkBuilder(known);
+      next =
+          bySubject
+              .walk(RowKeys.prefix(subject), budget)
+              .from(next, (id, entry) -> id < below && chunks.add(id, entry.value()));
+      known = chunks.build(next < below ? next - 1 : complete);
+      highestRemembered.accumulateAndGet(known.through, Math::max);
+      remembered.put(subject, known);
+    }
+    return known;
+  }
+
+  /** Adds jobs, in the order of their ids, to those that are known. */
+  private static final class ChunkBuilder {
+    private final List<Chunk> chunks;
+    private long through;
+    private @Nullable Chunk open;
+    private int count;
+
+    ChunkBuilder(Known known) {
+      chunks = new ArrayList<>(known.chunks);
+      through = known.through;
+    }
+
+    boolean add(long id, byte[] indexEntry) {
+      if (open == null || count == CHUNK_JOBS || !open.reaches(id)) {
+        seal();
+        Chunk last = Iterables.getLast(chunks, null);
+        boolean extend = last != null && last.jobs.length < SMALL_CHUNK_JOBS && last.reaches(id);
+        open = extend ? chunks.remove(chunks.size() - 1) : new Chunk(id, new long[0]);
+        count = open.jobs.length;
+      }
+      if (count == open.jobs.length) {
+        open = new Chunk(open.firstId, Arrays.copyOf(open.jobs, 2 * count + 16));
+      }
+      open.jobs[count++] = hashOf(indexEntry, Long.BYTES) << ID_BITS | (id - open.firstId);
+      through = id;
+      return true;
+    }
+
+    /** No other job has an id up to {@code complete}. */
+    Known build(long complete) {
+      seal();
+      return new Known(chunks, Math.max(through, complete));
+    }
+
+    private void seal() {
+      if (open != null) {
+        long[] jobs = Arrays.copyOf(open.jobs, count);
         Arrays.sort(jobs);
         chunks.add(new Chunk(open.firstId, jobs));
+        open = null;
       }
     }
-    return new Known(chunks, through);
   }
 
   private static long hashOf(byte[] bytes, int from) {

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.Batch;
+import dev.cenotaph.engines.kv.IdWalk;
 import dev.cenotaph.engines.kv.Rocks;
 import dev.cenotaph.engines.kv.RowKeys;
 import dev.cenotaph.engines.kv.Table;
-import java.nio.ByteBuffer;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -44,6 +47,13 @@ record JobTables(Table records, Table bySubject, Table dead, Table marks, JobKey
     return record == null ? null : Job.decode(id, record);
   }
 
+  /** Visits the jobs that a delete removes. */
+  void visit(Change.Delete delete, WorkBudget budget, JobKeys.Visitor visitor)
+      throws IOException, RocksDBException {
+    keys.visit(
+        delete.subject(), delete.key(), new JobKeys.Ids(0, delete.offset()), budget, visitor);
+  }
+
   static byte[] idKey(long id) {
     return Longs.toByteArray(id);
   }
@@ -61,6 +71,6 @@ record JobTables(Table records, Table bySubject, Table dead, Table marks, JobKey
 
   /** The id with which every key ends. */
   static long id(byte[] key) {
-    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+    return IdWalk.id(key);
   }
 }

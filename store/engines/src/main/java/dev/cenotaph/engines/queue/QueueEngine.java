@@ -1,15 +1,19 @@
 package dev.cenotaph.engines.queue;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.PendingDeletes;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.Batch;
-import dev.cenotaph.engines.kv.Listing;
+import dev.cenotaph.engines.kv.IdWalk;
 import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.engines.kv.Rocks;
 import dev.cenotaph.engines.kv.RowKeys;
@@ -17,14 +21,16 @@ import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -42,6 +48,9 @@ public final class QueueEngine implements JobQueue {
   /** While this many jobs are taken, only those whose visibility has run out are handed out. */
   public static final int MAX_TAKEN = 500_000;
 
+  private static final byte[] EVERY_KEY = {};
+  private static final String NOT_A_CURSOR = "The cursor is not one that this queue gave";
+
   private final Rocks rocks;
   private final JobTables tables;
   private final Batch batch;
@@ -58,11 +67,12 @@ public final class QueueEngine implements JobQueue {
     tables = JobTables.of(rocks);
     batch = rocks.newBatch();
     sinceOpen = Stopwatch.createStarted(clock);
-    dispatcher = rocks.call(() -> new Dispatcher(tables, batch));
+    dispatcher = rocks.call(() -> new Dispatcher(rocks, tables, batch));
   }
 
   @Override
   public void apply(List<Change> changes) throws IOException {
+    dispatcher.deletes.awaitRoom();
     rocks.call(
         () -> {
           dispatcher.apply(changes);
@@ -76,11 +86,18 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
-  public List<StoredRow> take(int max, Duration visibility, ReadFilter filter) throws IOException {
+  public boolean stoppedShort(Target target) {
+    return dispatcher.isUnfinished(target);
+  }
+
+  @Override
+  public List<StoredRow> take(int max, Duration visibility, ReadFilter filter, WorkBudget budget)
+      throws IOException {
     Duration now = sinceOpen.elapsed();
     PageBuilder taken = new PageBuilder(max);
     var request =
-        new Dispatcher.Request(taken, now.toNanos(), now.plus(visibility).toNanos(), filter);
+        new Dispatcher.Request(
+            taken, now.toNanos(), now.plus(visibility).toNanos(), shownBy(filter), budget);
     return rocks.call(
         () -> {
           dispatcher.take(request);
@@ -106,11 +123,13 @@ public final class QueueEngine implements JobQueue {
 
   @Override
   public void flush() throws IOException {
+    dispatcher.deletes.awaitAll();
     rocks.flush();
   }
 
   @Override
   public void snapshot(Path folder) throws IOException {
+    dispatcher.deletes.awaitAll();
     rocks.snapshot(folder);
   }
 
@@ -120,8 +139,9 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
-  public Verifier verifier() {
-    return new QueueVerifier(rocks, tables);
+  public long[] count(List<Target> targets, WorkBudget budget) throws IOException {
+    dispatcher.deletes.await(targets, budget);
+    return rocks.call(() -> new QueueVerifier(tables, budget).count(targets));
   }
 
   @Override
@@ -135,62 +155,107 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
-  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter, WorkBudget budget)
+      throws IOException {
     return rocks.call(
         () -> {
-          AtomicReference<StoredRow> newest = new AtomicReference<>();
+          PendingDeletes.View deletes = dispatcher.deletes.view();
+          AtomicReference<Job> newest = new AtomicReference<>();
           JobKeys.Visitor untilShown =
               id -> {
                 Job job = tables.job(id);
                 if (job != null && filter.shows(subject, job.row().generation())) {
-                  newest.set(row(job));
+                  newest.set(job);
                 }
                 return newest.get() == null;
               };
           if (filter.shows(subject, Long.MAX_VALUE)) {
-            tables.keys().visit(subject, key, untilShown);
+            var undeleted = new JobKeys.Ids(deletes.deletedBelow(subject, key), IdWalk.END);
+            tables.keys().visit(subject, key, undeleted, budget, untilShown);
           }
-          return Optional.ofNullable(newest.get());
+          return Optional.ofNullable(newest.get())
+              .filter(job -> !deletes.hides(job.row()))
+              .map(this::row);
         });
   }
 
   @Override
-  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
-    Listing listing = new Listing(this::indexed, RowKeys::cursor);
-    // A busy subject's index begins with a tombstone for each job that it has finished of late.
-    String after =
-        cursor.isEmpty()
-            ? RowKeys.cursor(JobTables.subjectKey(subject, dispatcher.belowOldest()))
-            : cursor;
-    return rocks.call(() -> listing.ofSubject(tables.bySubject(), subject, after, limit, filter));
+  public Page list(String subject, String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    byte[] prefix = RowKeys.prefix(subject);
+    long from = cursor.isEmpty() ? 0 : idAfter(prefix, cursor);
+    if (!filter.shows(subject, Long.MAX_VALUE)) {
+      return new Page(List.of(), "");
+    }
+    return page(
+        new Listing(
+            tables.bySubject().walk(prefix, budget),
+            (id, entry) -> tables.job(id),
+            id -> RowKeys.cursor(JobTables.subjectKey(subject, id))),
+        from,
+        limit,
+        filter);
   }
 
   @Override
-  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
-    Listing listing = byId(entry -> row(Job.decode(JobTables.id(entry.key()), entry.value())));
-    return rocks.call(() -> listing.from(tables.records(), after(cursor), limit, filter));
+  public Page scan(String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    Listing.Decoder record = (id, entry) -> Job.decode(id, entry.value());
+    var listing = new Listing(tables.records().walk(EVERY_KEY, budget), record, Long::toString);
+    return page(listing, idAfter(cursor), limit, filter);
   }
 
   @Override
-  public Page deadLetters(String cursor, int limit, ReadFilter filter) throws IOException {
-    Listing listing =
-        byId(
-            entry -> {
-              Job job = tables.job(JobTables.id(entry.key()));
-              return job != null && job.dead() ? row(job) : null;
-            });
-    return rocks.call(() -> listing.from(tables.dead(), after(cursor), limit, filter));
+  public Page deadLetters(String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    Listing.Decoder ifDead =
+        (id, entry) -> {
+          Job job = tables.job(id);
+          return job != null && job.dead() ? job : null;
+        };
+    var listing = new Listing(tables.dead().walk(EVERY_KEY, budget), ifDead, Long::toString);
+    return page(listing, idAfter(cursor), limit, filter);
   }
 
   @Override
   public void close() {
+    dispatcher.deletes.close();
     rocks.close();
     batch.close();
   }
 
-  private @Nullable StoredRow indexed(Scanner entry) throws RocksDBException {
-    Job job = tables.job(JobTables.id(entry.key()));
-    return job == null ? null : row(job);
+  /** A way to list jobs, and to make the cursor that continues after an id. */
+  private record Listing(IdWalk walk, Decoder decoder, LongFunction<String> cursor) {
+    /** Gives the job that an entry stands for, or null if there is none. */
+    interface Decoder {
+      @Nullable Job job(long id, Scanner entry) throws RocksDBException;
+    }
+  }
+
+  private Page page(Listing listing, long from, int limit, ReadFilter filter) throws IOException {
+    Predicate<StoredRow> shown = shownBy(filter);
+    PageBuilder page = new PageBuilder(limit);
+    IdWalk.Visitor untilFull =
+        (id, entry) -> {
+          if (page.isFull()) {
+            return false;
+          }
+          Job job = listing.decoder.job(id, entry);
+          if (job != null && shown.test(job.row())) {
+            page.add(row(job));
+          }
+          return true;
+        };
+    // A busy queue's tables begin with a tombstone for each job that it has finished of late.
+    long first = Math.max(from, dispatcher.belowOldest() + 1);
+    long next = rocks.call(() -> listing.walk.from(first, untilFull));
+    return new Page(page.rows(), next == IdWalk.END ? "" : listing.cursor.apply(next - 1));
+  }
+
+  /** A read must ask for this before it looks at any job. */
+  private Predicate<StoredRow> shownBy(ReadFilter filter) {
+    PendingDeletes.View deletes = dispatcher.deletes.view();
+    return job -> filter.shows(job.subject(), job.generation()) && !deletes.hides(job);
   }
 
   private StoredRow row(Job job) {
@@ -206,15 +271,16 @@ public final class QueueEngine implements JobQueue {
         id, job.subject(), job.generation(), job.key(), job.value(), job.deliveries());
   }
 
-  private static Listing byId(Listing.Decoder decoder) {
-    return new Listing(decoder, key -> Long.toString(JobTables.id(key)));
+  private static long idAfter(String cursor) {
+    Long id = Longs.tryParse(cursor.isEmpty() ? "0" : cursor);
+    checkArgument(id != null && id >= 0 && id < IdWalk.END, NOT_A_CURSOR);
+    return id + 1;
   }
 
-  private static byte[] after(String cursor) {
-    Long id = Longs.tryParse(cursor.isEmpty() ? "0" : cursor);
-    if (id == null || id < 0) {
-      throw new IllegalArgumentException("The cursor is not one that this queue gave");
-    }
-    return JobTables.idKey(id + 1);
+  /** For a cursor of one subject's jobs. */
+  private static long idAfter(byte[] prefix, String cursor) {
+    byte[] after = RowKeys.resume(prefix, cursor);
+    checkArgument(after.length == prefix.length + Long.BYTES + 1, NOT_A_CURSOR);
+    return idAfter(Long.toString(JobTables.id(Arrays.copyOf(after, after.length - 1))));
   }
 }

@@ -62,6 +62,14 @@ final class Documents {
       offsets = DocValues.getNumeric(segment, OFFSET);
     }
 
+    /** Far cheaper than {@link #of}. */
+    long generationOf(int doc) throws IOException {
+      if (!generations.advanceExact(doc)) {
+        throw new CorruptIndexException("A document names no row", segment.toString());
+      }
+      return generations.longValue();
+    }
+
     Source of(int doc) throws IOException {
       if (!ids.advanceExact(doc) || !generations.advanceExact(doc) || !offsets.advanceExact(doc)) {
         throw new CorruptIndexException("A document names no row", segment.toString());

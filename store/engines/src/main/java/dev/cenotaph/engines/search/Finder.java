@@ -13,9 +13,12 @@ import org.apache.lucene.util.Bits;
 
 /** Finds the live documents of selections. */
 final class Finder {
-  /** Is given each document, and the index of the selection that it is in. */
+  /**
+   * Is given each document, and the index of the selection that it is in. It returns false to pass
+   * over the rest of that selection in that segment.
+   */
   interface Visitor {
-    void visit(int selection, LeafReader segment, int doc) throws IOException;
+    boolean visit(int selection, LeafReader segment, int doc) throws IOException;
   }
 
   private final List<Selection> selections;
@@ -53,8 +56,9 @@ final class Finder {
       docs = terms.postings(docs, PostingsEnum.NONE);
       for (int doc = docs.nextDoc(); doc != PostingsEnum.NO_MORE_DOCS; doc = docs.nextDoc()) {
         if ((live == null || live.get(doc))
-            && (sources == null || sources.of(doc).generation() <= through)) {
-          visitor.visit(i, segment, doc);
+            && (sources == null || sources.generationOf(doc) <= through)
+            && !visitor.visit(i, segment, doc)) {
+          break;
         }
       }
     }

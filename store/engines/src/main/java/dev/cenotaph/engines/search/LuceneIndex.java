@@ -5,10 +5,12 @@ import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.Snapshots;
+import dev.cenotaph.engines.WorkBudget;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -78,8 +80,17 @@ final class LuceneIndex implements Closeable {
     refresh();
   }
 
-  /** A merge can move a document between finding and deleting it, and then it looks again. */
   void remove(List<Selection> selections) throws IOException {
+    remove(selections, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Removes up to {@code limit} documents of each selection, and says which have more. A merge can
+   * move a document between finding and deleting it, and then it looks again.
+   */
+  BitSet remove(List<Selection> selections, int limit) throws IOException {
+    int[] removed = new int[selections.size()];
+    BitSet more = new BitSet();
     Finder finder = new Finder(selections, filters);
     AtomicBoolean again = new AtomicBoolean(!selections.isEmpty());
     while (again.getAndSet(false)) {
@@ -88,22 +99,36 @@ final class LuceneIndex implements Closeable {
         finder.find(
             reader,
             (selection, segment, doc) -> {
-              if (!tryDelete(segment, doc)) {
-                again.set(true);
+              if (removed[selection] == limit) {
+                more.set(selection);
+                return false;
               }
+              if (tryDelete(segment, doc)) {
+                removed[selection]++;
+                return true;
+              }
+              again.set(true);
+              return false;
             });
       } finally {
         reader.decRef();
       }
     }
+    return more;
   }
 
-  long[] count(List<Selection> selections) throws IOException {
+  long[] count(List<Selection> selections, WorkBudget budget) throws IOException {
     long[] counts = new long[selections.size()];
     DirectoryReader reader = acquire();
     try {
       new Finder(selections, filters)
-          .find(reader, (selection, segment, doc) -> counts[selection]++);
+          .find(
+              reader,
+              (selection, segment, doc) -> {
+                budget.spend(1);
+                counts[selection]++;
+                return true;
+              });
     } finally {
       reader.decRef();
     }

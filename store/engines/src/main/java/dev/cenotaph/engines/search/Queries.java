@@ -3,17 +3,22 @@ package dev.cenotaph.engines.search;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import dev.cenotaph.engines.WorkBudget;
+import dev.cenotaph.participant.ReadFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.QueryTimeoutImpl;
 import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.Collector;
@@ -29,6 +34,7 @@ import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopScoreDocCollector;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and runs users' queries. Their syntax cannot name a field, so they reach only text. */
@@ -41,9 +47,19 @@ final class Queries {
   private static final int SYNTAX =
       ~(SimpleQueryParser.FUZZY_OPERATOR | SimpleQueryParser.NEAR_OPERATOR);
 
-  /** Says whether a document that matches may be among the answers. */
+  /** Scoring this many documents costs about as much as finding the row of one. */
+  private static final int MATCHES_PER_ROW = 64;
+
+  /** After this many hidden matches in a segment, it pays to look up their subjects' documents. */
+  private static final int HIDDEN_BEFORE_MASKING = 64;
+
+  /** The best {@code limit} rows, of those that the filter shows and the caller still awaits. */
+  record Wanted(
+      int limit, ReadFilter filter, Predicate<Documents.Source> awaits, WorkBudget budget) {}
+
+  /** Says whether a document that matches is its row's newest. */
   interface Judge {
-    boolean shows(LeafReader segment, Documents.Source source);
+    boolean isNewest(LeafReader segment, Documents.Source source);
   }
 
   private Queries() {}
@@ -61,13 +77,13 @@ final class Queries {
     return query;
   }
 
-  static List<Documents.Source> best(IndexReader reader, Query query, int limit, Judge filter)
+  static List<Documents.Source> best(IndexReader reader, Query query, Wanted wanted, Judge judge)
       throws IOException {
     IndexSearcher searcher = new IndexSearcher(reader);
     // Lucene's cache is static, and would keep the words of queries.
     searcher.setQueryCache(null);
     searcher.setTimeout(new QueryTimeoutImpl(MAX_MILLIS));
-    ScoreDoc[] hits = searcher.search(query, new Shown(limit, filter)).scoreDocs;
+    ScoreDoc[] hits = searcher.search(query, new Shown(wanted, judge)).scoreDocs;
     checkArgument(!searcher.timedOut(), "The query ran for over %s ms; narrow it", MAX_MILLIS);
     List<Documents.Source> sources = new ArrayList<>();
     for (ScoreDoc hit : hits) {
@@ -80,11 +96,13 @@ final class Queries {
   /** Drops hidden rows before ranking, so that they take no place among the best. */
   private static final class Shown implements CollectorManager<Collector, TopDocs> {
     private final TopScoreDocCollector best;
-    private final Judge filter;
+    private final Wanted wanted;
+    private final Judge judge;
 
-    Shown(int limit, Judge filter) {
-      best = new TopScoreDocCollectorManager(limit, limit).newCollector();
-      this.filter = filter;
+    Shown(Wanted wanted, Judge judge) {
+      best = new TopScoreDocCollectorManager(wanted.limit, wanted.limit).newCollector();
+      this.wanted = wanted;
+      this.judge = judge;
     }
 
     /** Called once, because the searcher has no threads. */
@@ -93,7 +111,7 @@ final class Queries {
       return new FilterCollector(best) {
         @Override
         public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
-          return new ShownInSegment(super.getLeafCollector(leaf), leaf.reader(), filter);
+          return new ShownInSegment(super.getLeafCollector(leaf), leaf.reader(), wanted, judge);
         }
       };
     }
@@ -112,14 +130,23 @@ final class Queries {
     private final LeafCollector best;
     private final LeafReader segment;
     private final Documents.Sources sources;
-    private final Judge filter;
+    private final Wanted wanted;
+    private final Judge judge;
+
+    /** The documents of the erased subjects met so far, once there have been many. */
+    private @Nullable FixedBitSet masked;
+
+    private int matches;
+    private int hidden;
     private @Nullable Scorable scorer;
     private float lowestWanted;
 
-    ShownInSegment(LeafCollector best, LeafReader segment, Judge filter) throws IOException {
+    ShownInSegment(LeafCollector best, LeafReader segment, Wanted wanted, Judge judge)
+        throws IOException {
       this.best = best;
       this.segment = segment;
-      this.filter = filter;
+      this.wanted = wanted;
+      this.judge = judge;
       sources = new Documents.Sources(segment);
     }
 
@@ -138,9 +165,33 @@ final class Queries {
 
     @Override
     public void collect(int doc) throws IOException {
-      if (requireNonNull(scorer).score() >= lowestWanted
-          && filter.shows(segment, sources.of(doc))) {
-        best.collect(doc);
+      if (++matches % MATCHES_PER_ROW == 0) {
+        wanted.budget.spend(1);
+      }
+      if ((masked != null && masked.get(doc)) || requireNonNull(scorer).score() < lowestWanted) {
+        return;
+      }
+      wanted.budget.spend(1);
+      Documents.Source row = sources.of(doc);
+      if (wanted.filter.shows(row.subject(), row.generation())) {
+        if (wanted.awaits.test(row) && judge.isNewest(segment, row)) {
+          best.collect(doc);
+        }
+      } else if (++hidden > HIDDEN_BEFORE_MASKING
+          && !wanted.filter.shows(row.subject(), Long.MAX_VALUE)) {
+        mask(row.subject());
+      }
+    }
+
+    /** Hidden rows never raise the score to beat, so each would otherwise have to be judged. */
+    private void mask(String subject) throws IOException {
+      PostingsEnum docs = segment.postings(new Term(Documents.SUBJECT, subject), PostingsEnum.NONE);
+      if (docs != null) {
+        wanted.budget.spend(docs.cost() / MATCHES_PER_ROW);
+        if (masked == null) {
+          masked = new FixedBitSet(segment.maxDoc());
+        }
+        masked.or(docs);
       }
     }
 

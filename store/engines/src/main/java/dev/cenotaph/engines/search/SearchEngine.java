@@ -7,17 +7,18 @@ import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.TextSearch;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A search cache: rows in a key-value engine, and their words in Lucene. Gets and listings never
@@ -32,6 +33,9 @@ public final class SearchEngine implements TextSearch {
 
   private final KeyValueEngine rows;
   private final TextIndex index;
+
+  /** The targets of the last sweep whose documents were too many for it. */
+  private Set<Target> documentsLeft = Set.of();
 
   public SearchEngine(Path folder) throws IOException {
     rows = new KeyValueEngine(folder.resolve(ROWS));
@@ -51,8 +55,15 @@ public final class SearchEngine implements TextSearch {
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
-    index.sweep(targets);
+    // Each visit to the index passes the documents that earlier ones deleted, so it takes many.
+    int documents = Math.max(limit, WorkBudget.STEP_ROWS / Math.max(1, targets.size()));
+    documentsLeft = index.sweep(targets, documents);
     return rows.sweep(targets, limit);
+  }
+
+  @Override
+  public boolean stoppedShort(Target target) {
+    return documentsLeft.contains(target) || rows.stoppedShort(target);
   }
 
   @Override
@@ -79,13 +90,11 @@ public final class SearchEngine implements TextSearch {
   }
 
   @Override
-  public Verifier verifier() {
-    return targets -> {
-      long[] counts = rows.verifier().count(targets);
-      long[] documents = index.count(targets);
-      Arrays.setAll(counts, i -> Math.max(counts[i], documents[i]));
-      return counts;
-    };
+  public long[] count(List<Target> targets, WorkBudget budget) throws IOException {
+    long[] counts = rows.count(targets, budget);
+    long[] documents = index.count(targets, budget);
+    Arrays.setAll(counts, i -> Math.max(counts[i], documents[i]));
+    return counts;
   }
 
   @Override
@@ -100,31 +109,32 @@ public final class SearchEngine implements TextSearch {
   }
 
   @Override
-  public Optional<StoredRow> get(String subject, String key, ReadFilter filter) throws IOException {
-    return rows.get(subject, key, filter);
+  public Optional<StoredRow> get(String subject, String key, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return rows.get(subject, key, filter, budget);
   }
 
   @Override
-  public Page list(String subject, String cursor, int limit, ReadFilter filter) throws IOException {
-    return rows.list(subject, cursor, limit, filter);
+  public Page list(String subject, String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return rows.list(subject, cursor, limit, filter, budget);
   }
 
   @Override
-  public Page scan(String cursor, int limit, ReadFilter filter) throws IOException {
-    return rows.scan(cursor, limit, filter);
+  public Page scan(String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
+    return rows.scan(cursor, limit, filter, budget);
   }
 
   /** Leaves out a row that is overwritten while the query runs, since it may no longer match. */
   @Override
-  public Page search(String query, String cursor, int limit, ReadFilter filter) throws IOException {
+  public Page search(String query, String cursor, int limit, ReadFilter filter, WorkBudget budget)
+      throws IOException {
     SearchCursor from = SearchCursor.parse(cursor);
     int wanted = limit - from.given().size();
     checkArgument(wanted > 0, "Send a cursor with the limit of the search that gave it");
     List<Documents.Source> hits =
-        index.search(
-            query,
-            wanted,
-            hit -> from.awaits(hit) && filter.shows(hit.subject(), hit.generation()));
+        index.search(query, new Queries.Wanted(wanted, filter, from::awaits, budget));
     PageBuilder page = new PageBuilder(limit);
     int rank = 0;
     for (; rank < hits.size() && !page.isFull(); rank++) {

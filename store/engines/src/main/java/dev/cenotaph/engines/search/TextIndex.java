@@ -1,6 +1,7 @@
 package dev.cenotaph.engines.search;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -8,6 +9,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import java.io.Closeable;
@@ -16,6 +18,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +26,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -100,41 +102,44 @@ final class TextIndex implements Closeable {
       }
     }
     if (!deleted.isEmpty()) {
-      remove(deleted.stream().map(Selection::row).toList());
+      remove(deleted.stream().map(Selection::row).toList(), Integer.MAX_VALUE);
     }
     add(Lists.reverse(newestFirst));
   }
 
-  void sweep(List<Target> targets) throws IOException {
-    remove(targets.stream().map(Selection::of).toList());
+  /**
+   * Removes up to {@code limit} indexed documents of each target, and gives those that had more.
+   */
+  Set<Target> sweep(List<Target> targets, int limit) throws IOException {
+    BitSet more = remove(targets.stream().map(Selection::of).toList(), limit);
+    return more.stream().mapToObj(targets::get).collect(toSet());
   }
 
   /** For each target, the most documents in any one place, since a row can be in several. */
-  long[] count(List<Target> targets) throws IOException {
+  long[] count(List<Target> targets, WorkBudget budget) throws IOException {
     List<Selection> selections = targets.stream().map(Selection::of).toList();
     long[] buffered = new long[selections.size()];
     synchronized (this) {
       Arrays.setAll(
           buffered, i -> Math.max(open.count(selections.get(i)), sealed.count(selections.get(i))));
     }
-    long[] counts = index.count(selections);
+    long[] counts = index.count(selections, budget);
     Arrays.setAll(counts, i -> Math.max(counts[i], buffered[i]));
     return counts;
   }
 
   /** The rows that match best, among those that the filter shows. */
-  List<Documents.Source> search(String text, int limit, Predicate<Documents.Source> filter)
-      throws IOException {
+  List<Documents.Source> search(String text, Queries.Wanted wanted) throws IOException {
     Query query = Queries.parse(text, analyzer);
     queries.incrementAndGet();
     try {
-      List<Documents.Source> best = search(query, limit, filter, () -> searchBuffers(query));
+      List<Documents.Source> best = search(query, wanted, () -> searchBuffers(query));
       if (best != null) {
         return best;
       }
       // What the buffers take in from now on was written after the query began.
       catchUp();
-      return requireNonNull(search(query, limit, filter, List::of));
+      return requireNonNull(search(query, wanted, List::of));
     } finally {
       queries.decrementAndGet();
     }
@@ -142,11 +147,7 @@ final class TextIndex implements Closeable {
 
   /** Null if the query names too much of a buffer. */
   private @Nullable List<Documents.Source> search(
-      Query query,
-      int limit,
-      Predicate<Documents.Source> filter,
-      Supplier<List<BufferSearch>> buffers)
-      throws IOException {
+      Query query, Queries.Wanted wanted, Supplier<List<BufferSearch>> buffers) throws IOException {
     List<BufferSearch> buffered;
     DirectoryReader indexed;
     // The index's lock keeps the sealed buffer from entering it between the two steps.
@@ -164,11 +165,7 @@ final class TextIndex implements Closeable {
         parts.add(builder.reader(inverted.get()));
       }
       try (IndexReader all = new MultiReader(parts.toArray(IndexReader[]::new), false)) {
-        return Queries.best(
-            all,
-            query,
-            limit,
-            (segment, row) -> filter.test(row) && isNewest(segment, row, buffered));
+        return Queries.best(all, query, wanted, (segment, row) -> isNewest(segment, row, buffered));
       }
     } finally {
       indexed.decRef();
@@ -257,7 +254,7 @@ final class TextIndex implements Closeable {
     }
   }
 
-  private void remove(List<Selection> selections) throws IOException {
+  private BitSet remove(List<Selection> selections, int limit) throws IOException {
     // The index's lock keeps the sealed buffer from entering it between the two steps.
     synchronized (index) {
       synchronized (this) {
@@ -268,7 +265,7 @@ final class TextIndex implements Closeable {
           }
         }
       }
-      index.remove(selections);
+      return index.remove(selections, limit);
     }
   }
 

@@ -44,6 +44,11 @@ class AppendLogEngineTest extends RowEngineContract {
   }
 
   @Override
+  protected RowEngine openForManyRows(Path folder) throws IOException {
+    return new AppendLogEngine(folder);
+  }
+
+  @Override
   protected boolean appends() {
     return true;
   }

@@ -3,6 +3,7 @@ package dev.cenotaph.engines.queue;
 import static dev.cenotaph.engines.Rows.SHOW_ALL;
 import static dev.cenotaph.engines.Rows.everyRowOf;
 import static dev.cenotaph.engines.Rows.put;
+import static dev.cenotaph.engines.Rows.readAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -10,6 +11,8 @@ import com.google.common.base.Ticker;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
+import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -306,5 +309,39 @@ class QueueEngineTest extends RowEngineContract {
 
   private static List<Long> take(QueueEngine queue, int max) throws IOException {
     return queue.take(max, VISIBILITY, SHOW_ALL).stream().map(StoredRow::offset).toList();
+  }
+
+  @Test
+  void aTakePassesSweptJobsInStepsAndMissesNoneAmongThem() throws IOException {
+    int jobs = 12 * WorkBudget.STEP_ROWS;
+    List<Long> others = List.of(90_000L, 90_001L, 110_000L, (long) jobs);
+    try (QueueEngine queue = open(data)) {
+      queue.apply(
+          LongStream.rangeClosed(1, jobs)
+              .<Change>mapToObj(id -> put(id, others.contains(id) ? "bob" : "ann", 1, "k", ""))
+              .toList());
+      queue.sweep(everyRowOf("ann"), jobs);
+
+      WorkBudget first = WorkBudget.oneStep();
+      assertThat(queue.take(9, VISIBILITY, SHOW_ALL, first)).isEmpty();
+      assertThat(first.isSpent()).isTrue();
+      List<StoredRow> taken = new ArrayList<>();
+      for (int step = 0; step < 12; step++) {
+        taken.addAll(queue.take(9, VISIBILITY, SHOW_ALL, WorkBudget.oneStep()));
+      }
+      assertThat(taken).extracting(StoredRow::offset).isEqualTo(others);
+      assertThat(readAll(9, at -> queue.scan(at, 9, SHOW_ALL, WorkBudget.oneStep()))).hasSize(4);
+    }
+  }
+
+  @Test
+  void aJobThatWasHiddenAsNewerThanItsTombstoneIsHandedOutAfterAReopening() throws IOException {
+    try (QueueEngine queue = open(data)) {
+      queue.apply(List.of(put(1, "ann", 3, "k", "")));
+      assertThat(queue.take(9, VISIBILITY, subject -> Long.MAX_VALUE)).isEmpty();
+      queue.sweep(List.of(new Target("ann", 2)), 9);
+
+      assertThat(queue.take(9, VISIBILITY, subject -> 2)).hasSize(1);
+    }
   }
 }

@@ -11,6 +11,8 @@ import com.sun.management.ThreadMXBean;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Room;
+import dev.cenotaph.engines.Rows;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -43,9 +45,9 @@ class TextIndexTest {
               .toList());
       index.commit();
 
-      assertThat(index.count(everyRowOf("ann"))).containsExactly(keys);
-      assertThat(index.search("old", 10, any -> true)).isEmpty();
-      assertThat(index.search("\"new n" + keys + "\"", 10, any -> true))
+      assertThat(index.count(everyRowOf("ann"), WorkBudget.unlimited())).containsExactly(keys);
+      assertThat(index.search("old", best(10))).isEmpty();
+      assertThat(index.search("\"new n" + keys + "\"", best(10)))
           .containsExactly(new Documents.Source("ann", "k0", 1, keys + 1));
     }
     try (Directory directory = FSDirectory.open(folder);
@@ -80,20 +82,20 @@ class TextIndexTest {
         }
         for (TextIndex index : List.of(mixed, indexed)) {
           index.apply(changes);
-          index.sweep(everyRowOf("s" + round));
+          index.sweep(everyRowOf("s" + round), Integer.MAX_VALUE);
         }
         indexed.catchUp();
 
         for (String query : queries) {
-          assertThat(mixed.search(query, 100, any -> true))
+          assertThat(mixed.search(query, best(100)))
               .as("%s in round %s", query, round)
-              .containsExactlyInAnyOrderElementsOf(indexed.search(query, 100, any -> true));
+              .containsExactlyInAnyOrderElementsOf(indexed.search(query, best(100)));
         }
         if (round % 3 == 2) {
           mixed.catchUp();
         }
       }
-      assertThat(indexed.search("tax*", 100, any -> true)).hasSizeGreaterThan(10);
+      assertThat(indexed.search("tax*", best(100))).hasSizeGreaterThan(10);
     }
   }
 
@@ -117,17 +119,19 @@ class TextIndexTest {
                   put(++offset, "kept", 1, "k" + i, "gone"),
                   new Change.Delete(++offset, "kept", 1, "k" + (i - 5)),
                   put(++offset, "kept", 1, "k" + (i - 5), "again")));
-          index.sweep(everyRowOf("s" + (i - 5)));
+          index.sweep(everyRowOf("s" + (i - 5)), Integer.MAX_VALUE);
 
-          assertThat(index.count(everyRowOf("s" + (i - 5)))).containsExactly(0);
-          assertThat(index.count(everyRowOf("s" + Math.max(0, i - 4)))).containsExactly(1);
+          assertThat(index.count(everyRowOf("s" + (i - 5)), WorkBudget.unlimited()))
+              .containsExactly(0);
+          assertThat(index.count(everyRowOf("s" + Math.max(0, i - 4)), WorkBudget.unlimited()))
+              .containsExactly(1);
         }
       } finally {
         done.set(true);
         sealer.join();
       }
-      assertThat(index.search("gone", 2 * subjects, any -> true)).hasSize(10);
-      assertThat(index.search("again", 2 * subjects, any -> true)).hasSize(subjects);
+      assertThat(index.search("gone", best(2 * subjects))).hasSize(10);
+      assertThat(index.search("again", best(2 * subjects))).hasSize(subjects);
     }
   }
 
@@ -136,11 +140,11 @@ class TextIndexTest {
     try (TextIndex index = new TextIndex(folder, 10_000)) {
       index.apply(List.of(put(1, "ann", 1, "k", "rare" + " 0".repeat(500_000))));
       Documents.Source row = new Documents.Source("ann", "k", 1, 1);
-      assertThat(index.search("rare", 10, any -> true)).containsExactly(row);
+      assertThat(index.search("rare", best(10))).containsExactly(row);
 
       var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
       long before = thread.getCurrentThreadAllocatedBytes();
-      assertThat(index.search("0", 10, any -> true)).containsExactly(row);
+      assertThat(index.search("0", best(10))).containsExactly(row);
       assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(5_000_000);
     }
   }
@@ -152,7 +156,7 @@ class TextIndexTest {
     try (TextIndex index = new TextIndex(folder)) {
       index.apply(List.of(put(1, "ann", 1, "k", "hers"), put(2, "bob", 1, "k", "his")));
       index.commit();
-      index.sweep(everyRowOf("ann"));
+      index.sweep(everyRowOf("ann"), Integer.MAX_VALUE);
 
       another.use(
           Long.MAX_VALUE / 2,
@@ -163,7 +167,24 @@ class TextIndexTest {
                   .withMessageContaining("No space left"));
 
       index.purge(purge);
-      assertThat(index.search("his", 10, any -> true)).hasSize(1);
+      assertThat(index.search("his", best(10))).hasSize(1);
+    }
+  }
+
+  private static Queries.Wanted best(int limit) {
+    return new Queries.Wanted(limit, Rows.SHOW_ALL, any -> true, WorkBudget.unlimited());
+  }
+
+  @Test
+  void aSweepRemovesOnlySoManyDocumentsAndSaysThatMoreAreLeft(@TempDir Path root)
+      throws IOException {
+    try (TextIndex index = new TextIndex(root)) {
+      index.apply(List.of(put(1, "ann", 1, "a", "x"), put(2, "ann", 1, "b", "x")));
+      index.catchUp();
+
+      assertThat(index.sweep(everyRowOf("ann"), 1)).hasSize(1);
+      assertThat(index.count(everyRowOf("ann"), WorkBudget.unlimited())).containsExactly(1);
+      assertThat(index.sweep(everyRowOf("ann"), 1)).isEmpty();
     }
   }
 }

@@ -21,7 +21,7 @@ record Acker(BoundedReads reads, Claim claim, BooleanSupplier tokenStands) {
   /** As {@link Store#ack}. */
   CompletableFuture<List<Long>> ack(Store queue, List<Long> jobIds) {
     return reads
-        .atGate(claim, () -> queue.read((rows, filter) -> tokenStands.getAsBoolean()))
+        .atGate(claim, () -> queue.passGate().thenApply(passed -> tokenStands.getAsBoolean()))
         .thenCompose(
             stands ->
                 stands

@@ -52,8 +52,8 @@ final class BoundedReads {
 
   /** A query, and the copy that is to run it. */
   record Read<T>(Store copy, Store.Query<T> query) {
-    CompletableFuture<T> start() {
-      return copy.read(query);
+    CompletableFuture<T> start(BooleanSupplier wanted) {
+      return copy.read(query, wanted);
     }
   }
 
@@ -92,9 +92,9 @@ final class BoundedReads {
   }
 
   /** An open row, or none. A value in a file is sent a piece at a time. */
-  CompletableFuture<Optional<OpenRow>> row(Claim claim, Read<Optional<OpenRow>> read) {
+  CompletableFuture<Optional<OpenRow>> row(Caller caller, Read<Optional<OpenRow>> read) {
     return read(
-        claim,
+        caller,
         read,
         new Cost<>(
             found -> found.map(open -> held(List.of(open.row()))).orElse(0L),
@@ -104,12 +104,12 @@ final class BoundedReads {
   }
 
   /** A page whose files are yet to be opened, one at a time. */
-  CompletableFuture<Page> page(Claim claim, Read<Page> read) {
-    return page(claim, read, page -> held(page.rows()));
+  CompletableFuture<Page> page(Caller caller, Read<Page> read) {
+    return page(caller, read, page -> held(page.rows()));
   }
 
-  CompletableFuture<RowPage> message(Claim claim, Read<RowPage> read) {
-    return page(claim, read, RowPage::getSerializedSize);
+  CompletableFuture<RowPage> message(Caller caller, Read<RowPage> read) {
+    return page(caller, read, RowPage::getSerializedSize);
   }
 
   /**
@@ -176,17 +176,18 @@ final class BoundedReads {
     return length(rows) - inFiles + piece;
   }
 
-  private <T> CompletableFuture<T> page(Claim claim, Read<T> read, ToLongFunction<T> cost) {
-    return read(claim, read, new Cost<>(cost, MOST_PAGE_BYTES, HOPELESS_CALLS, page -> {}));
+  private <T> CompletableFuture<T> page(Caller caller, Read<T> read, ToLongFunction<T> cost) {
+    return read(caller, read, new Cost<>(cost, MOST_PAGE_BYTES, HOPELESS_CALLS, page -> {}));
   }
 
-  private <T> CompletableFuture<T> read(Claim claim, Read<T> read, Cost<T> cost) {
+  private <T> CompletableFuture<T> read(Caller caller, Read<T> read, Cost<T> cost) {
+    Claim claim = caller.memory();
     Store.Query<Optional<T>> ifThereIsRoom =
-        (engine, filter) -> {
+        (engine, filter, budget) -> {
           if (claim.largeCallsWaiting() >= cost.hopelessCalls) {
             return Optional.empty();
           }
-          T result = read.query.run(engine, filter);
+          T result = read.query.run(engine, filter, budget);
           long bytes = cost.bytes.applyAsLong(result);
           if (bytes <= Capacity.TINY_BYTES || claim.tryHold(bytes, Size.ofBytes(bytes))) {
             return Optional.of(result);
@@ -194,12 +195,13 @@ final class BoundedReads {
           cost.drop.accept(result);
           return Optional.empty();
         };
-    return atGate(claim, () -> read.copy.read(ifThereIsRoom))
+    Supplier<CompletableFuture<T>> again = () -> read.start(caller.waits());
+    return atGate(claim, () -> read.copy.read(ifThereIsRoom, caller.waits()))
         .thenCompose(
             result ->
                 result
                     .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> inTurn(claim, cost.mostBytes, read::start, cost.bytes)));
+                    .orElseGet(() -> inTurn(claim, cost.mostBytes, again, cost.bytes)));
   }
 
   private static <T> CompletableFuture<T> inTurn(

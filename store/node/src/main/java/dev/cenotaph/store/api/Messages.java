@@ -51,8 +51,8 @@ final class Messages {
   }
 
   private static Store.Query<RowPage> page(Store.Query<Page> query) {
-    return (engine, filter) -> {
-      Page page = query.run(engine, filter);
+    return (engine, filter, budget) -> {
+      Page page = query.run(engine, filter, budget);
       RowPage.Builder message = RowPage.newBuilder().setNext(page.next());
       for (StoredRow row : page.rows()) {
         if (row.value() instanceof Value.InMemory memory) {

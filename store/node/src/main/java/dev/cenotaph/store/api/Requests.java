@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,18 +41,22 @@ record Requests(Router router, MeterRegistry meters) {
     Ids.key(key);
     return new Read<>(
         router.bySubject(subject),
-        (engine, filter) -> OpenRow.current(engine.get(subject, key, filter), engine, filter));
+        (engine, filter, budget) ->
+            OpenRow.current(engine.get(subject, key, filter, budget), engine, filter));
   }
 
   Read<Page> list(String subject, String cursor, long limit) {
     Store copy = router.bySubject(subject);
     int rows = rows(limit, Limits.PAGE_ROWS);
-    return new Read<>(copy, (engine, filter) -> engine.list(subject, cursor, rows, filter));
+    return new Read<>(
+        copy, (engine, filter, budget) -> engine.list(subject, cursor, rows, filter, budget));
   }
 
   Read<Page> scan(@Nullable Long shard, String cursor, long limit) {
     int rows = rows(limit, Limits.PAGE_ROWS);
-    return new Read<>(router.byShard(shard), (engine, filter) -> engine.scan(cursor, rows, filter));
+    return new Read<>(
+        router.byShard(shard),
+        (engine, filter, budget) -> engine.scan(cursor, rows, filter, budget));
   }
 
   Read<Page> search(@Nullable Long shard, String query, String cursor, long limit) {
@@ -60,7 +65,8 @@ record Requests(Router router, MeterRegistry meters) {
     int rows = rows(limit, DEFAULT_MATCHES);
     return new Read<>(
         router.byShard(shard),
-        (engine, filter) -> ((TextSearch) engine).search(query, cursor, rows, filter));
+        (engine, filter, budget) ->
+            ((TextSearch) engine).search(query, cursor, rows, filter, budget));
   }
 
   Read<Page> deadLetters(@Nullable Long shard, String cursor, long limit) {
@@ -68,16 +74,16 @@ record Requests(Router router, MeterRegistry meters) {
     int rows = rows(limit, Limits.PAGE_ROWS);
     return new Read<>(
         router.byShard(shard),
-        (engine, filter) -> ((JobQueue) engine).deadLetters(cursor, rows, filter));
+        (engine, filter, budget) -> ((JobQueue) engine).deadLetters(cursor, rows, filter, budget));
   }
 
-  CompletableFuture<Long> count(String subject, boolean onPrimary) {
-    return countEach(null, List.of(subject), onPrimary).thenApply(counts -> counts[0]);
+  CompletableFuture<Long> count(String subject, boolean onPrimary, Caller caller) {
+    return countEach(null, List.of(subject), onPrimary, caller).thenApply(counts -> counts[0]);
   }
 
   /** Any copy but the primary may be behind, or empty. */
   CompletableFuture<long[]> countEach(
-      @Nullable Long shard, List<String> subjects, boolean onPrimary) {
+      @Nullable Long shard, List<String> subjects, boolean onPrimary, Caller caller) {
     checkArgument(
         subjects.size() <= Limits.PAGE_ROWS,
         "One call counts at most %s subjects",
@@ -88,18 +94,28 @@ record Requests(Router router, MeterRegistry meters) {
       Store copy = shard == null ? router.bySubject(subject) : router.byShard(shard);
       places.computeIfAbsent(copy, any -> new ArrayList<>()).add(i);
     }
+    BiFunction<Store, List<String>, CompletableFuture<long[]>> count =
+        (copy, own) ->
+            onPrimary
+                ? copy.read(Store.counting(own), caller.waits())
+                : copy.count(own, caller.waits());
     long[] counts = new long[subjects.size()];
     return CompletableFuture.allOf(
             places.entrySet().stream()
-                .map(each -> countInto(counts, each.getKey(), each.getValue(), subjects, onPrimary))
+                .map(each -> countInto(counts, each.getKey(), each.getValue(), subjects, count))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(all -> counts);
   }
 
   private static CompletableFuture<Void> countInto(
-      long[] counts, Store copy, List<Integer> places, List<String> subjects, boolean onPrimary) {
+      long[] counts,
+      Store copy,
+      List<Integer> places,
+      List<String> subjects,
+      BiFunction<Store, List<String>, CompletableFuture<long[]>> count) {
     List<String> own = places.stream().map(subjects::get).toList();
-    return (onPrimary ? copy.read(Store.counting(own)) : copy.count(own))
+    return count
+        .apply(copy, own)
         .thenAccept(
             found -> {
               for (int i = 0; i < found.length; i++) {

@@ -56,6 +56,6 @@ record RowsJson(Requests requests) {
 
   /** The blob was replaced or deleted while the rows before it were being sent. */
   private Optional<OpenRow> readAgain(StoredRow listed) {
-    return requests.get(listed.subject(), listed.key()).start().join();
+    return requests.get(listed.subject(), listed.key()).start(() -> true).join();
   }
 }

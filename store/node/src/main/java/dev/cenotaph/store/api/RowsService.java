@@ -80,8 +80,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     Callers.require(Role.WRITER, Role.NODE);
     GetCall.serve(
         start(
-            () ->
-                reads.row(CallCosts.claim(), requests.get(request.getSubject(), request.getKey()))),
+            () -> reads.row(Caller.ofRpc(), requests.get(request.getSubject(), request.getKey()))),
         call(client),
         files);
   }
@@ -129,26 +128,29 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   public void count(CountRequest request, StreamObserver<CountReply> client) {
     Callers.require(Role.values());
     String subject = request.getSubject();
+    Caller caller = Caller.ofRpc();
     answer(
         client,
         reads.atGate(
-            CallCosts.claim(),
-            () -> requests.count(subject, request.getOnPrimary() || request.getPreview())),
+            caller.memory(),
+            () -> requests.count(subject, request.getOnPrimary() || request.getPreview(), caller)),
         rows -> CountReply.newBuilder().setRows(rows).build());
   }
 
   @Override
   public void countEach(CountEachRequest request, StreamObserver<CountEachReply> client) {
     Callers.require(Role.values());
+    Caller caller = Caller.ofRpc();
     answer(
         client,
         reads.atGate(
-            CallCosts.claim(),
+            caller.memory(),
             () ->
                 requests.countEach(
                     shard(request.hasShard(), request.getShard()),
                     request.getSubjectsList(),
-                    request.getOnPrimary())),
+                    request.getOnPrimary(),
+                    caller)),
         rows -> CountEachReply.newBuilder().addAllRows(Longs.asList(rows)).build());
   }
 
@@ -195,7 +197,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     Callers.require(Role.WRITER, Role.NODE);
     answer(
         client,
-        start(() -> reads.message(CallCosts.claim(), Messages.page(query.get()))),
+        start(() -> reads.message(Caller.ofRpc(), Messages.page(query.get()))),
         page -> page);
   }
 

@@ -83,7 +83,7 @@ final class StoreRoutes {
     return call ->
         AsyncReply.answer(
             call,
-            reads.page(Exchange.of(call).memory(), query.apply(call)),
+            reads.page(Caller.of(call), query.apply(call)),
             page -> BoundedReads.length(page.rows()),
             page -> {
               Routes.recheck(call);
@@ -94,8 +94,7 @@ final class StoreRoutes {
   private void get(Context call) {
     Exchange exchange = Exchange.of(call);
     var row =
-        reads.row(
-            exchange.memory(), requests.get(call.pathParam("subject"), call.pathParam("key")));
+        reads.row(Caller.of(call), requests.get(call.pathParam("subject"), call.pathParam("key")));
     // The call may end before its turn to send the row comes.
     exchange.whenEnded(() -> row.thenAccept(found -> found.ifPresent(open -> Io.run(open::close))));
     AsyncReply.answer(
@@ -116,9 +115,10 @@ final class StoreRoutes {
 
   private void count(Context call) {
     String subject = call.pathParam("subject");
+    Caller caller = Caller.of(call);
     AsyncReply.answer(
         call,
-        reads.atGate(Exchange.of(call).memory(), () -> requests.count(subject, false)),
+        reads.atGate(caller.memory(), () -> requests.count(subject, false, caller)),
         count -> {
           Routes.recheck(call);
           Bodies.write(call, Map.of("rows", count));

@@ -4,6 +4,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.ReadFilter;
 import java.time.Duration;
@@ -22,12 +23,21 @@ import org.jspecify.annotations.Nullable;
  * Hands out a queue's jobs, and holds the takers that found none. Waiting takers share one passage
  * of the gate and are served in order, so a new job does not wake thousands of them. Its state
  * belongs to the engine loop.
+ *
+ * <p>Each passage has one {@link WorkBudget}. If that is spent on jobs that cannot be handed out,
+ * the search goes on in further passages, for as long as anyone waits.
  */
 final class JobDispatch {
   private static final int MAX_WAITING = 50_000;
 
+  /** What a take costs apart from the jobs that it visits. */
+  private static final int TAKE_ROWS = 16;
+
   /** Nothing announces that a taken job has become visible again, so waiting takers also poll. */
   private static final Duration TICK = Duration.ofMillis(50);
+
+  /** While the search goes on, even a taker that would not wait is held for this long. */
+  private static final long SEARCH_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Runs work on the engine loop, behind the gate and after every acknowledged write. */
   interface Gated {
@@ -39,7 +49,8 @@ final class JobDispatch {
       Supplier<CompletableFuture<Void>> leads,
       int max,
       Duration visibility,
-      long untilNanos,
+      long sinceNanos,
+      long waitNanos,
       BooleanSupplier hasRoom,
       CompletableFuture<List<StoredRow>> jobs) {}
 
@@ -50,6 +61,10 @@ final class JobDispatch {
   private boolean ticking;
   private boolean offering;
   private boolean offerAgain;
+
+  /** Whether the last take ran out of budget, so that jobs may wait beyond where it stopped. */
+  private boolean searching;
+
   private CompletableFuture<?> logged = CompletableFuture.completedFuture(null);
   private DeadLetterLog deadLetters = jobs -> CompletableFuture.completedFuture(null);
 
@@ -89,11 +104,12 @@ final class JobDispatch {
             leads,
             max,
             visibility,
-            loop.nanos() + wait.toNanos(),
+            loop.nanos(),
+            wait.toNanos(),
             hasRoom,
             new CompletableFuture<>());
     gated
-        .run(leads.get(), filter -> serve(taker, filter) || hold(taker))
+        .run(leads.get(), filter -> arrive(taker, filter))
         .whenComplete(
             (ignored, error) -> {
               if (error != null) {
@@ -122,12 +138,27 @@ final class JobDispatch {
     waiting.forEach(taker -> end.accept(taker.jobs()));
   }
 
+  /** A taker joins a search that is under way, so that many takers do not each take a step. */
+  private boolean arrive(Taker taker, ReadFilter filter) {
+    boolean joins = searching && !waiting.isEmpty();
+    if (joins || !serve(taker, filter, WorkBudget.oneStep())) {
+      hold(taker);
+      if (searching) {
+        offer();
+      }
+    }
+    return true;
+  }
+
   private boolean serveWaiting(ReadFilter filter) {
     loop.checkOnLoop();
-    offerAgain = false;
-    while (!waiting.isEmpty() && serve(waiting.element(), filter)) {
+    WorkBudget budget = WorkBudget.oneStep();
+    while (!waiting.isEmpty() && !budget.isSpent() && serve(waiting.element(), filter, budget)) {
       waiting.remove();
+      budget.spendUpTo(TAKE_ROWS);
     }
+    searching = budget.isSpent();
+    offerAgain = searching;
     return true;
   }
 
@@ -142,12 +173,14 @@ final class JobDispatch {
   }
 
   /** Returns whether the taker needs nothing more. */
-  private boolean serve(Taker taker, ReadFilter filter) {
+  private boolean serve(Taker taker, ReadFilter filter, WorkBudget budget) {
     if (!taker.jobs().isDone() && !taker.hasRoom().getAsBoolean()) {
       taker.jobs().complete(List.of());
     }
     if (!taker.jobs().isDone()) {
-      List<StoredRow> jobs = Io.call(() -> queue.take(taker.max(), taker.visibility(), filter));
+      List<StoredRow> jobs =
+          Io.call(() -> queue.take(taker.max(), taker.visibility(), filter, budget));
+      searching = budget.isSpent();
       List<Long> exhausted = queue.exhausted();
       if (!exhausted.isEmpty()) {
         logged = deadLetters.log(exhausted);
@@ -165,7 +198,7 @@ final class JobDispatch {
     logged.whenComplete((committed, error) -> taker.jobs().complete(jobs));
   }
 
-  private boolean hold(Taker taker) {
+  private void hold(Taker taker) {
     loop.checkOnLoop();
     if (waiting.size() >= MAX_WAITING) {
       throw new GateClosedException(
@@ -175,11 +208,11 @@ final class JobDispatch {
       waiting.add(taker);
       keepTicking();
     }
-    return true;
   }
 
   private boolean expire(Taker taker, long nowNanos) {
-    if (nowNanos - taker.untilNanos() >= 0) {
+    if (nowNanos - taker.sinceNanos()
+        >= Math.max(taker.waitNanos(), searching ? SEARCH_NANOS : 0)) {
       answer(taker, List.of());
       return true;
     }

@@ -3,7 +3,6 @@ package dev.cenotaph.store.data;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Fatal;
-import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.JournaledEngine;
@@ -29,11 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -48,16 +44,11 @@ import org.jspecify.annotations.Nullable;
 public final class StoreIncarnation implements OpenData, Closeable {
   private static final long JOURNAL_BYTES = 32 << 20;
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(20);
-  private static final int READERS = Math.min(8, 2 * Runtime.getRuntime().availableProcessors());
 
   private final CopyContext context;
   private final JournaledEngine engine;
   private final ThreadLoop engineLoop = new ThreadLoop("engine");
-
-  /** This kind of pool wakes the thread that ran last, whose caches are the warmest. */
-  private final ExecutorService readers =
-      new ForkJoinPool(READERS, StoreIncarnation::reader, null, true);
-
+  private final Readers readers = new Readers();
   private final Map<Long, CompletableFuture<?>> reading = new ConcurrentHashMap<>();
   private final AtomicLong readCount = new AtomicLong();
   private final @Nullable JobDispatch jobs;
@@ -77,10 +68,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
     RowEngine rows = engine.rows();
     LogMarker marker = engine.marker();
     epochId = marker.logId();
-    jobs =
-        rows instanceof JobQueue queue
-            ? new JobDispatch(queue, engineLoop, (leads, work) -> gated(leads, work, engineLoop))
-            : null;
+    jobs = rows instanceof JobQueue queue ? new JobDispatch(queue, engineLoop, this::gated) : null;
     applier =
         new Applier(
             engine::apply, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
@@ -142,9 +130,29 @@ public final class StoreIncarnation implements OpenData, Closeable {
     };
   }
 
-  /** The query runs once both the gate and {@code leads} allow it. */
-  public <T> CompletableFuture<T> read(CompletableFuture<Void> leads, Store.Query<T> query) {
-    return gated(leads, filter -> Io.call(() -> query.run(engine.rows(), filter)), readers);
+  /**
+   * The query runs once both the gate and {@code leads} allow it. It has left the gate by then, so
+   * no sweep waits for it. None needs to, since it adds no row, and its filter hides each subject
+   * from the moment that the node learns of the erasure.
+   */
+  public <T> CompletableFuture<T> read(
+      CompletableFuture<Void> leads, Store.Query<T> query, BooleanSupplier wanted) {
+    return untilClosed(
+        pass(leads)
+            .thenCompose(
+                filter ->
+                    applier
+                        .caughtUp()
+                        .thenCompose(
+                            ready ->
+                                readers.submit(
+                                    budget -> query.run(engine.rows(), filter, budget), wanted))));
+  }
+
+  /** Completes once both the gate and {@code leads} allow a call. It waits for no reader. */
+  public CompletableFuture<ReadFilter> pass(CompletableFuture<Void> leads) {
+    return behindGate(leads, CompletableFuture::completedFuture)
+        .thenCompose(filter -> leads.thenApply(confirmed -> filter));
   }
 
   /** {@code leads} is asked afresh before each hand-out. */
@@ -159,19 +167,27 @@ public final class StoreIncarnation implements OpenData, Closeable {
         : jobs.take(leads, max, visibility, wait, hasRoom);
   }
 
+  /** Runs work on the engine loop, inside the gate, so that a sweep waits for it. */
   private <T> CompletableFuture<T> gated(
-      CompletableFuture<Void> leads, Function<ReadFilter, T> work, Executor on) {
-    if (leads.isCompletedExceptionally()) {
-      return leads.thenCompose(never -> new CompletableFuture<>());
-    }
-    CompletableFuture<T> result =
-        fencing
-            .gate()
-            .read(
-                filter ->
-                    leads
-                        .thenCompose(confirmed -> applier.caughtUp())
-                        .thenApplyAsync(ready -> work.apply(filter), on));
+      CompletableFuture<Void> leads, Function<ReadFilter, T> work) {
+    return untilClosed(
+        behindGate(
+            leads,
+            filter ->
+                leads
+                    .thenCompose(confirmed -> applier.caughtUp())
+                    .thenApplyAsync(ready -> work.apply(filter), engineLoop)));
+  }
+
+  private <T> CompletableFuture<T> behindGate(
+      CompletableFuture<Void> leads, Function<ReadFilter, CompletionStage<T>> work) {
+    return leads.isCompletedExceptionally()
+        ? leads.thenCompose(never -> new CompletableFuture<>())
+        : fencing.gate().read(work);
+  }
+
+  /** Makes sure that a call ends, even if the thread that was to run it has stopped. */
+  private <T> CompletableFuture<T> untilClosed(CompletableFuture<T> result) {
     long id = readCount.incrementAndGet();
     reading.put(id, result);
     result.whenComplete((value, error) -> reading.remove(id));
@@ -181,16 +197,8 @@ public final class StoreIncarnation implements OpenData, Closeable {
     return result;
   }
 
-  private static ForkJoinWorkerThread reader(ForkJoinPool pool) {
-    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-    thread.setName("read");
-    return thread;
-  }
-
   private static void abandon(CompletableFuture<?> read) {
-    read.completeExceptionally(
-        new GateClosedException(
-            GateClosedException.Kind.QUARANTINED, "The node is closing its data"));
+    read.completeExceptionally(Readers.closing());
   }
 
   @Override
@@ -319,8 +327,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
     purger.stop();
     applier.caughtUp().join();
     engineLoop.close();
-    readers.shutdown();
-    Uninterruptibles.awaitTerminationUninterruptibly(readers);
+    readers.close();
     reading.values().forEach(StoreIncarnation::abandon);
     if (jobs != null) {
       jobs.abandon(StoreIncarnation::abandon);

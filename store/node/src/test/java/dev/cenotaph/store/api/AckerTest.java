@@ -38,7 +38,7 @@ class AckerTest {
   void theJobIsStillThere() throws Exception {
     queue.store.readFailure = null;
     try (ApiFixture open = queue) {
-      assertThat(open.store.count(List.of("ann")).get()).containsExactly(1);
+      assertThat(open.store.count(List.of("ann"), () -> true).get()).containsExactly(1);
     }
   }
 

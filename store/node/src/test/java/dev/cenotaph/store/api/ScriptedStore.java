@@ -8,6 +8,7 @@ import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Throttle;
@@ -51,6 +52,7 @@ final class ScriptedStore implements Store {
   final AtomicInteger openUploads = new AtomicInteger();
   volatile Function<Write, Rejection> verdict = write -> null;
   volatile boolean leads = true;
+  volatile BooleanSupplier wanted = () -> true;
   volatile RuntimeException readFailure;
   volatile RuntimeException backupFailure;
   volatile Runnable beforeRead = () -> {};
@@ -141,7 +143,8 @@ final class ScriptedStore implements Store {
   }
 
   @Override
-  public <T> CompletableFuture<T> read(Query<T> query) {
+  public <T> CompletableFuture<T> read(Query<T> query, BooleanSupplier wanted) {
+    this.wanted = wanted;
     return leads
         ? run(query)
         : CompletableFuture.failedFuture(MisdirectedException.notPrimary(shard, ApiFixture.OTHER));
@@ -154,24 +157,31 @@ final class ScriptedStore implements Store {
             throw readFailure;
           }
           beforeRead.run();
-          T result = Io.call(() -> query.run(engine, SHOW_ALL));
+          T result = Io.call(() -> query.run(engine, SHOW_ALL, WorkBudget.unlimited()));
           afterRead.run();
           return result;
         });
   }
 
   @Override
-  public CompletableFuture<long[]> count(List<String> subjects) {
+  public CompletableFuture<long[]> count(List<String> subjects, BooleanSupplier wanted) {
+    this.wanted = wanted;
     List<Target> all = subjects.stream().map(name -> new Target(name, Long.MAX_VALUE)).toList();
-    return run((rows, filter) -> rows.verifier().count(all));
+    return run((rows, filter, budget) -> rows.verifier().count(all));
   }
 
   @Override
   public CompletableFuture<List<StoredRow>> take(
       int max, Duration visibility, Duration wait, BooleanSupplier hasRoom) {
     return read(
-        (queue, filter) ->
-            hasRoom.getAsBoolean() ? ((JobQueue) queue).take(max, visibility, filter) : List.of());
+        (queue, filter, budget) ->
+            hasRoom.getAsBoolean() ? ((JobQueue) queue).take(max, visibility, filter) : List.of(),
+        () -> true);
+  }
+
+  @Override
+  public CompletableFuture<?> passGate() {
+    return read((rows, filter, budget) -> true, () -> true);
   }
 
   @Override
