@@ -16,11 +16,11 @@ The headline figures were written before the last fault runs. The two workloads 
 
 ## Fix
 
-The README now gives the 5.7 s, and `copies.md` points to the measured range. The hand-over is no faster.
+The README now gives the 5.7 s, and `copies.md` points to the measured range. The hand-over itself was [mended later](../leaving-a-slow-disk.md).
 
 ## Test
 
-`TakeoverTest.aPrimaryWhoseDiskIsSlowIsReplacedWithinTwoSeconds` is expected to fail, in simulated time.
+`TakeoverTest.aPrimaryWhoseDiskIsSlowIsReplacedWithinTwoSeconds`, in simulated time.
 
 ## Cost
 
@@ -34,7 +34,4 @@ written. The whole soak was not tried again.
 
 ## Still open
 
-The slow hand-over. No fix was tried. It has no marked test, because the miss is a time on real disks, and such a test would pass or fail by chance.
-
-The marked test was tried on eight seeds, with syncs of 50 to 900 ms. Two handed over within 2 s, three took 2.4 to 3.6 s, and three did not hand over during 10 s of writes. We did not find out whether
-that last is the product's doing or the simulated disk's, which sometimes holds a frame back from the followers too. The test keeps the first seed.
+A takeover needs two commits of the authority, whose leader keeps its place on a slow disk. So a hand-over from the disk that the authority is led from is still slow.

@@ -2,9 +2,10 @@ package dev.cenotaph.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.participant.Condition;
 import dev.cenotaph.simulation.store.Dam;
 import dev.cenotaph.simulation.store.SimShard.Step;
+import dev.cenotaph.simulation.store.StoreHost;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -70,20 +71,59 @@ class TakeoverTest extends ShardScript {
     await(() -> serves(b) || serves(c));
   }
 
-  /** One seed, since the simulated time varies with it. */
-  @RepeatedTest(1)
+  /** A timer takes the look, since the test itself runs only while no task waits for a disk. */
+  @RepeatedTest(ShardScript.SEEDS)
   void aPrimaryWhoseDiskIsSlowIsReplacedWithinTwoSeconds() {
     a.ailments().slowLog = true;
-    long began = world.now();
-    for (int ms = 0; ms < 10_000; ms += 20) {
-      world.after(Duration.ofMillis(ms), () -> run.apps().write(a, "kim", List.of(1L), v -> {}));
-    }
+    writeForTenSeconds();
+    AtomicBoolean replaced = new AtomicBoolean();
+    world.after(Duration.ofSeconds(2), () -> replaced.set(serves(b) || serves(c)));
+
+    world.pass(TAKEOVER);
+
+    assertThat(replaced).isTrue();
+  }
+
+  /** The first few syncs may by chance make a follower look quick. */
+  @RepeatedTest(ShardScript.SEEDS)
+  void aShardDoesNotKeepMovingIfEveryDiskIsSlow() {
+    long epoch = shard.state().getEpoch();
+    shard.copies().forEach(copy -> copy.ailments().slowLog = true);
+    writeForTenSeconds();
+
+    world.pass(Duration.ofSeconds(10));
+
+    assertThat(shard.state().getEpoch()).isLessThanOrEqualTo(epoch + 1);
+  }
+
+  @RepeatedTest(ShardScript.SEEDS)
+  void aQuarantinedPrimaryHandsItsShardToAFollowerThatServes() {
+    a.backUp();
+    run.operator().erase(List.of("lee"), 1, ids -> {});
+    world.pass(TAKEOVER);
+    a.ailments().sweepFails.add("lee");
+    List<Dam> noClaims = List.of(dam(b, null), dam(c, null));
+    a.restoreBackup(MOMENT);
+    await(() -> !a.process().alive());
+    await(
+        () -> a.process().alive() && a.program().condition() == Condition.QUARANTINED && serves(a));
+    noClaims.forEach(Dam::open);
 
     await(() -> serves(b) || serves(c));
-    Duration took = Duration.ofNanos(world.now() - began);
 
-    KnownBug.expectedToFail(
-        "known-36", () -> assertThat(took).isLessThanOrEqualTo(Duration.ofSeconds(2)));
+    assertThat(a.program().condition()).isEqualTo(Condition.QUARANTINED);
+    a.ailments().cure();
+  }
+
+  private void writeForTenSeconds() {
+    for (int ms = 0; ms < 10_000; ms += 20) {
+      world.after(Duration.ofMillis(ms), this::writeToPrimary);
+    }
+  }
+
+  private void writeToPrimary() {
+    StoreHost primary = shard.copies().stream().filter(ShardScript::serves).findFirst().orElse(a);
+    run.apps().write(primary, "kim", List.of(1L), verdict -> {});
   }
 
   @RepeatedTest(ShardScript.SEEDS)

@@ -22,6 +22,9 @@ public interface CopyHost {
   /** Asks in the same way for a disk that was written off to be emptied. */
   void wipe();
 
+  /** Whether the copy must sweep its data again before it serves. */
+  boolean isQuarantined();
+
   /** Whether the engine or an upload has stood still for seconds, as when a disk hangs. */
   default boolean isStuck() {
     return false;

@@ -28,7 +28,10 @@ final class CopyRole implements Election.Owner {
   /** How long a new shard waits for its first copy, so that the nodes share the primaries. */
   private static final Duration FIRST_COPY_PATIENCE = Duration.ofSeconds(30);
 
-  /** A copy whose data is behind, or whose disk is written off, lets the others try first. */
+  /**
+   * A copy whose data is behind or quarantined, or whose disk is written off, lets the others try
+   * first.
+   */
   private static final Duration RELUCTANCE = Duration.ofMillis(500);
 
   private static final Duration NEAR_AUTHORITY = Duration.ofMillis(250);
@@ -231,6 +234,7 @@ final class CopyRole implements Election.Owner {
     boolean eager =
         keeper != null
             && keeper.isReady()
+            && !host.isQuarantined()
             && !Messenger.isWrittenOff(state, peers.self().getNode());
     if (!leaving && term == null && watch.leaderlessFor(eager ? Duration.ZERO : RELUCTANCE)) {
       election.consider();

@@ -1,10 +1,12 @@
 package dev.cenotaph.store.copies;
 
 import com.google.common.primitives.Ints;
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.log.WriteLog;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells when a primary that is alive should give way to a follower. Control loop only. */
@@ -35,6 +37,15 @@ final class Fitness {
 
   private static final long LAST_TICKS = (1L << 40) - 1;
 
+  /** A follower's syncs must be this many times as quick, or the copies may share a slow disk. */
+  private static final int QUICKER = 8;
+
+  /** Syncs this quick are always enough, being half of what counts as slow. */
+  private static final long QUICK_NANOS = Duration.ofMillis(60).toNanos();
+
+  /** Most quarantines are over sooner than a takeover would be worth. */
+  private static final int QUARANTINED_TICKS = 40;
+
   /** Who should take over, and why. */
   record HandOver(String to, String why) {}
 
@@ -43,9 +54,12 @@ final class Fitness {
   private final ShardChannel authority;
   private final String node;
   private final CopyHost host;
+  private final Loop clock;
   private long slowTicks;
+  private int waitingTicks;
   private int cutOffTicks;
   private int stuckTicks;
+  private int quarantinedTicks;
   private int lateness;
   private long durableOffset;
 
@@ -54,15 +68,15 @@ final class Fitness {
     this.log = log;
     authority = copy.authority();
     host = copy.target().host();
+    clock = copy.loops().control();
     node = copy.peers().self().getNode();
   }
 
   /** To be called at each tick. */
   @Nullable HandOver judge(ShardState state) {
-    // A disk that all the copies share is slow for the followers too, and then nothing waits for it
-    // alone.
-    boolean slow = leader.writer().awaitsOwnDisk() && log.durableOffset() == durableOffset;
+    boolean slow = leader.writer().isWriting() && log.durableOffset() == durableOffset;
     slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & LAST_TICKS;
+    waitingTicks = slow ? waitingTicks + 1 : 0;
     durableOffset = log.durableOffset();
     boolean late = authority.authoritySilence().compareTo(BARRIER_IS_LATE) > 0;
     cutOffTicks = late ? cutOffTicks + 1 : 0;
@@ -72,10 +86,18 @@ final class Fitness {
             && leader.nanosSinceAFollowerWasLate() >= SOUND_LINK_NANOS;
     lateness = Ints.constrainToRange(lateness + (lateAlone ? LATE_TICK_WEIGHT : -1), 0, 2 * LOSSY);
     stuckTicks = host.isStuck() ? stuckTicks + 1 : 0;
-    String why = null;
+    quarantinedTicks = host.isQuarantined() ? quarantinedTicks + 1 : 0;
+
     if (Long.bitCount(slowTicks) >= SLOW_TICKS) {
-      why = "its disk is slow";
-    } else if (stuckTicks >= STUCK_TICKS) {
+      long mostNanos = Math.max(QUICK_NANOS, ownSyncNanos() / QUICKER);
+      HandOver toQuicker =
+          handOver(state, "its disk is slow", to -> to.syncNanos(clock.nanos()) < mostNanos);
+      if (toQuicker != null) {
+        return toQuicker;
+      }
+    }
+    String why = null;
+    if (stuckTicks >= STUCK_TICKS) {
       why = "its engine or an upload stands still";
     } else if (cutOffTicks >= CUT_OFF_TICKS) {
       why = "it cannot reach the authority";
@@ -83,8 +105,27 @@ final class Fitness {
       why = "its link keeps stalling";
     } else if (Messenger.isWrittenOff(state, node)) {
       why = "its disk is written off";
+    } else if (quarantinedTicks >= QUARANTINED_TICKS) {
+      why = "it is quarantined";
     }
-    String successor = why == null ? null : leader.successor(state, WITH_AUTHORITY_NANOS);
-    return why == null || successor == null ? null : new HandOver(successor, why);
+    return why == null ? null : handOver(state, why, any -> true);
+  }
+
+  /** The mean of the recent waits for this copy's disk, or the present one if that is longer. */
+  private long ownSyncNanos() {
+    int waits = Long.bitCount(slowTicks & ~(slowTicks << 1));
+    return CopyRole.TICK.toNanos() * Math.max(waitingTicks, Long.bitCount(slowTicks) / waits);
+  }
+
+  private @Nullable HandOver handOver(
+      ShardState state, String why, Predicate<FollowerState> better) {
+    String successor =
+        leader.successor(
+            state,
+            follower ->
+                follower.nanosWithAuthority(clock.nanos()) >= WITH_AUTHORITY_NANOS
+                    && !follower.isQuarantined()
+                    && better.test(follower));
+    return successor == null ? null : new HandOver(successor, why);
   }
 }

@@ -5,6 +5,7 @@ import dev.cenotaph.store.v1.Echo;
 import dev.cenotaph.store.v1.Progress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What a primary knows of one follower's process. Guarded by the {@link Leader}'s lock. */
@@ -18,10 +19,15 @@ final class FollowerState {
 
   private static final long JOINS_WITHIN_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final long HEARTBEAT_NANOS = 2 * CopyRole.TICK.toNanos();
+
   private @Nullable CopyProcess process;
   private long synced = -1;
   private long round = -1;
   private boolean ready;
+  private boolean quarantined;
+  private long syncNanos;
+  private long progressedNanos;
   private boolean connected;
   private long heardNanos;
   private long lastWithoutAuthorityNanos;
@@ -66,6 +72,9 @@ final class FollowerState {
       synced = Math.max(synced, progress.getEnd());
     }
     ready = progress.getReady();
+    quarantined = progress.getQuarantined();
+    syncNanos = TimeUnit.MICROSECONDS.toNanos(progress.getSyncMicros());
+    progressedNanos = nowNanos;
     heard(nowNanos);
   }
 
@@ -121,6 +130,15 @@ final class FollowerState {
 
   boolean isReady() {
     return ready;
+  }
+
+  boolean isQuarantined() {
+    return quarantined;
+  }
+
+  /** How long its syncs take. Its log's thread answers every heartbeat, unless a sync holds it. */
+  long syncNanos(long nowNanos) {
+    return Math.max(syncNanos, nowNanos - progressedNanos - HEARTBEAT_NANOS);
   }
 
   boolean keepsUp(boolean member, long nowNanos) {

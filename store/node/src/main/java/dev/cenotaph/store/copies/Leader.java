@@ -267,15 +267,18 @@ final class Leader {
     return found;
   }
 
-  /** A member that could take over at once, and has been in touch with the authority this long. */
-  synchronized @Nullable String successor(ShardState state, long withAuthorityNanos) {
+  /** The best of the fit members that could take over at once. One that serves comes first. */
+  synchronized @Nullable String successor(ShardState state, Predicate<FollowerState> fit) {
+    Comparator<CopyProcess> better =
+        Comparator.<CopyProcess, Boolean>comparing(member -> !stateOf(member).isQuarantined())
+            .thenComparingLong(this::synced);
     CopyProcess best = null;
     for (CopyProcess member : keepingUp(this::isMember)) {
       FollowerState follower = stateOf(member);
       if (follower.isReady()
-          && follower.nanosWithAuthority(clock.nanos()) >= withAuthorityNanos
+          && fit.test(follower)
           && !Messenger.isWrittenOff(state, member.getNode())
-          && (best == null || synced(member) > synced(best))) {
+          && (best == null || better.compare(member, best) > 0)) {
         best = member;
       }
     }

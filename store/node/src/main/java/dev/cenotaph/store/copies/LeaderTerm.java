@@ -174,7 +174,7 @@ final class LeaderTerm {
   }
 
   void giveWay(String why) {
-    String successor = leader == null ? null : leader.successor(copy.state(), 0);
+    String successor = leader == null ? null : leader.successor(copy.state(), any -> true);
     if (successor != null) {
       handOver(new Fitness.HandOver(successor, why));
     }
@@ -206,7 +206,7 @@ final class LeaderTerm {
     if (done.isDone()) {
       return;
     }
-    String successor = now.successor(copy.state(), 0);
+    String successor = now.successor(copy.state(), any -> true);
     if (!now.writer().isSettled()) {
       loop.schedule(SETTLE_POLL, () -> handOverOnceSettled(now, done));
     } else if (successor == null) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -58,6 +59,10 @@ final class LogReceiver {
   private final AtomicBoolean scheduled = new AtomicBoolean();
 
   private @Nullable Stream stream;
+  private volatile long scheduledAtNanos;
+
+  /** The longest recent time from a message's arrival to its answer. It fades with each sync. */
+  private long syncNanos;
 
   LogReceiver(Loop loop, WriteLog log, Context copy) {
     this.loop = loop;
@@ -71,6 +76,7 @@ final class LogReceiver {
       waitingBytes.addAndGet(weight(message));
       waiting.add(message);
       if (scheduled.compareAndSet(false, true)) {
+        scheduledAtNanos = loop.nanos();
         // A failure ends the process, since nothing can be known of a write whose sync failed.
         loop.execute(() -> Io.run(this::takeWaiting));
       }
@@ -107,6 +113,7 @@ final class LogReceiver {
   }
 
   private void takeWaiting() throws IOException {
+    long arrivedAtNanos = scheduledAtNanos;
     scheduled.set(false);
     List<CopyMessage> batch = new ArrayList<>();
     for (CopyMessage next = waiting.poll(); next != null; next = waiting.poll()) {
@@ -121,7 +128,7 @@ final class LogReceiver {
       }
     }
     if (stream != null) {
-      stream.report();
+      stream.report(arrivedAtNanos);
     }
     waitingBytes.addAndGet(-batch.stream().mapToLong(LogReceiver::weight).sum());
   }
@@ -284,12 +291,13 @@ final class LogReceiver {
     }
 
     /** Syncs what has come, and tells the primary and the engine. */
-    void report() {
+    void report(long arrivedAtNanos) {
       idle = true;
       sync();
       if (idle) {
         log.markSynced();
       }
+      syncNanos = Math.max(loop.nanos() - arrivedAtNanos, idle ? syncNanos : syncNanos * 7 / 8);
       log.commit(Math.min(committed, end));
       var progress =
           Progress.newBuilder()
@@ -297,7 +305,9 @@ final class LogReceiver {
               .setBytesTaken(bytesTaken)
               .setEnd(end)
               .setEntered(ahead.isEmpty())
-              .setReady(copy.applier().isReady());
+              .setReady(copy.applier().isReady())
+              .setSyncMicros(TimeUnit.NANOSECONDS.toMicros(syncNanos))
+              .setQuarantined(copy.host().isQuarantined());
       copy.peers().reply(greeting, CopyMessage.newBuilder().setProgress(progress));
       copy.applier().advance(active ? committed : LogApplier.UNKNOWN);
     }

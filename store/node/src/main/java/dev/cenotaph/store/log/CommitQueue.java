@@ -57,11 +57,6 @@ final class CommitQueue {
     return waiting.isEmpty();
   }
 
-  /** Whether a follower has synced a frame that this copy has not. */
-  synchronized boolean awaitsOwnDisk() {
-    return !waiting.isEmpty() && waiting.element().last() <= replicated;
-  }
-
   private void release() {
     while (abandoned && !waiting.isEmpty()) {
       waiting.remove().appends().forEach(append -> append.abandoned(true));

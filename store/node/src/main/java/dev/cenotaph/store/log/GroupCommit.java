@@ -101,9 +101,9 @@ public final class GroupCommit {
     return !draining.get() && commits.isEmpty();
   }
 
-  /** Whether writes are waiting for nothing but this copy's disk. */
-  public boolean awaitsOwnDisk() {
-    return commits.awaitsOwnDisk();
+  /** Whether records are waiting for this copy's disk, or on their way to it. */
+  public boolean isWriting() {
+    return draining.get();
   }
 
   private void wake() {

@@ -175,6 +175,11 @@ final class CopyIncarnation implements CopyHost, Closeable {
   }
 
   @Override
+  public boolean isQuarantined() {
+    return store.fencing().condition() == Condition.QUARANTINED;
+  }
+
+  @Override
   public boolean isStuck() {
     return store.applier().standstill().compareTo(STUCK_AFTER) > 0
         || context.staging().standstill().compareTo(STUCK_AFTER) > 0;

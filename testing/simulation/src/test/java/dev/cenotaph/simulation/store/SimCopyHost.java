@@ -1,6 +1,7 @@
 package dev.cenotaph.simulation.store;
 
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.ShardChange;
@@ -198,5 +199,10 @@ final class SimCopyHost implements CopyHost, CopyLink {
         lineage, new LogFolder(disks.nextLog, SimPrimary.WRITES, null), id, world.random());
     SimSeedSwap.carryOut(world, host);
     return true;
+  }
+
+  @Override
+  public boolean isQuarantined() {
+    return process.condition() == Condition.QUARANTINED;
   }
 }
