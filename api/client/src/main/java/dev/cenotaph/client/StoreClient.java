@@ -215,9 +215,14 @@ public final class StoreClient {
 
   /** A count, with what an erasure would do in each table if the store can tell. Nodes only. */
   public CompletableFuture<CountReply> preview(String subject) {
+    return preview(subject, deadline);
+  }
+
+  /** The same. A built-in store stops counting once {@code patience} has passed. */
+  public CompletableFuture<CountReply> preview(String subject, Duration patience) {
     CountRequest request =
         CountRequest.newBuilder().setSubject(Ids.subject(subject)).setPreview(true).build();
-    return call(owner(subject), RowsGrpc.getCountMethod(), request);
+    return owner(subject).call(RowsGrpc.getCountMethod(), request, patience);
   }
 
   /** What one shard of a built-in store holds of each of up to 1,000 subjects, as in a count. */

@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.SubjectState;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 /** Counts what erasing some subjects would remove, and points out what looks like a mistake. */
 final class Previews {
   private static final long COUNT_TIMEOUT_S = 5;
+
+  /** It ends a count that nobody waits for any more, just after the count is called late. */
+  private static final Duration STORE_PATIENCE =
+      Duration.ofSeconds(COUNT_TIMEOUT_S).plusMillis(500);
+
   private static final long GLANCE_MS = 1000;
   private static final int SUBJECTS_PER_CALL = 1000;
   private static final int SUBJECTS_AT_ONCE = 32;
@@ -155,7 +161,7 @@ final class Previews {
     return silent.contains(store)
         ? CompletableFuture.completedFuture(LATE)
         : stores
-            .ask(store, client -> client.preview(subject))
+            .ask(store, client -> client.preview(subject, STORE_PATIENCE))
             .thenApply(Count::of)
             .exceptionally(failure -> Count.failed(RegisteredStores.explain(failure)))
             .completeOnTimeout(LATE, COUNT_TIMEOUT_S, TimeUnit.SECONDS);
