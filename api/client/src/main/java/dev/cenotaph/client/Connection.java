@@ -4,8 +4,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.NetworkThread;
-import dev.cenotaph.protocol.v1.DropsRepeatsRequest;
-import dev.cenotaph.protocol.v1.RowsGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
@@ -23,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -42,9 +39,6 @@ final class Connection implements AutoCloseable {
   private final ManagedChannel channel;
   private final Supplier<ScheduledExecutorService> thread;
   private final Semaphore calls = new Semaphore(MAX_CALLS);
-
-  /** A node cannot go back to an older release, so it need say this only once. */
-  private volatile boolean dropsRepeats;
 
   Connection(NodeSpec node, ManagedChannel channel) {
     this.node = node;
@@ -92,24 +86,6 @@ final class Connection implements AutoCloseable {
       Thread.sleep(RECONNECT_GAP.toMillis());
     }
     return channel;
-  }
-
-  /** Whether the node says that it stores a resent write once. Fails if it cannot be asked. */
-  CompletableFuture<Boolean> dropsRepeats(Duration timeout) {
-    if (dropsRepeats) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return unary(
-            RowsGrpc.getDropsRepeatsMethod(), DropsRepeatsRequest.getDefaultInstance(), timeout)
-        .handle(
-            (reply, failure) -> {
-              if (failure == null) {
-                dropsRepeats = true;
-              } else if (Status.fromThrowable(failure).getCode() != Status.Code.UNIMPLEMENTED) {
-                throw new CompletionException(failure);
-              }
-              return failure == null;
-            });
   }
 
   <Q, R> CompletableFuture<R> unary(MethodDescriptor<Q, R> method, Q request, Duration timeout) {

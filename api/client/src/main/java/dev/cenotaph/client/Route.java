@@ -1,11 +1,9 @@
 package dev.cenotaph.client;
 
 import dev.cenotaph.protocol.v1.ShardState;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -122,15 +120,5 @@ final class Route {
   void close() {
     closed = true;
     listeners.forEach(Runnable::run);
-  }
-
-  /**
-   * Whether what is sent to the node from now on may be sent again. Every release that keeps copies
-   * drops repeats, so only a shard's only node is asked.
-   */
-  CompletableFuture<Boolean> dropsRepeats(Connection node, Duration timeout) {
-    return copies().size() > 1
-        ? CompletableFuture.completedFuture(true)
-        : node.dropsRepeats(timeout);
   }
 }

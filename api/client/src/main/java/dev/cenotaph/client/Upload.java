@@ -15,7 +15,6 @@ import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ final class Upload {
   private final PrimarySearch search;
   private final Sendings sendings = new Sendings();
   private Sender sender = Sendings.newSender();
-  private boolean dropsRepeats;
   private int piecesSent;
   private @Nullable Deadline retryUntil;
 
@@ -66,11 +64,6 @@ final class Upload {
 
   private WriteReply send(Connection node)
       throws IOException, InterruptedException, StatusException {
-    try {
-      dropsRepeats = route.dropsRepeats(node, deadline).get();
-    } catch (ExecutionException e) {
-      throw Status.fromThrowable(e).asException();
-    }
     BlockingClientCall<Mutation, WriteReply> call =
         ClientCalls.blockingClientStreamingCall(
             node.redialed(), RowsGrpc.getUploadMethod(), CallOptions.DEFAULT);
@@ -156,8 +149,7 @@ final class Upload {
     if (retryUntil == null) {
       retryUntil = Deadline.after(deadline.toNanos(), TimeUnit.NANOSECONDS);
     }
-    boolean safe = dropsRepeats || !sendings.maybeStored();
-    if (route.closed() || !safe || !value.repeatable() || retryUntil.isExpired()) {
+    if (route.closed() || !value.repeatable() || retryUntil.isExpired()) {
       return false;
     }
     TimeUnit.NANOSECONDS.sleep(pause.toNanos());

@@ -45,11 +45,6 @@ final class WriteStream {
   private final SentWrites sent = new SentWrites();
   private final WriteQueue queue;
 
-  /**
-   * Writes that may be on a node that would store them again. They have ended, but nobody knows.
-   */
-  private final List<PendingWrite> stranded = new ArrayList<>();
-
   private Sender sender = Sendings.newSender();
 
   /** How far the shard said that its log went, with the last writes that it accepted. */
@@ -118,8 +113,6 @@ final class WriteStream {
 
   private void endAll(Outcome notStored, List<PendingWrite> ended) {
     long now = System.nanoTime();
-    ended.addAll(stranded);
-    stranded.clear();
     sent.expire(now, pending -> pending.givenUp(notStored), ended);
     queue.expire(now, () -> notStored, ended);
   }
@@ -146,15 +139,11 @@ final class WriteStream {
   }
 
   private void resume() {
-    List<PendingWrite> ended;
     Call opening;
     synchronized (this) {
-      ended = List.copyOf(stranded);
-      stranded.clear();
       opening = advance(System.nanoTime(), /* scheduled= */ false);
     }
     open(opening);
-    PendingWrite.deliver(ended, budget);
   }
 
   /** Ends the stream, and has another opened after the pause. */
@@ -169,9 +158,6 @@ final class WriteStream {
     Call over = call;
     call = null;
     if (over != null) {
-      if (over.keepsRepeats) {
-        sent.expire(System.nanoTime(), this::timedOut, stranded);
-      }
       sent.rewind();
       // The call may tell its listener at once, which must not happen under the lock.
       over.node.after(Duration.ZERO, over::cancel);
@@ -219,26 +205,12 @@ final class WriteStream {
     if (opening == null) {
       return;
     }
-    route
-        .dropsRepeats(opening.node, Duration.ofNanos(deadlineNanos))
-        .whenComplete(
-            (drops, failure) -> {
-              if (failure == null) {
-                start(opening, drops);
-              } else {
-                opening.onClose(Status.fromThrowable(failure), new Metadata());
-              }
-            });
-  }
-
-  private void start(Call opening, boolean dropsRepeats) {
     opening.node.redial();
     opening.rpc.start(opening, new Metadata());
     opening.rpc.request(Integer.MAX_VALUE);
     boolean probed;
     synchronized (this) {
       opening.started = true;
-      opening.keepsRepeats = !dropsRepeats;
       probed = probing;
       if (!opening.equals(call)) {
         opening.node.after(Duration.ZERO, opening::cancel);
@@ -314,7 +286,6 @@ final class WriteStream {
     private final Connection node;
     private final ClientCall<WriteBatch, WriteReply> rpc;
     private boolean started;
-    private boolean keepsRepeats;
     private boolean everAnswered;
     private boolean confirms;
     private boolean expecting = true;

@@ -7,8 +7,6 @@ import dev.cenotaph.protocol.v1.AckReply;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.CountRequest;
-import dev.cenotaph.protocol.v1.DropsRepeatsReply;
-import dev.cenotaph.protocol.v1.DropsRepeatsRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Mutation;
@@ -64,7 +62,6 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   final AtomicInteger uploadsToBreak = new AtomicInteger();
 
   volatile Status refusal = Status.OK;
-  volatile boolean keepsRepeats;
   volatile boolean silentReads;
   volatile boolean silentUploads;
   volatile boolean stallsAfterOnePiece;
@@ -128,15 +125,6 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
   List<String> keys() {
     return writes.stream().map(received -> received.write().getKey()).toList();
-  }
-
-  @Override
-  public void dropsRepeats(DropsRepeatsRequest request, StreamObserver<DropsRepeatsReply> replies) {
-    if (keepsRepeats) {
-      super.dropsRepeats(request, replies);
-    } else {
-      answer(replies, DropsRepeatsReply.getDefaultInstance());
-    }
   }
 
   @Override

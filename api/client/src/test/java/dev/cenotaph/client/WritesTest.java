@@ -29,7 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -196,29 +195,6 @@ class WritesTest {
     assertThat(restarted.keys()).containsExactly("sent", "later");
     assertThat(restarted.writes.element().id()).isEqualTo(node.writes.element().id());
     assertThat(ledger.count("s").get()).isEqualTo(2);
-  }
-
-  /** A node that ignored the sender has not noted the write, so an upgrade makes no difference. */
-  @ParameterizedTest
-  @CsvSource({"1, true", "1, false", "2000000, true", "2000000, false"})
-  void aWriteThatMayBeOnANodeThatKeepsRepeatsIsNotSentAgain(int bytes, boolean upgraded)
-      throws Exception {
-    FakeRows old = cluster.store("files", StoreKind.BLOB, new FakeRows());
-    old.keepsRepeats = true;
-    old.silentUploads = true;
-    old.staySilent();
-    StoreClient files = cluster.client(OPTIONS).store("files");
-    CompletableFuture<Outcome> sent = files.tryWrite(Write.put("s", 1, "sent", zeros(bytes)));
-    await().until(() -> old.writes.size() + old.uploads.size() == 1);
-    cluster.kill("files-0");
-    FakeRows restarted = new FakeRows();
-    restarted.keepsRepeats = !upgraded;
-    cluster.restart("files-0", restarted);
-
-    assertThat(sent.get()).isInstanceOf(Outcome.Unknown.class);
-    assertThat(files.write(put("later")).get()).isEqualTo(Outcomes.ACCEPTED);
-    assertThat(restarted.keys()).containsExactly("later");
-    assertThat(restarted.uploads).isEmpty();
   }
 
   @ParameterizedTest

@@ -227,7 +227,7 @@ class FourteenStoresTest {
     Set<Long> answers = new HashSet<>();
     try {
       for (boolean resent : List.of(false, true)) {
-        batch.getSenderBuilder().setId(7).setStartedAtMs(1).setResent(resent);
+        batch.getSenderBuilder().setId(7).setStartedAtMs(1).setRestarts(true).setResent(resent);
         var stream = RowsGrpc.newBlockingV2Stub(channel).write();
         stream.write(batch.build());
         Refused refused = stream.read(1, TimeUnit.MINUTES).getRejections(0).getRefused();

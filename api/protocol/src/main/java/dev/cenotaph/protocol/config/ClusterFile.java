@@ -1,7 +1,6 @@
 package dev.cenotaph.protocol.config;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caPem the certificate that signed the nodes' own, or null for a cluster on loopback
  */
-@JsonSerialize(converter = ClusterJson.Writer.class)
 @JsonDeserialize(converter = ClusterJson.Reader.class)
 public record ClusterFile(
     int format,

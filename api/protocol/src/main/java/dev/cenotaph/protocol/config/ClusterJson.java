@@ -8,11 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@link ClusterFile} as it is written. The client of 0.1.0 refuses a file with a field that it
- * does not know, and must still reach the stores with one copy beside those with three. So no store
- * gives its {@code copies} or {@code nodes} here. The nodes can be counted, and one whose shards
- * have three copies lists the address at which it replicates under {@code raft}, as an authority
- * node does.
+ * {@link ClusterFile} as it is read. Up to 0.3.0, no store in the file gave its {@code copies} or
+ * {@code nodes}. The nodes can be counted, and one whose shards had three copies listed an address
+ * under {@code raft}, as an authority node does.
  */
 record ClusterJson(
     int format,
@@ -26,13 +24,6 @@ record ClusterJson(
     checkArgument(stores != null && nodes != null, "stores and nodes are required");
   }
 
-  static final class Writer extends StdConverter<ClusterFile, ClusterJson> {
-    @Override
-    public ClusterJson convert(ClusterFile file) {
-      return of(file);
-    }
-  }
-
   static final class Reader extends StdConverter<ClusterJson, ClusterFile> {
     @Override
     public ClusterFile convert(ClusterJson json) {
@@ -40,32 +31,12 @@ record ClusterJson(
     }
   }
 
-  private static ClusterJson of(ClusterFile file) {
-    List<String> replicated =
-        file.stores().stream().filter(store -> store.copies() > 1).map(StoreSpec::name).toList();
-    return new ClusterJson(
-        file.format(),
-        file.clusterId(),
-        file.stores().stream().map(store -> store.withCopies(1, 0)).toList(),
-        file.nodes().stream()
-            .map(
-                node ->
-                    node.store() != null && replicated.contains(node.store())
-                        ? withRaft(node, List.of(node.rpc()))
-                        : node)
-            .toList(),
-        file.tokens(),
-        file.caPem());
-  }
-
   private ClusterFile read() {
     return new ClusterFile(
         format,
         clusterId,
         stores.stream().map(this::withCopies).toList(),
-        nodes.stream()
-            .map(node -> node.store() == null ? node : withRaft(node, List.of()))
-            .toList(),
+        nodes.stream().map(node -> node.store() == null ? node : withoutRaft(node)).toList(),
         tokens,
         caPem);
   }
@@ -80,7 +51,7 @@ record ClusterJson(
     return store.withCopies(replicated ? StoreSpec.REPLICATED : store.copies(), own.size());
   }
 
-  private static NodeSpec withRaft(NodeSpec node, List<String> raft) {
+  private static NodeSpec withoutRaft(NodeSpec node) {
     return new NodeSpec(
         node.name(),
         node.store(),
@@ -88,7 +59,7 @@ record ClusterJson(
         node.http(),
         node.rpc(),
         node.frames(),
-        raft,
+        List.of(),
         node.dataDir(),
         node.pidFile());
   }

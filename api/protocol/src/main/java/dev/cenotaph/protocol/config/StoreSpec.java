@@ -25,22 +25,9 @@ public record StoreSpec(
     @Nullable String primary,
     @Nullable Lease lease,
     Schedule schedule,
-    @JsonInclude(value = Include.CUSTOM, valueFilter = One.class) int copies,
+    int copies,
     @JsonInclude(Include.NON_DEFAULT) int nodes) {
   public static final int REPLICATED = 3;
-
-  /** Omits {@code copies} from the JSON if it is 1, so that the client of 0.1.0 can read it. */
-  static final class One {
-    @Override
-    public boolean equals(@Nullable Object value) {
-      return Integer.valueOf(1).equals(value);
-    }
-
-    @Override
-    public int hashCode() {
-      return 1;
-    }
-  }
 
   public StoreSpec(
       String name,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
 import java.util.List;
@@ -45,18 +46,32 @@ class ClusterFileTest {
     assertThat(Json.parse(Json.MAPPER.writeValueAsBytes(FILE), ClusterFile.class)).isEqualTo(FILE);
   }
 
+  /** The client of 0.3.0 refuses a file with a field that it does not know. */
   @Test
-  void itHasOnlyTheFieldsThatTheFirstReleaseReads() {
+  void itHasOnlyTheFieldsThatTheOldestClientReads() {
     JsonNode json = Json.MAPPER.valueToTree(FILE);
     assertThat(fields(json))
         .containsOnly("format", "cluster_id", "stores", "nodes", "tokens", "ca_pem");
     assertThat(json.get("stores"))
         .flatMap(ClusterFileTest::fields)
-        .containsOnly("name", "kind", "shards", "primary", "lease", "schedule");
+        .containsOnly("name", "kind", "shards", "primary", "lease", "schedule", "copies", "nodes");
     assertThat(json.get("nodes"))
         .flatMap(ClusterFileTest::fields)
         .containsOnly(
             "name", "store", "shard", "http", "rpc", "frames", "raft", "data_dir", "pid_file");
+  }
+
+  @Test
+  void anEarlierReleasesFileGivesItsCopiesByTheNodesRaftAddresses() throws IOException {
+    JsonNode json = Json.MAPPER.valueToTree(FILE);
+    json.get("stores").forEach(store -> ((ObjectNode) store).remove(List.of("copies", "nodes")));
+    for (JsonNode node : json.get("nodes")) {
+      if (FILE.map().store(node.get("store").asText()).copies() > 1) {
+        ((ObjectNode) node).putArray("raft").add(node.get("rpc"));
+      }
+    }
+
+    assertThat(Json.parse(Json.MAPPER.writeValueAsBytes(json), ClusterFile.class)).isEqualTo(FILE);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.cenotaph.protocol.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
 import java.util.List;
@@ -52,10 +53,11 @@ class StoreSpecTest {
   }
 
   @Test
-  void aStoreWithOneCopyHasOnlyTheFieldsThatTheFirstReleaseReads() {
-    assertThat(Json.MAPPER.valueToTree(ledger(4).withCopies(1, 4)).fieldNames())
-        .toIterable()
-        .containsExactlyInAnyOrder("name", "kind", "shards", "primary", "lease", "schedule");
+  void aStoreThatAnEarlierReleaseWroteWithoutItsCopiesHasOne() throws IOException {
+    ObjectNode json = Json.MAPPER.valueToTree(ledger(4));
+    json.remove("copies");
+
+    assertThat(Json.MAPPER.treeToValue(json, StoreSpec.class)).isEqualTo(ledger(4));
   }
 
   @Test

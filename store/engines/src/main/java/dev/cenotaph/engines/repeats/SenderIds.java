@@ -48,39 +48,26 @@ final class SenderIds {
   }
 
   /** For a write that may have been stored before its sender was forgotten. */
-  static Verdict judgeUnknown(Sender sender, long id, Stragglers stragglers) {
-    if (sender.getResent()) {
-      return Verdict.FORGOTTEN;
-    }
-    if (sender.getRestarts()) {
-      return Verdict.DOUBTED;
-    }
-    return stragglers.mayBeLate(sender, id) ? Verdict.FORGOTTEN : Verdict.NEW;
+  static Verdict judgeUnknown(Sender sender) {
+    return sender.getResent() ? Verdict.FORGOTTEN : Verdict.DOUBTED;
   }
 
-  Verdict judge(Sender sender, long id, Stragglers stragglers) {
+  Verdict judge(Sender sender, long id) {
     if (id < floor) {
       return Verdict.FORGOTTEN;
     }
-    if (sender.getRestarts() && sender.getStartedAtMs() < startedAtMs) {
+    if (sender.getStartedAtMs() < startedAtMs) {
       // It is from a stream that the sender gave up when it restarted.
-      return judgeUnknown(sender, id, stragglers);
+      return judgeUnknown(sender);
     }
     if (id - firstBit < stored.size() && stored.get((int) (id - firstBit))) {
       return Verdict.STORED;
     }
-    boolean vouchedFor = sender.getRestarts() && sender.getStartedAtMs() > startedAtMs;
-    Verdict doubt =
-        id < knownFrom && !vouchedFor ? judgeUnknown(sender, id, stragglers) : Verdict.NEW;
-    if (doubt != Verdict.NEW) {
-      return doubt;
+    boolean vouchedFor = sender.getStartedAtMs() > startedAtMs;
+    if (id < knownFrom && !vouchedFor) {
+      return judgeUnknown(sender);
     }
     return id - firstBit < stored.length() ? Verdict.OVERTAKEN : Verdict.NEW;
-  }
-
-  /** Whether some id before this one has not been seen. Most senders begin with 1. */
-  boolean passesOver(long id) {
-    return id > Math.max(1, firstBit + stored.length());
   }
 
   /** Notes a stored write. Only the newest {@code window} ids are kept. */

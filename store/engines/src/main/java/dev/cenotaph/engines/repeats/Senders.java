@@ -24,7 +24,6 @@ final class Senders {
   /** For each group, a time before which all its forgotten senders started. */
   private final long[] forgottenBeforeMs = new long[GROUPS];
 
-  private final Stragglers stragglers;
   private long bytes;
 
   // A batch's writes share a sender, so only the first looks it up.
@@ -33,15 +32,14 @@ final class Senders {
 
   Senders(StoredWrites.Bounds bounds) {
     this.bounds = bounds;
-    stragglers = new Stragglers(bounds);
   }
 
   Verdict judge(Sender sender, long id) {
     SenderIds ids = find(sender);
     if (ids != null) {
-      return ids.judge(sender, id, stragglers);
+      return ids.judge(sender, id);
     }
-    return perhapsForgotten(sender) ? SenderIds.judgeUnknown(sender, id, stragglers) : Verdict.NEW;
+    return perhapsForgotten(sender) ? SenderIds.judgeUnknown(sender) : Verdict.NEW;
   }
 
   boolean isSettled(Sender sender, long id) {
@@ -57,9 +55,6 @@ final class Senders {
 
   void add(Sender sender, long id) {
     SenderIds ids = enrol(sender);
-    if (sender.getResent() || ids.passesOver(id)) {
-      stragglers.add(sender, id);
-    }
     bytes -= ids.bytes();
     ids.add(sender, id, bounds.idsPerSender());
     bytes += ids.bytes();
@@ -96,11 +91,9 @@ final class Senders {
   void copyTo(Senders empty) {
     idlestFirst.forEach((id, ids) -> empty.put(id, new SenderIds(ids)));
     System.arraycopy(forgottenBeforeMs, 0, empty.forgottenBeforeMs, 0, GROUPS);
-    stragglers.copyTo(empty.stragglers);
   }
 
   void save(SavedWrites.Builder saved) {
-    stragglers.save(saved);
     idlestFirst.forEach((id, ids) -> saved.addSenders(ids.toMessage(id)));
     for (long ms : forgottenBeforeMs) {
       saved.addForgottenBeforeMs(ms);
@@ -108,7 +101,6 @@ final class Senders {
   }
 
   void load(SavedWrites saved) {
-    stragglers.load(saved);
     saved.getSendersList().forEach(sender -> put(sender.getId(), new SenderIds(sender)));
     for (int group = 0; group < GROUPS; group++) {
       forgottenBeforeMs[group] = saved.getForgottenBeforeMs(group);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class StoredWritesTest {
@@ -59,15 +60,17 @@ class StoredWritesTest {
     assertThat(table.judge(again(2, 1))).isEqualTo(STORED);
     assertThat(table.judge(again(5, 1))).isEqualTo(NEW);
 
-    assertThat(table.judge(first(1, 2))).isEqualTo(NEW);
-    table.add(first(1, 2));
+    assertThat(table.judge(first(1, 2))).isEqualTo(DOUBTED);
+    long restart = table.restartAtMs(first(1, 2).sender());
+    assertThat(table.judge(restarting(restart, 2, false))).isEqualTo(NEW);
+    table.add(restarting(restart, 2, false));
     assertThat(table.judge(again(1, 1))).isEqualTo(FORGOTTEN);
-    assertThat(table.judge(again(1, 2))).isEqualTo(STORED);
-    assertThat(table.judge(again(1, 3))).isEqualTo(NEW);
+    assertThat(table.judge(restarting(restart, 2, true))).isEqualTo(STORED);
+    assertThat(table.judge(restarting(restart, 3, true))).isEqualTo(NEW);
   }
 
   private static Stamp restarting(long startedAtMs, long id, boolean resent) {
-    Sender.Builder sender = sender(1).setRestarts(true).setStartedAtMs(startedAtMs);
+    Sender.Builder sender = sender(1).setStartedAtMs(startedAtMs);
     return new Stamp(sender.setSettledBelow(id).setResent(resent).build(), id, false, null);
   }
 
@@ -87,19 +90,6 @@ class StoredWritesTest {
     assertThat(table.judge(restarting(1, 1, false))).isEqualTo(FORGOTTEN);
     assertThat(table.judge(restarting(1, 3, false))).isEqualTo(DOUBTED);
     assertThat(table.judge(restarting(restart, 3, false))).isEqualTo(NEW);
-  }
-
-  @Test
-  void norIsOneFromASenderThatCannotRestart() {
-    StoredWrites table = new StoredWrites(THREE_SENDERS);
-    table.add(again(1, 1));
-    for (int sender = 2; sender <= 4; sender++) {
-      table.add(first(sender, 1));
-    }
-    table = Tables.reloaded(THREE_SENDERS, table.copy());
-
-    assertThat(table.judge(first(1, 1))).isEqualTo(FORGOTTEN);
-    assertThat(table.judge(first(1, 2))).as("its next write").isEqualTo(NEW);
   }
 
   @Test
@@ -286,7 +276,7 @@ class StoredWritesTest {
     for (int seed = 0; seed < 300; seed++) {
       new Shard(seed, THREE_SENDERS).run(seen);
     }
-    assertThat(seen).containsExactly(NEW, STORED, OVERTAKEN, FORGOTTEN);
+    assertThat(seen).containsOnly(NEW, STORED, OVERTAKEN, FORGOTTEN, DOUBTED);
   }
 
   @Test
@@ -298,7 +288,7 @@ class StoredWritesTest {
     assertThat(seen).containsExactly(NEW, STORED, OVERTAKEN);
   }
 
-  /** Senders that lose, resend and settle writes, and primaries that lose their log's tail. */
+  /** Senders that lose, resend, settle and restart, and primaries that lose their log's tail. */
   private static final class Shard {
     private static final int SENDERS = 6;
 
@@ -307,6 +297,7 @@ class StoredWritesTest {
     private final Bounds bounds;
     private final long[] next = new long[SENDERS + 1];
     private final long[] settled = new long[SENDERS + 1];
+    private final long[] startedAtMs = LongStream.rangeClosed(0, SENDERS).toArray();
     private final List<Stamp> log = new ArrayList<>();
     private final Set<List<Long>> stored = new HashSet<>();
     private final List<Runnable> delayed = new ArrayList<>();
@@ -341,7 +332,7 @@ class StoredWritesTest {
           if (random.nextInt(4) > 0) {
             send(number, from, next[number], false, seen);
           } else if (delays) {
-            Sender then = sender(number).setSettledBelow(settled[number]).build();
+            Sender then = now(number).build();
             long to = next[number];
             delayed.add(() -> deliver(then, from, to, seen));
           }
@@ -350,11 +341,21 @@ class StoredWritesTest {
     }
 
     private void send(int number, long from, long to, boolean resent, Set<Verdict> seen) {
-      Sender sender = sender(number).setSettledBelow(settled[number]).setResent(resent).build();
-      deliver(sender, from, to, seen);
+      Sender sender = now(number).setResent(resent).build();
+      long doubted = deliver(sender, from, to, seen);
+      if (doubted < to) {
+        // As the client does, it waits until its earlier writes have ended, and then restarts.
+        settled[number] = doubted;
+        startedAtMs[number] = primary.restartAtMs(sender);
+      }
     }
 
-    private void deliver(Sender sender, long from, long to, Set<Verdict> seen) {
+    private Sender.Builder now(int number) {
+      return sender(number).setStartedAtMs(startedAtMs[number]).setSettledBelow(settled[number]);
+    }
+
+    /** Returns the id at which the sender is asked to restart, or else {@code to}. */
+    private long deliver(Sender sender, long from, long to, Set<Verdict> seen) {
       for (long id = from; id < to; id++) {
         if (random.nextInt(10) == 0) {
           continue;
@@ -362,7 +363,9 @@ class StoredWritesTest {
         Stamp stamp = new Stamp(sender, id, false, null);
         Verdict verdict = primary.judge(stamp);
         seen.add(verdict);
-        if (verdict == OVERTAKEN) {
+        if (verdict == DOUBTED) {
+          return id;
+        } else if (verdict == OVERTAKEN) {
           assertThat(stored.contains(nameOf(stamp))).as("seed %d", seed).isFalse();
         } else if (verdict != FORGOTTEN) {
           if (stored.add(nameOf(stamp)) != (verdict == NEW)) {
@@ -372,6 +375,7 @@ class StoredWritesTest {
           log.add(stamp);
         }
       }
+      return to;
     }
 
     /** The next primary has saved its table at one point, and replays from an earlier one. */

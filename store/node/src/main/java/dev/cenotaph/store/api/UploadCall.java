@@ -69,6 +69,10 @@ final class UploadCall implements StreamObserver<Mutation> {
   private void append(Mutation piece) throws IOException {
     if (started == null) {
       first = piece.toBuilder().clearValue().build();
+      if (piece.hasSender() && !piece.getSender().getRestarts()) {
+        turnAway(Messages.OLD_SENDER);
+        return;
+      }
       if (piece.getGeneration() < 0) {
         turnAway(Messages.GENERATION_TOO_HIGH);
         return;

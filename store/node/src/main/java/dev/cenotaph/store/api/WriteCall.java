@@ -130,7 +130,9 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     for (Mutation mutation : batch.getWritesList()) {
       Value value = mutation.getDelete() ? null : new Value.InMemory(mutation.getValue());
       Write write = Write.of(id++, mutation, value, from);
-      if (write.generation() < 0) {
+      if (from != null && !from.getRestarts()) {
+        reject(List.of(write), Messages.OLD_SENDER);
+      } else if (write.generation() < 0) {
         reject(List.of(write), Messages.GENERATION_TOO_HIGH);
       } else {
         writes.add(write);

@@ -138,10 +138,9 @@ public final class Repeats {
     return logged.get().judge(new Stamp(write.sender(), write.id(), false, null));
   }
 
-  /** Whether no sending is stored, and the sender understands being told so. */
+  /** Whether the write has a sender, and no sending of it is stored. */
   boolean neverStored(Write write) {
-    Sender sender = write.sender();
-    if (sender == null || !sender.getRestarts()) {
+    if (write.sender() == null) {
       return false;
     }
     Verdict verdict = verdictOn(write);

@@ -307,7 +307,7 @@ class RoutingTest {
   }
 
   private static WriteBatch.Builder named(int shard) {
-    return batch(shard).setSender(Sender.newBuilder().setId(1));
+    return batch(shard).setSender(Sender.newBuilder().setId(1).setRestarts(true));
   }
 
   /** Null if the write is accepted. */

@@ -161,7 +161,7 @@ class RowsServiceTest {
           seen.add(write);
           return write.id() == 9 ? ApiFixture.refusal(Reason.ERASED, 1, false) : null;
         };
-    Sender sender = Sender.newBuilder().setId(5).setResent(true).build();
+    Sender sender = Sender.newBuilder().setId(5).setRestarts(true).setResent(true).build();
     Mutation keyed = put("a", 1).toBuilder().setIdempotencyKey("once").build();
     var stream = writer.write();
     stream.write(batch(3, List.of(keyed, put("b", 1))).toBuilder().setSender(sender).build());
@@ -180,6 +180,30 @@ class RowsServiceTest {
   }
 
   @Test
+  void aSenderThatCannotRestartIsToldToUpgradeAndStoresNothing() throws Exception {
+    start(StoreKind.BLOB);
+    List<Write> seen = new CopyOnWriteArrayList<>();
+    node.store.verdict =
+        write -> {
+          seen.add(write);
+          return null;
+        };
+    Sender old = Sender.newBuilder().setId(5).build();
+    var stream = writer.write();
+    stream.write(batch(1, List.of(put("a", 1), put("b", 1))).toBuilder().setSender(old).build());
+    var upload = writer.upload();
+    upload.write(put("c", 1).toBuilder().setSender(old).setId(3).build());
+
+    assertThat(List.of(finish(stream), finish(upload)))
+        .flatMap(WriteReply::getRejectionsList)
+        .map(Rejection::getTurnedAway)
+        .hasSize(3)
+        .allMatch(why -> why.getCause() == TurnedAway.Cause.INVALID)
+        .allMatch(why -> why.getDetail().contains("Upgrade the Java client to 0.3.0"));
+    assertThat(seen).isEmpty();
+  }
+
+  @Test
   void aSenderIsToldHowFarTheLogWentAndTellsThatBack() throws Exception {
     start(StoreKind.KEY_VALUE);
     node.store.confirmed = LogMark.newBuilder().setEpochId(2).setOffset(9).build();
@@ -187,7 +211,7 @@ class RowsServiceTest {
     WriteBatch.Builder batch = batch(1, List.of(put("a", 1))).toBuilder().setConfirmed(earlier);
     var stream = writer.write();
 
-    stream.write(batch.setSender(Sender.newBuilder().setId(5)).build());
+    stream.write(batch.setSender(Sender.newBuilder().setId(5).setRestarts(true)).build());
 
     assertThat(finish(stream).getConfirmed()).isEqualTo(node.store.confirmed);
     assertThat(node.store.recalled).isEqualTo(earlier);

@@ -76,15 +76,6 @@ class RefusedAgainTest {
   }
 
   @Test
-  void soIsOneOfASenderThatCannotRestart() {
-    Sender old = SENDER.toBuilder().setRestarts(false).build();
-    repeats.refuse(write(old, 1), event(UNVERIFIED));
-
-    Refused again = repeats.refusedBefore(write(old, 1), null);
-    KnownBug.expectedToFail("known-34", () -> assertThat(again).isNotNull());
-  }
-
-  @Test
   void soIsOneThatTooManyOthersFollow() {
     for (long id = 1; id <= 5; id++) {
       repeats.refuse(write(SENDER, id), event(ERASED));
@@ -94,17 +85,6 @@ class RefusedAgainTest {
         repeats.refusedBefore(write(SENDER, 1), ERASED) != null
             || repeats.insteadOfRefusing(write(SENDER, 1), ERASED) != null;
     KnownBug.expectedToFail("known-34", () -> assertThat(noSecondEvent).isTrue());
-  }
-
-  /** The 0.2.0 client names an event after the node that answered, whatever the answer says. */
-  @Test
-  void aSenderThatCannotRestartIsToldOnlyOfTheAnsweringNodesEvents() {
-    Sender old = SENDER.toBuilder().setRestarts(false).build();
-    repeats.refuse(write(old, 1), event(ERASED).toBuilder().setNode("former-primary").build());
-
-    Refused again = repeats.refusedBefore(write(old, 1), ERASED);
-    String node = again == null ? null : again.getNode();
-    KnownBug.expectedToFail("known-34", () -> assertThat(node).isNotEqualTo("former-primary"));
   }
 
   private static Write write(Sender sender, long id) {

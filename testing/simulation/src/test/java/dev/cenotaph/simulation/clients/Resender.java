@@ -49,7 +49,6 @@ public final class Resender {
       return;
     }
     var sender = Sender.newBuilder().setId(id).setSettledBelow(firstId).setResent(attempt > 0);
-    sender.setRestarts(id % 3 != 0);
     StoreHost node = attempt == 0 && lastAccepted != null ? lastAccepted : shard.guessPrimary();
     apps.send(node, batch, sender.build(), verdicts -> answered(node, batch, verdicts));
     world.after(world.between(20, 1000), () -> send(batch, firstId, attempt + 1));
