@@ -17,6 +17,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class KeptFolderTest {
   private static final List<String> NODES =
       List.of("ledger-0", "copy-0", "warehouse-0", "documents-0", "search-0", "jobs-0");
+
+  /** From 0.3.0 on, a folder also has this store, whose two shards have three copies each. */
+  private static final List<String> VAULT = List.of("vault-0", "vault-1", "vault-2");
+
   private static final String LARGE = "x".repeat(2_000_000);
 
   @TempDir Path dir;
@@ -54,6 +59,9 @@ class KeptFolderTest {
       checkTokens(cluster);
       checkAudit(cluster);
       checkProof(cluster);
+      if (hasVault(cluster)) {
+        checkCopies(cluster);
+      }
 
       for (String node : NODES) {
         cluster.wipe(node);
@@ -85,7 +93,9 @@ class KeptFolderTest {
         .containsExactly("purged", "erased", "reopened", "partial");
     JsonNode first = cluster.erasure("1");
     assertThat(first.get("ticket").asText()).isEqualTo("DSAR-1");
-    assertThat(first.get("stores")).hasSize(6).allMatch(store -> store.hasNonNull("purged_at"));
+    assertThat(first.get("stores"))
+        .hasSize(hasVault(cluster) ? 7 : 6)
+        .allMatch(store -> store.hasNonNull("purged_at"));
   }
 
   private static void checkRows(TestCluster cluster) {
@@ -103,6 +113,47 @@ class KeptFolderTest {
         assertThat(cluster.count(node, erased)).as("%s on %s", erased, node).isZero();
       }
     }
+  }
+
+  private static boolean hasVault(TestCluster cluster) {
+    return cluster.layout.nodes().containsAll(VAULT);
+  }
+
+  /** The first node had missed the last write and the last erasure, so it must catch up. */
+  private static void checkCopies(TestCluster cluster) throws IOException {
+    for (String node : VAULT) {
+      cluster.awaitCount(node, "live", 3);
+      for (String erased : List.of("purged", "erased", "partial")) {
+        assertThat(cluster.count(node, erased)).as("%s on %s", erased, node).isZero();
+      }
+    }
+    for (String stopped : VAULT) {
+      soon()
+          .until(
+              () ->
+                  cluster.look("/v1/shards?store=vault").items().stream()
+                      .map(shard -> shard.get("in_sync").size())
+                      .toList(),
+              List.of(3, 3)::equals);
+      cluster.processes.stop(stopped);
+      assertThat(rowsOfVault(cluster, "live"))
+          .containsExactlyInAnyOrder("first@1", "second@1", "logged@1");
+      assertThat(rowsOfVault(cluster, "held")).containsExactly("first@1");
+      assertThat(rowsOfVault(cluster, "reopened")).containsExactly("again@3");
+      cluster.restart(stopped);
+    }
+  }
+
+  private static List<String> rowsOfVault(TestCluster cluster, String subject) {
+    Optional<String> primary =
+        soon()
+            .until(
+                () ->
+                    VAULT.stream()
+                        .filter(node -> cluster.rows(node, subject).status() == 200)
+                        .findAny(),
+                Optional::isPresent);
+    return rows(cluster, primary.orElseThrow(), subject);
   }
 
   /** Each row as KEY@GENERATION, once its value has been checked. */
@@ -161,9 +212,13 @@ class KeptFolderTest {
     for (String document : List.of("audit.jsonl", "new.json")) {
       Run.cenotaph(desk, List.of("verify", document, "--key", "key.pem")).expect(0);
     }
-    assertThat(
-            Run.cenotaph(desk, List.of("verify", "certificate.json", "--key", "key.pem")).expect(8))
-        .contains("UNCONFIRMED");
+    // From 0.3.0 on, the key file lists what a key had signed when it was replaced.
+    Run replaced = Run.cenotaph(desk, List.of("verify", "certificate.json", "--key", "key.pem"));
+    if (hasVault(cluster)) {
+      assertThat(replaced.expect(0)).startsWith("Valid certificate");
+    } else {
+      assertThat(replaced.expect(8)).contains("UNCONFIRMED");
+    }
     String keys = Files.readString(desk.resolve("key.pem"));
     Files.writeString(desk.resolve("old.pem"), keys.substring(keys.lastIndexOf("-----BEGIN")));
     assertThat(
