@@ -12,6 +12,8 @@
 
   <properties>
     <locale.check>OFF</locale.check>
+    <!-- One class at a time for every eight cores, each with a server of its own. -->
+    <forkCount>0.125C</forkCount>
   </properties>
 
   <dependencies>
@@ -60,8 +62,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One class at a time for every eight cores, each with a server of its own. -->
-          <forkCount>0.125C</forkCount>
           <!-- So that the reason for a skip is seen. -->
           <redirectTestOutputToFile>false</redirectTestOutputToFile>
         </configuration>

@@ -10,6 +10,11 @@
   <artifactId>cenotaph-system-tests</artifactId>
   <description>Tests against real processes, and of the module boundaries</description>
 
+  <properties>
+    <!-- One class at a time for every eight cores, each JVM with its own ports. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>
@@ -80,16 +85,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- One class at a time for every eight cores, each JVM with its own ports. -->
-          <forkCount>0.125C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

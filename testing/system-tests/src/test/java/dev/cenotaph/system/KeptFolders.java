@@ -21,7 +21,7 @@ final class KeptFolders {
   private static final String WRITTEN_IN = "/tmp/cenotaph-kept";
 
   /** A kept cluster's ports are fixed, so builds on one machine take turns by holding this one. */
-  private static final int TURN_PORT = 29_400;
+  static final int TURN_PORT = 29_400;
 
   private KeptFolders() {}
 

@@ -11,19 +11,29 @@ import java.net.ServerSocket;
  * machine, of this build or another, keeps to a lane of its own. It holds the lane's first port.
  */
 final class PortLane {
-  private static final int PORTS = 500;
-  private static final int FIRST = Integer.getInteger("system.firstPort", Ports.SEARCH_FROM);
-  private static final int END = FIRST + Ports.SEARCH_TO - Ports.SEARCH_FROM;
+  private static final int PORTS = 250;
+
+  /** The end of a lane is left for the nodes that a test adds to its cluster. */
+  private static final int SPARE_PORTS = 50;
+
+  /** Above the ports that the launcher searches, and below those of outgoing connections. */
+  private static final int FIRST = Integer.getInteger("system.firstPort", 25_000);
+
+  private static final int END = FIRST + 31 * PORTS;
   private static final ServerSocket HELD = claim();
 
   private PortLane() {}
 
   static int findFree(Topology topology) throws IOException {
-    return Ports.findFree(topology, HELD.getLocalPort() + 1, HELD.getLocalPort() + PORTS);
+    return Ports.findFree(
+        topology, HELD.getLocalPort() + 1, HELD.getLocalPort() + PORTS - SPARE_PORTS);
   }
 
   private static ServerSocket claim() {
     for (int first = FIRST; first < END; first += PORTS) {
+      if (first <= KeptFolders.TURN_PORT && KeptFolders.TURN_PORT < first + PORTS) {
+        continue;
+      }
       try {
         return new ServerSocket(first, 1, InetAddress.getLoopbackAddress());
       } catch (IOException taken) {
