@@ -29,6 +29,7 @@ export class UnknownOutcome extends Error {
   }
 }
 
+/** @returns {never} */
 function noAnswer() {
   throw new ApiError(0, {
     detail: "This authority node did not answer. The others serve the same console.",
@@ -54,14 +55,23 @@ export async function request(method, path, body, headers) {
 
 const json = async (answer) => JSON.parse(await (await answer).text());
 
+/** @type {<P extends string>(path: P, query?: object) => Promise<Answer<"get", P>>} */
 export const get = (path, query) => json(request("GET", path + queryString(query)));
 
-/** For a call that has a body and changes nothing. */
-export const ask = (path, body) => json(request("POST", path, body));
+/**
+ * For a call that has a body and changes nothing.
+ *
+ * @type {<P extends string>(path: P, body: object, query?: object) => Promise<Answer<"post", P>>}
+ */
+export const ask = (path, body, query) => json(request("POST", path + queryString(query), body));
 
 /**
  * One decision of the operator's. The function that is returned sends it, and it takes effect at
  * most once however often that is called. Only after a refusal does it make a new call.
+ *
+ * @template {string} P
+ * @param {P} path
+ * @returns {() => Promise<Answer<"post", P>>}
  */
 export function call(path, body) {
   let key = null;
@@ -81,7 +91,13 @@ export function call(path, body) {
 /** The calls of `change` whose outcome is not known, oldest first. */
 const unanswered = new Map();
 
-/** A change that must not be made twice. Asking for it again is the same call until it is answered. */
+/**
+ * A change that must not be made twice. Asking for it again is the same call until it is answered.
+ *
+ * @template {string} P
+ * @param {P} path
+ * @returns {Promise<Answer<"post", P>>}
+ */
 export async function change(path, body) {
   const name = JSON.stringify([session.token(), path, body]);
   const send = unanswered.get(name) ?? call(path, body);
@@ -97,7 +113,11 @@ export async function change(path, body) {
   }
 }
 
-/** A change that only sets something, where each press is a new decision. */
+/**
+ * A change that only sets something, where each press is a new decision.
+ *
+ * @type {<P extends string>(path: P, body?: object) => Promise<Answer<"post", P>>}
+ */
 export const order = (path, body) => call(path, body)();
 
 /** Leaves out empty values, and is empty itself if all are. */
@@ -109,12 +129,17 @@ export function queryString(query = {}) {
 /**
  * Gives a function that reads a list from a cursor. It reads on past short and empty pages, until it
  * has `limit` items or the list ends.
+ *
+ * @template {string} P
+ * @param {P} path
+ * @returns {Source<Item<P>>}
  */
 export function listing(path, query) {
   return async (cursor, limit, signal) => {
     const items = [];
     let next = cursor;
     do {
+      /** @type {any} */
       const part = await get(path, { ...query, cursor: next, limit: limit - items.length });
       items.push(...part.items);
       next = part.next;

@@ -31,6 +31,7 @@ const NOT_DETAILS = [
   "sequence",
 ];
 
+/** @type {Column<AuditEvent>[]} */
 const COLUMNS = [
   column("Time", (e) => moment(e.at)),
   column("Event", (e) => h("strong", null, words(e.type))),
@@ -45,6 +46,7 @@ const COLUMNS = [
   column("Details", details),
 ];
 
+/** @param {Visit} visit */
 export function auditPage({ query, signal }) {
   const { subject, store, type, since, until } = query;
   const search = searchForm(

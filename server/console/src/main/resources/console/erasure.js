@@ -28,13 +28,17 @@ import { writtenOffWords } from "./written-off.js";
 
 const EVENTS_READ = 500;
 
+/** @typedef {Progress & {name: string, pending: boolean, pendingNodes: string[], paused: boolean}} StoreLine */
+
 const isLowerBound = (store) => store.verified_at && !store.count_exact;
 
+/** @type {Column<StoreLine>[]} */
 const STORE_COLUMNS = [
   column("Store", (s) => h("strong", null, s.name)),
   column("Status", storeStatus),
   {
-    ...numeric("Rows removed"),
+    title: "Rows removed",
+    class: "number",
     cell: (s) => `${isLowerBound(s) ? "at least " : ""}${number(s.rows_removed)}`,
   },
   numeric("Attempts", (s) => s.attempts),
@@ -46,6 +50,7 @@ const STORE_COLUMNS = [
   column("Bytes purged", (s) => relative(s.purged_at) ?? muted("not yet")),
 ];
 
+/** @param {Visit} visit */
 export function erasurePage({ id, signal, operator, pulse }) {
   const body = stack();
   const controls = row();
@@ -85,7 +90,11 @@ export function erasurePage({ id, signal, operator, pulse }) {
   return stack(heading(`${id.startsWith("h") ? "Request" : "Erasure"} ${id}`, controls), body);
 }
 
-/** Those that are pending come first. */
+/**
+ * Those that are pending come first.
+ *
+ * @param {Erasure} erasure
+ */
 function storesOf(erasure, paused) {
   return Object.entries(erasure.stores)
     .map(([name, store]) => ({
@@ -95,9 +104,10 @@ function storesOf(erasure, paused) {
       pendingNodes: erasure.pending_nodes.filter((node) => node.replace(/-\d+$/, "") === name),
       paused: paused.includes(name),
     }))
-    .sort((a, b) => b.pending - a.pending);
+    .sort((a, b) => Number(b.pending) - Number(a.pending));
 }
 
+/** @param {StoreLine} store */
 function storeStatus(store) {
   if (store.pending)
     return [
@@ -111,6 +121,7 @@ function storeStatus(store) {
     : badge("bad", "Retired, never verified");
 }
 
+/** @param {Erasure} erasure */
 function summary(erasure, stores) {
   const verified = stores.filter((s) => !s.pending && s.verified_at).length;
   const rows = stores.reduce((sum, s) => sum + s.rows_removed, 0);
@@ -143,6 +154,7 @@ function summary(erasure, stores) {
   );
 }
 
+/** @param {Erasure} erasure */
 function verdict(erasure) {
   if (waitsOnlyForKeptRows(erasure))
     return notice(
@@ -169,7 +181,11 @@ function verdict(erasure) {
   }
 }
 
-/** What keeps an erasure from meaning that no store holds the person. */
+/**
+ * What keeps an erasure from meaning that no store holds the person.
+ *
+ * @param {Erasure} erasure
+ */
 function cautions({
   nothing_found,
   unconfirmed_stores,
@@ -199,6 +215,7 @@ function cautions({
   ].filter(Boolean);
 }
 
+/** @param {Erasure} erasure */
 function certificate({ id, pending_stores }) {
   if (pending_stores.length > 0)
     return card(
@@ -217,6 +234,7 @@ function certificate({ id, pending_stores }) {
   );
 }
 
+/** @param {Erasure} erasure */
 function actions({ id, subject, state, pending_stores }, refresh) {
   async function retry() {
     const { stores } = await order(`/v1/erasures/${id}/retry`);

@@ -43,6 +43,7 @@ const AGES = [
 const EXPORT_ITEMS = 200_000;
 const EXPORT_PAGE = 1000;
 
+/** @type {Column<ErasureSummary>[]} */
 const COLUMNS = [
   column("Subject", (e) => erasureLink(e.id, code(e.subject))),
   column("Id", (e) => e.id),
@@ -63,7 +64,11 @@ const COLUMNS = [
   column("Due", due),
 ];
 
-/** The due date of a request that is still open, or that missed it. */
+/**
+ * The due date of a request that is still open, or that missed it.
+ *
+ * @param {Erasure | ErasureSummary} erasure
+ */
 export function due(erasure) {
   if (erasure.late && !erasure.at_risk)
     return [relative(erasure.due_at), " ", badge("bad", "Finished late")];
@@ -77,6 +82,7 @@ export function due(erasure) {
   ];
 }
 
+/** @param {Visit} visit */
 export function erasuresPage({ query, signal, operator, pulse }) {
   const source = query.file ? fileListing(query.file) : listing("/v1/erasures", filterOf(query));
   const summary = stack();
@@ -103,6 +109,7 @@ export function erasuresPage({ query, signal, operator, pulse }) {
   return stack(heading("Erasures", controls), summary, card(null, search, list.element));
 }
 
+/** @param {Visit["query"]} query */
 function filterOf({ subject, ticket, state, age }) {
   const [side, seconds] = age?.split("-") ?? [];
   return {
@@ -113,10 +120,12 @@ function filterOf({ subject, ticket, state, age }) {
   };
 }
 
+/** @param {Erasure | ErasureSummary} erasure */
 export function waitsOnlyForKeptRows({ pending_stores, retained }) {
   return pending_stores.length === 0 && retained.length > 0;
 }
 
+/** @param {Alert[]} alerts */
 function alertNotice(alerts) {
   const faults = alerts.filter((alert) => alert.fault).length;
   const sweeps = alerts.length - faults;
@@ -144,6 +153,7 @@ function tiles(counts) {
   );
 }
 
+/** @param {Source<ErasureSummary>} source */
 async function exportList(source, signal) {
   const rows = [];
   let cursor = null;

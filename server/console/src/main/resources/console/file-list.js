@@ -14,7 +14,11 @@ export function keepFileList(ids) {
   return name;
 }
 
-/** Like `listing`, in the file's order. */
+/**
+ * Like `listing`, in the file's order.
+ *
+ * @returns {Source<any>}
+ */
 export function fileListing(name) {
   const [kept, ...ids] = sessionStorage.getItem(KEY)?.trim().split(" ") ?? [];
   return async (cursor, limit, signal) => {
@@ -25,7 +29,8 @@ export function fileListing(name) {
     const { items } = erasures.length
       ? await listing("/v1/erasures", { ids: erasures.join() })(null, erasures.length, signal)
       : { items: [] };
-    const listed = new Map(items.map((item) => [item.id, item]));
+    const listed = new Map();
+    items.forEach((item) => listed.set(item.id, item));
     const to = from + part.length;
     return {
       items: await Promise.all(part.map((id) => listed.get(id) ?? lookUp(id))),

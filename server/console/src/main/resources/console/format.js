@@ -1,6 +1,7 @@
 import { h } from "./dom.js";
 
 const DAY_MS = 86_400_000;
+/** @type {[Intl.RelativeTimeFormatUnit, number][]} */
 const UNITS = [
   ["hour", 3600],
   ["minute", 60],

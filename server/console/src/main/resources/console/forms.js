@@ -22,7 +22,7 @@ export function toast(tone, text) {
 /** For what the operator must not miss by looking away. Only its own repeat takes its place. */
 export function lastingToast(tone, text) {
   for (const shown of document.querySelectorAll("#toasts > [data-lasting]"))
-    if (shown.dataset.lasting === text) shown.remove();
+    if (shown.getAttribute("data-lasting") === text) shown.remove();
   const message = pop(
     tone,
     text,
@@ -102,8 +102,8 @@ export function select(label, name, options, chosen = "") {
  * Asks before something is done. Resolves to the fields' values, or to null for no. Cancel comes
  * first and takes the focus, so a second press of Enter does nothing. `typed` must be typed out.
  */
-export function confirmation({ title, text, verb, fields = [], typed, tone = "danger" }) {
-  const echo = typed && input(`Type ${typed} to confirm`, "typed", { required: true });
+export function confirmation({ title, text, verb, fields = [], typed = "", tone = "danger" }) {
+  const echo = typed ? input(`Type ${typed} to confirm`, "typed", { required: true }) : null;
   const dialog = h("dialog", { "aria-label": title });
   let answer = null;
   const accept = (given) => {

@@ -5,6 +5,7 @@ import { card, column, muted, table } from "./widgets.js";
 
 const REFUSALS_SHOWN = 8;
 
+/** @type {Column<AuditEvent>[]} */
 const REFUSAL_COLUMNS = [
   column("When", (e) => relative(e.at)),
   column("Store", (e) => e.store),
@@ -18,7 +19,11 @@ const REFUSAL_COLUMNS = [
 const isRefusal = (event) => event.log === "refusals";
 const auditLink = (text, query) => h("a", { href: `#/audit${queryString(query)}` }, text);
 
-/** `trail` is the first page of the subject's audit events. */
+/**
+ * `trail` is the first page of the subject's audit events.
+ *
+ * @param {Erasure} erasure
+ */
 export function timeline(erasure, trail) {
   const audited = trail.items
     .filter((event) => !isRefusal(event))

@@ -6,6 +6,7 @@ import { remoteList, searchForm } from "./lists.js";
 import { live } from "./live.js";
 import { badge, card, code, column, heading, muted, notice, row, stack, table } from "./widgets.js";
 
+/** @param {Visit} visit */
 export function holdsPage({ query, signal, operator }) {
   const { element, refresh } = remoteList({
     source: listing("/v1/holds", { subject: query.subject, state: query.state }),
@@ -120,6 +121,7 @@ async function confirmHolds(refresh) {
 }
 
 export function holdsTable(holds, operator, refresh) {
+  /** @type {(Column<Hold> | false)[]} */
   const columns = [
     column("Subject", (hold) => code(hold.subject)),
     column("State", (hold) => badge(hold.state === "active" ? "hold" : "plain", words(hold.state))),
@@ -139,6 +141,7 @@ export function holdsTable(holds, operator, refresh) {
   return table(columns, holds, "No hold matches.");
 }
 
+/** @param {Hold} hold */
 async function lift({ id, subject }, refresh) {
   const { items } = await get("/v1/erasures", { subject, state: "held" });
   const text = items.length

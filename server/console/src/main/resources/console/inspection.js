@@ -12,6 +12,7 @@ function effect(fault) {
   return fault.may_hold_erased_rows ? "All are partial" : "New ones stay partial";
 }
 
+/** @type {Column<Alert>[]} */
 const FAULT_COLUMNS = [
   column("Node", (a) => a.node),
   column("Fault", (a) => h("strong", null, faultName(a.fault))),
@@ -19,6 +20,7 @@ const FAULT_COLUMNS = [
   column("Erasures", (a) => effect(a.fault)),
 ];
 
+/** @type {Column<Retained>[]} */
 const KEPT_COLUMNS = [
   column("Store", (k) => k.store),
   column("Table", (k) => code(k.table)),
@@ -27,6 +29,7 @@ const KEPT_COLUMNS = [
   column("Until", (k) => moment(k.until)),
 ];
 
+/** @type {Column<TablePreview & {store: string}>[]} */
 const TABLE_COLUMNS = [
   column("Store", (t) => t.store),
   column("Table", (t) => code(t.table)),
@@ -40,11 +43,13 @@ const TABLE_COLUMNS = [
   column("Blocking", (t) => t.blocking > 0 && `${count(t.blocking, "row")}: ${t.why_blocking}`),
 ];
 
+/** @param {Alert[]} alerts */
 export function faultsCard(alerts) {
   const faults = alerts.filter((alert) => alert.fault);
   return faults.length > 0 && card("Store faults", table(FAULT_COLUMNS, faults));
 }
 
+/** @param {Erasure} erasure */
 export function keptCard({ retained }) {
   return retained.length > 0 && card("Kept rows", table(KEPT_COLUMNS, retained));
 }
@@ -65,6 +70,7 @@ export function spellingNotices(stores) {
   );
 }
 
+/** @param {Preview["stores"]} stores */
 export function previewDetails(stores) {
   const entries = Object.entries(stores);
   const tables = entries.flatMap(([store, said]) => said.tables.map((t) => ({ ...t, store })));

@@ -1,4 +1,4 @@
-import { ask, change, get, queryString } from "./api.js";
+import { ask, change, get } from "./api.js";
 import { eraseBatch } from "./batch.js";
 import { readChosen } from "./chosen-file.js";
 import { h } from "./dom.js";
@@ -30,6 +30,7 @@ const REMARK_COLUMNS = [
   column("Finding", (remark) => remark.text),
 ];
 
+/** @param {Visit} visit */
 export function intakePage({ signal }) {
   const terms = form(
     "row",
@@ -96,7 +97,7 @@ const firstTerms = ({ ticket, due_at }) =>
  * Resolves to the ticket and due date if the operator confirms, and otherwise to null. `explain`
  * takes the previews as they stand now, and those terms in words.
  */
-async function confirmed({ terms, what, previews, explain, typed }) {
+async function confirmed({ terms, what, previews, explain, typed = "" }) {
   if (!terms.reportValidity()) return null;
   const { ticket, due } = values(terms);
   const shown = await withoutEndedHolds(previews);
@@ -151,10 +152,10 @@ async function reviewOne(subject, { area, terms }) {
 
 async function reviewFile(fields, chosen, { area, signal, terms }) {
   const { file, column, reopened, multiline_cells } = fields;
-  const { entries, notes, flaws, flaw_count } = await ask(
-    `/v1/csv/read${queryString({ column, multiline_cells })}`,
-    chosen.content,
-  );
+  const { entries, notes, flaws, flaw_count } = await ask("/v1/csv/read", chosen.content, {
+    column,
+    multiline_cells,
+  });
   const remarks = (list) => localList(list, (part) => table(REMARK_COLUMNS, part));
   if (entries.length === 0) {
     const why = flaw_count

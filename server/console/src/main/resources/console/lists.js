@@ -18,6 +18,10 @@ function pager(text, previous, next) {
 /**
  * A list of the API, a page at a time, so that its length costs the browser nothing. `source` is a
  * function such as `listing` gives.
+ *
+ * @template T
+ * @param {{source: Source<T>, signal: AbortSignal, pauseMs?: number,
+ *   draw: (items: T[]) => unknown}} what
  */
 export function remoteList({ source, signal, pauseMs, draw }) {
   const element = stack(h("p", { class: "empty" }, "Searching…"));

@@ -26,6 +26,10 @@ function report(source, failure) {
  * Loads and shows something now, and again after each pause, until the signal ends it. With no
  * pause it repeats only after a failure. `failed` is told of each failure before the first
  * showing. Returns a function that does it at once.
+ *
+ * @template T
+ * @param {{signal: AbortSignal, pauseMs?: number, load: () => Promise<T>,
+ *   show: (loaded: T) => void, failed?: () => void}} what
  */
 export function live({ signal, pauseMs, load, show, failed }) {
   let timer;

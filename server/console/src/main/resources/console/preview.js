@@ -95,6 +95,7 @@ export async function withoutEndedHolds(previews) {
 
 export const countHeld = (previews) => withWarning(previews, "held");
 
+/** @param {Preview} preview */
 export function singlePreview(preview) {
   const { stores, warnings, erased, rows } = preview;
   const columns = [
@@ -163,6 +164,7 @@ export async function countRows(entries, area, signal) {
 
 const isPlain = (preview) => preview.warnings.length === 0 && !isReopened(preview);
 
+/** @param {Preview["stores"]} stores */
 function where(stores) {
   const holding = Object.entries(stores).filter(([, store]) => store.rows !== 0);
   return some(
@@ -178,7 +180,7 @@ function where(stores) {
 export function batchPreview(entries, previews, spares, controls) {
   const lines = previews
     .map((preview, i) => ({ ...entries[i], ...preview }))
-    .sort((a, b) => isPlain(a) - isPlain(b));
+    .sort((a, b) => Number(isPlain(a)) - Number(isPlain(b)));
   const columns = [
     column("Line", (p) => p.line),
     column("Subject", (p) => code(p.subject)),

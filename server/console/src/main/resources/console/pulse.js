@@ -6,15 +6,19 @@ const KEPT_MS = 10 * 60_000;
 
 /** Samples the cluster's counts, stores, alerts and nodes on every page, so that plots have a past. */
 export function startPulse(signal) {
+  /** @type {Sample[]} */
   const samples = [];
   const events = new EventTarget();
   const refresh = live({
     signal,
     pauseMs: PAUSE_MS,
     load: () =>
-      Promise.all(
-        ["erasures/counts", "stores", "alerts", "nodes"].map((name) => get(`/v1/${name}`)),
-      ),
+      Promise.all([
+        get("/v1/erasures/counts"),
+        get("/v1/stores"),
+        get("/v1/alerts"),
+        get("/v1/nodes"),
+      ]),
     show([counts, stores, alerts, nodes]) {
       const atMs = Date.now();
       // A refresh out of turn replaces its sample, since a rate over a short gap would be a spike.
@@ -31,7 +35,12 @@ export function startPulse(signal) {
     },
   });
 
-  /** Calls back with the latest sample and all of them, now and after each new one. */
+  /**
+   * Calls back with the latest sample and all of them, now and after each new one.
+   *
+   * @param {AbortSignal} until
+   * @param {(latest: Sample, all: Sample[]) => void} listener
+   */
   function watch(until, listener) {
     const call = () => samples.length && listener(samples.at(-1), samples);
     events.addEventListener("sample", call, { signal: until });

@@ -2,6 +2,7 @@ import { order } from "./api.js";
 import { button, confirmation, input, toast } from "./forms.js";
 import { row } from "./widgets.js";
 
+/** @param {Store} store */
 export function storeControls({ name, rows_per_s }, refresh) {
   async function send(verb, body, done) {
     await order(`/v1/stores/${name}/${verb}`, body);

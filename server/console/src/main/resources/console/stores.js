@@ -19,6 +19,7 @@ import { writtenOffWords } from "./written-off.js";
 
 const ALERTS_SHOWN = 20;
 
+/** @type {Column<Alert>[]} */
 const ALERT_COLUMNS = [
   column("Subject", (a) => erasureLink(a.erasure_id, code(a.subject))),
   column("Node", (a) => a.node),
@@ -27,6 +28,7 @@ const ALERT_COLUMNS = [
   column("Next retry", (a) => relative(a.retry_at)),
 ];
 
+/** @param {Visit} visit */
 export function storesPage({ signal, operator, pulse }) {
   const [alarms, plots, list] = [stack(), h("div", { class: "columns" }), stack()];
   pulse.watch(signal, ({ stores, alerts, nodes }, samples) => {
@@ -47,6 +49,7 @@ export function storesPage({ signal, operator, pulse }) {
       plotCard("Partial erasures", partial),
       plotCard("Completed per second", completions(samples)),
     );
+    /** @type {(Column<Store> | false)[]} */
     const columns = [
       column("Store", (s) => [h("strong", null, s.name), muted(s.kind, layout(s))]),
       column("Health", (s) => health(s, nodes)),
@@ -80,12 +83,14 @@ export function storesPage({ signal, operator, pulse }) {
   return stack(heading("Stores"), alarms, plots, list);
 }
 
+/** @param {Store} store */
 function layout({ nodes }) {
   const shards = new Set(nodes.map((node) => node.shard)).size;
   const copies = nodes.length / shards;
   return [shards > 1 && ` × ${shards}`, copies > 1 && `, ${copies} copies`];
 }
 
+/** @param {Store} store */
 function health(store, nodes) {
   if (store.state === "retired") return badge("plain", "Retired");
   const named = (test) => [...new Set(store.nodes.filter(test).map((node) => node.name))];
@@ -112,12 +117,17 @@ function health(store, nodes) {
   ];
 }
 
-/** That of the node which has been quiet the longest. */
+/**
+ * That of the node which has been quiet the longest.
+ *
+ * @param {Store} store
+ */
 function lastReceipt({ nodes }) {
   const counted = nodes.filter((node) => !node.written_off);
   return relative(counted.map((node) => node.last_receipt_at ?? "").sort()[0]) ?? "none";
 }
 
+/** @param {Sample[]} samples */
 function backlogs(samples, name) {
   return samples.map(({ atMs, stores }) => [
     atMs,
@@ -125,6 +135,7 @@ function backlogs(samples, name) {
   ]);
 }
 
+/** @param {Sample[]} samples */
 function completions(samples) {
   return samples.slice(1).map((now, i) => {
     const perS =

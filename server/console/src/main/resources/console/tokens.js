@@ -11,9 +11,11 @@ const ROLES = [
   ["writer", "Writer: uses the stores"],
 ];
 
+/** @param {Visit} visit */
 export function tokensPage({ signal, operator }) {
   const list = card(null);
   const secret = h("div", { role: "status" });
+  /** @type {(Column<Token> | false)[]} */
   const columns = [
     column("Name", (t) => h("strong", null, t.name)),
     column("Role", (t) => words(t.role)),

@@ -44,17 +44,25 @@ export function facts(pairs) {
   );
 }
 
+/** @type {<T>(title: string, cell: (item: T) => unknown) => Column<T>} */
 export const column = (title, cell) => ({ title, cell });
+/** @type {<T>(title: string, value: (item: T) => number) => Column<T>} */
 export const numeric = (title, value) => ({
   title,
   cell: (item) => number(value(item)),
   class: "number",
 });
 
-/** A column that is `false` is left out. */
+/**
+ * A column that is `false` is left out.
+ *
+ * @template T
+ * @param {(Column<T> | false)[]} columns
+ * @param {T[]} items
+ */
 export function table(columns, items, emptyText) {
   if (items.length === 0) return h("p", { class: "empty" }, emptyText);
-  const shown = columns.filter(Boolean);
+  const shown = columns.filter((c) => c !== false);
   const head = shown.map((c) => h("th", { scope: "col", class: c.class }, c.title));
   const rows = items.map((item) =>
     h(

@@ -1,6 +1,10 @@
 import { moment } from "./format.js";
 
-/** What is known of a disk that erasures no longer wait for. */
+/**
+ * What is known of a disk that erasures no longer wait for.
+ *
+ * @param {WrittenOffDisk} writtenOffDisk
+ */
 export function writtenOffWords({ node, shard, by, at, reason, wiped_at }) {
   return [
     `The disk of ${node} with shard ${shard} was written off by ${by} at `,
