@@ -26,6 +26,19 @@ The lease still exists. It closes the cache when no agent runs, so that apps fai
 The driver's own `BLPOP` lifts the socket's timeout, so a frozen server would have hung the app for good. The library sends it as an ordinary command with a
 wait of 0.1 s.
 
+## What it costs
+
+Gets of 100 bytes, skewed over 1,000 subjects, on a 32-core machine with everything on loopback. Each run is 3 s, and the two builds alternated. The host was busy during the third pair.
+
+| | 0.3.0, on its lease | With the barrier |
+|---|---|---|
+| One thread: p50, µs | 176, 168, 302 | 1,101, 1,214, 1,613 |
+| One thread: p99, µs | 636, 567, 2,946 | 4,790, 4,728, 6,997 |
+| 32 threads: gets a second | 21,616, 21,242, 9,765 | 7,495, 7,135, 4,759 |
+| 32 threads: p50, µs | 385, 387, 712 | 3,896, 4,143, 6,228 |
+
+So a call takes about a millisecond longer alone, and 3.5 ms longer among 32. There a call waits for the barrier under way and then for its own, and those are paced about 2 ms apart.
+
 ## Leases that remain
 
 `onLease()` keeps the old behaviour, by name. Status and certificates list every store that has ever claimed a lease. They cannot know whether a Redis app

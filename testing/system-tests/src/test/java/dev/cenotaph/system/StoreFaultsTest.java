@@ -75,16 +75,18 @@ class StoreFaultsTest extends SharedCluster {
     cluster.put("ledger-0", subject, 1, "life-1").expect(200);
     for (long live = 1; live <= 5; live += 2) {
       Path oldDisk = cluster.copyDisk("ledger-0");
-      cluster.awaitComplete(cluster.erase(subject));
+      Map<String, ?> erasure = Map.of("subject", subject, "expected_generation", live);
+      cluster.awaitComplete(
+          cluster.operate("POST", "/v1/erasures", erasure).expect(202).text("id"));
       long reopened = live + 2;
-      assertThat(cluster.operate("POST", path(subject) + "/reopen", Map.of()).text("generation"))
+      Map<String, ?> reopening = Map.of("expected_generation", live + 1);
+      assertThat(cluster.operate("POST", path(subject) + "/reopen", reopening).text("generation"))
           .isEqualTo("" + reopened);
       cluster.put("ledger-0", subject, reopened, "life-" + reopened).expect(200);
 
       cluster.swapDisk("ledger-0", oldDisk);
       cluster.restart("ledger-0");
-      Map<String, ?> lateRetry = Map.of("subject", subject, "expected_generation", live);
-      cluster.operate("POST", "/v1/erasures", lateRetry).expect(409);
+      cluster.operate("POST", "/v1/erasures", erasure).expect(409);
 
       assertThat(cluster.put("ledger-0", subject, live, "stale").expect(409).text("reason"))
           .isEqualTo("stale_generation");
