@@ -10,6 +10,11 @@
   <artifactId>cenotaph-postgres</artifactId>
   <description>PostgreSQL as a store: the fence in SQL, and its agent</description>
 
+  <properties>
+    <!-- One class at a time for every eight cores, each with a server of its own. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.cenotaph</groupId>
@@ -56,8 +61,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- One class at a time for every eight cores, each with a server of its own. -->
-          <forkCount>0.125C</forkCount>
           <!-- So that the reason for a skip is seen. -->
           <redirectTestOutputToFile>false</redirectTestOutputToFile>
         </configuration>
