@@ -65,8 +65,8 @@ class LateParentsTest extends AttachedBank {
   void noOrderLeavesARowBehind(String order) throws Exception {
     Connection child = connect("app");
     Throwable refusal = null;
-    for (char step : order.toCharArray()) {
-      switch (step) {
+    for (int at = 0; at < order.length(); at++) {
+      switch (order.charAt(at)) {
         case 'p' -> sql(app, "BEGIN;" + POT);
         case 'c' -> sql(child, "BEGIN;" + ENTRY);
         case 'P' -> sql(app, "COMMIT");

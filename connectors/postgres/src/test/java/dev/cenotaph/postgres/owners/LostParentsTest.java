@@ -237,6 +237,28 @@ class LostParentsTest extends AttachedBank {
     assertThat(erase("cy")).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_temp.payments_new", "payments_new"})
+  void droppingANamesakeWaitsForNoReaderOfThePartition(String name) throws Exception {
+    sql(app, "BEGIN; SELECT FROM payments");
+
+    server.sql("SET lock_timeout = '5s'; CREATE TEMP TABLE payments_new (); DROP TABLE " + name);
+
+    assertThat(sql(app, "SELECT id FROM payments WHERE id = 55")).hasSize(1);
+  }
+
+  @Test
+  void norDoesOneThatTheSearchPathSelects() throws Exception {
+    sql(app, "BEGIN; SELECT FROM payments");
+
+    server.sql(
+        """
+        SET lock_timeout = '5s'; CREATE SCHEMA reference; SET search_path = reference, public;
+        CREATE TABLE payments_new (); DROP TABLE payments_new""");
+
+    assertThat(sql(app, "SELECT id FROM payments WHERE id = 55")).hasSize(1);
+  }
+
   private void addItems() throws Exception {
     add(
         """
@@ -252,24 +274,5 @@ class LostParentsTest extends AttachedBank {
     add(
         "CREATE TABLE reviews (author text); INSERT INTO accounts VALUES ('cy', 'cy'); INSERT INTO reviews VALUES ('cy')",
         "{\"name\": \"public.reviews\", " + link + "}");
-  }
-
-  @Test
-  void norDoesOneThatTheSearchPathSelects() throws Exception {
-    sql(app, "BEGIN; SELECT FROM payments");
-
-    server.sql(
-        """
-        SET lock_timeout = '5s'; CREATE SCHEMA reference; SET search_path = reference, public;
-        CREATE TABLE payments_new (); DROP TABLE payments_new""");
-
-    assertThat(sql(app, "SELECT id FROM payments WHERE id = 55")).hasSize(1);
-  }
-
-  private void addSlips() throws Exception {
-    add(
-        "CREATE TABLE slips (payment bigint); INSERT INTO slips VALUES (55)",
-        """
-        {"name": "public.slips", "via": {"table": "public.payments", "on": {"payment": "id"}}}""");
   }
 }
