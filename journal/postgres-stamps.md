@@ -75,7 +75,7 @@ Moving 200,000 children took 2.9 s, and sweeping them 0.5 s.
 | Stating a generation in an update | Only `cenotaph.carry` | The column works too, as released programs use it. |
 | Undated rows | None: attach asks | Attach cannot ask, because only the agent learns who was reopened. A small form stays: the agent looks once, after a table's first attach. Without it, a first attach would sweep a reopened customer's live rows. |
 | `cenotaph.rename` | Any role | Only a role that may update a subject column. Any role could otherwise give someone's rows to an id that is about to be erased. |
-| A subscriber's confirmation | Not built | See [the manual](../docs/postgres.md). |
+| A subscriber's confirmation | Not built | A marker follows each sweep. See [postgres-subscribers.md](postgres-subscribers.md). |
 
 ## Mentions, conditions and shared columns
 

@@ -25,7 +25,7 @@ Meanwhile the judge applies a subscriber's update of a hidden row, if it leaves 
 subject in a sequence, and that sweep does not wait.
 
 In the third case, a row is new only if the same subscription has brought a row that states the new generation. Otherwise it is
-[undated](../../docs/postgres.md#undated-rows).
+undated.
 
 ## Test
 
