@@ -67,7 +67,7 @@ public final class PostgresStore implements SharedStore {
     verifier = new PostgresVerifier(database, config, unnameable, rules);
     engine = new PostgresEngine(database, record, verifier);
     parts.register(engine.unsharing());
-    reader = new RowReader(database);
+    reader = parts.register(new RowReader(database));
     custody =
         new Custody(
             new HeapScan(database, engine.sweeps(), unnameable),

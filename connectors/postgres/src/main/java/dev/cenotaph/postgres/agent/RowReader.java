@@ -14,17 +14,22 @@ import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.sweep.Counts;
 import dev.cenotaph.postgres.sweep.OwnedRows;
 import dev.cenotaph.postgres.sweep.Targets;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
+import java.io.Closeable;
 import java.io.IOException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * A subject's rows for an export, as JSON objects. A row's key is a JSON array of its table and its
@@ -33,7 +38,10 @@ import java.util.Optional;
  * <p>All the pages of a listing come from one query, and so from one snapshot. A cursor is a place
  * in {@link HeldRows}.
  */
-final class RowReader {
+final class RowReader implements Closeable {
+  /** A subject with more rows than this is left to {@link LargeListings}. */
+  private static final int MOST_ROWS_AT_ONCE = 20_000;
+
   private static final int PAGE_BYTES = 4 << 20;
   private static final int INLINE_BYTES = 8 << 20;
   private static final String KEY_COLUMNS =
@@ -45,13 +53,14 @@ final class RowReader {
       ORDER BY n""";
   private static final String ROWS =
       """
-      (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", (to_jsonb(t." row") - ARRAY[${added}])::text
+      (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", (to_jsonb(t." row") - ARRAY[${added}])::text,
+        t." sharers"
       FROM w, LATERAL (${rows}) t WHERE ${condition} ORDER BY ${key})""";
 
   /** A row that also has one of the subject's earlier generations is the newest one's. */
   private static final String FIELDS =
       """
-      ${key}, CASE WHEN ${is_whole} THEN t.*::${table} END AS " row",
+      ${key}, CASE WHEN ${is_whole} THEN t.*::${table} END AS " row", ${sharers} AS " sharers",
       (SELECT max(cenotaph_private.generation_of(" o")) FROM unnest(${owners}) " o"
         WHERE cenotaph_private.subject_of(" o") = w.subject) AS " generation"\
       """;
@@ -62,39 +71,60 @@ final class RowReader {
   private static final List<KeyPart> BY_PLACE = List.of(new KeyPart("ctid", "tid", "pg_catalog"));
 
   private final HeldRows held = new HeldRows();
+  private final LargeListings large;
   private final Database.Link link;
 
   RowReader(Database database) throws IOException {
     link = database.link("reads");
+    large = new LargeListings(database);
   }
 
+  /**
+   * A cursor is a place, or else an empty text, the key that a probe has given, and the subject.
+   */
   RowPage list(String subject, String cursor, int limit) throws IOException {
-    List<String> after = cursor.isEmpty() ? List.of() : parse(cursor);
+    List<String> after = cursor.isEmpty() ? List.of("", "", subject) : parse(cursor);
     Page page = new Page(limit);
+    Set<String> sharers = new HashSet<>();
+    Sql.Reader<Boolean> add =
+        found -> {
+          sharers.addAll(Sql.texts(found, "sharers"));
+          return page.add(row(subject, found));
+        };
+    if (after.get(0).isEmpty()) {
+      checkArgument(after.equals(List.of("", after.get(1), subject)), "Malformed cursor");
+      // A call for one row usually only probes the store, so nothing is held until it goes on.
+      boolean probe = cursor.isEmpty() && limit == 1;
+      return link.acrossTables(sql -> begin(sql, subject, after.get(1), probe, page));
+    }
+    checkArgument(after.size() == 2 && after.get(1).matches("\\d{1,18}"), "Malformed cursor");
+    HeldRows.Place from = new HeldRows.Place(after.get(0), Long.parseLong(after.get(1)));
+    OptionalLong given =
+        large.has(from)
+            ? large.read(subject, from, add)
+            : OptionalLong.of(link.transaction(sql -> held.read(sql, subject, from, add)));
+    requireNoneErased(sharers);
+    return given.isEmpty()
+        ? Page.yetToCome(after)
+        : page.build(List.of(from.name(), "" + given.getAsLong()));
+  }
+
+  private RowPage begin(Sql sql, String subject, String givenKey, boolean probe, Page page)
+      throws SQLException, IOException {
+    UndatedRows.requireNone(sql, subject);
     Sql.Reader<Boolean> add = found -> page.add(row(subject, found));
-    return link.acrossTables(
-        sql -> {
-          UndatedRows.requireNone(sql, subject);
-          if (after.isEmpty() && limit == 1) {
-            // Such a call usually only probes the store, so nothing is held until it goes on.
-            Targets.allOf(subject).query(sql, everyRow(sql) + " LIMIT 1", add);
-            return page.build(
-                List.of("", page.full() ? page.rows.getRows(0).getKey() : "", subject));
-          }
-          HeldRows.Place from;
-          if (after.isEmpty() || after.get(0).isEmpty()) {
-            checkArgument(
-                after.isEmpty() || after.equals(List.of("", after.get(1), subject)),
-                "Malformed cursor");
-            String given = after.isEmpty() ? "" : after.get(1);
-            from = held.hold(sql, subject, everyRow(sql) + " WHERE key <> ?", List.of(given));
-          } else {
-            checkArgument(
-                after.size() == 2 && after.get(1).matches("\\d{1,18}"), "Malformed cursor");
-            from = new HeldRows.Place(after.get(0), Long.parseLong(after.get(1)));
-          }
-          return page.build(List.of(from.name(), "" + held.read(sql, subject, from, add)));
-        });
+    Sql.Work<String> rest = each -> everyRow(each) + " WHERE key <> ?";
+    if (Counts.exceeds(sql, Schema.read(sql), Targets.allOf(subject), MOST_ROWS_AT_ONCE)) {
+      return Page.yetToCome(
+          probe
+              ? List.of("", "", subject)
+              : List.of(large.begin(subject, rest, List.of(givenKey)).name(), "0"));
+    } else if (probe) {
+      Targets.allOf(subject).query(sql, everyRow(sql) + " LIMIT 1", add);
+      return page.build(List.of("", page.full() ? page.rows.getRows(0).getKey() : "", subject));
+    }
+    HeldRows.Place from = held.hold(sql, subject, rest.run(sql), List.of(givenKey));
+    return page.build(List.of(from.name(), "" + held.read(sql, subject, from, add)));
   }
 
   Optional<Row> get(String subject, String key) throws IOException {
@@ -132,17 +162,25 @@ final class RowReader {
     for (String name : held.idle()) {
       link.transaction(sql -> held.close(sql, name));
     }
+    large.dropAbandoned();
   }
 
   /** Lets go of those that may hold erased rows. */
   void dropErased() throws IOException {
     link.transaction(held::closeErased);
+    large.dropErased();
+  }
+
+  @Override
+  public void close() {
+    large.close();
   }
 
   private static String everyRow(Sql sql) throws SQLException {
     Schema schema = Schema.read(sql);
     List<String> queries =
-        new ArrayList<>(List.of("(SELECT '' AS key, 0::bigint, '' WHERE false)"));
+        new ArrayList<>(
+            List.of("(SELECT '' AS key, 0::bigint, '', NULL::text[] AS sharers WHERE false)"));
     List<Table> tables = Table.all(sql, schema);
     for (Table table : Multimaps.index(tables, each -> each.root().id).values()) {
       queries.add(query(schema, table, keyOf(sql, table), "true"));
@@ -166,6 +204,7 @@ final class RowReader {
     String fields =
         Template.of(FIELDS)
             .with("key", order)
+            .with("sharers", sharers(root))
             .with("is_whole", SharedRowGuard.check(schema, root))
             .with("table", table.name())
             .with("owners", Owners.of(root, "t"))
@@ -178,6 +217,25 @@ final class RowReader {
         .with("condition", condition)
         .with("key", order)
         .sql();
+  }
+
+  /** The live owners whose erasure would change the row {@code t}. */
+  private static String sharers(PersonalTable table) {
+    return !SharedRowGuard.guards(table)
+        ? Owners.NOBODY
+        : "cenotaph_private.minus(%1$s, cenotaph_private.erased(%1$s))"
+            .formatted(Owners.of(SharedRowGuard.clearing(table), "t"));
+  }
+
+  /** A page of an earlier snapshot must not show an owner who has been erased since. */
+  private void requireNoneErased(Set<String> sharers) throws IOException {
+    Object owners = sharers.toArray(String[]::new);
+    if (!sharers.isEmpty()
+        && link.transaction(
+            sql -> sql.holds("SELECT cenotaph_private.erased(?::text[]) <> '{}'", owners))) {
+      throw new IOException(
+          "An owner of a shared row was erased during the listing; start it again");
+    }
   }
 
   private static Row row(String subject, ResultSet found) throws SQLException {
@@ -204,6 +262,10 @@ final class RowReader {
 
     Page(int limit) {
       this.limit = limit;
+    }
+
+    static RowPage yetToCome(List<String> next) throws IOException {
+      return RowPage.newBuilder().setNext(Json.MAPPER.writeValueAsString(next)).build();
     }
 
     boolean add(Row row) {

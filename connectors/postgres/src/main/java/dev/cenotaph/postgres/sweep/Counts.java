@@ -32,7 +32,19 @@ public final class Counts {
     return rows;
   }
 
-  /** The same, with the rows that a rule keeps set apart. */
+  /** Whether one subject owns more rows than this. It reads no more of any table. */
+  public static boolean exceeds(Sql sql, Schema schema, Targets subject, long most)
+      throws SQLException {
+    long rows = 0;
+    for (PersonalTable table : schema.tables) {
+      OwnedRows.followIndexes(sql, table);
+      String some = OwnedRows.owned(table, table.name, "1") + " LIMIT " + (most + 1);
+      rows += subject.query(sql, ALL.formatted(some), row -> row.getLong(2)).get(0);
+    }
+    return rows > most;
+  }
+
+  /** As {@link #all}, with the rows that a rule keeps set apart. */
   public static List<Finding> left(Sql sql, Schema schema, Targets targets) throws SQLException {
     List<Finding.Builder> findings =
         targets.list().stream().map(each -> Finding.newBuilder()).toList();

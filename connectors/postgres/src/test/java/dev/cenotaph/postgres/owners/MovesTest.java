@@ -159,6 +159,26 @@ class MovesTest extends AttachedBank {
   }
 
   @Test
+  void norIsTheParentsNewOwnerUntilThen() throws Exception {
+    add(
+        "CREATE TABLE logs (pot int) PARTITION BY LIST (pot); CREATE TABLE old_logs PARTITION OF logs DEFAULT;"
+            + " INSERT INTO logs VALUES (1)",
+        """
+        {"name": "public.logs", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
+    server.sql("ALTER TABLE logs DETACH PARTITION old_logs");
+    sql(app, MOVE);
+    server.sql("ALTER TABLE logs ATTACH PARTITION old_logs DEFAULT");
+    fence("lee", 2);
+
+    assertThat(sweep("lee", 9)).isEqualTo(2);
+    assertThatIOException().isThrownBy(() -> sweep("lee", 9)).withMessageContaining("restamp");
+    assertThat(server.sql("SELECT cenotaph.restamp('logs')")).containsExactly("1");
+
+    assertThat(sweep("lee", 9)).isEqualTo(2);
+    assertThat(server.sql("TABLE logs")).isEmpty();
+  }
+
+  @Test
   void noneLeavesTheChildrenOfARenamedTableBehind() throws Exception {
     server.sql("ALTER TABLE entries RENAME TO lines");
 

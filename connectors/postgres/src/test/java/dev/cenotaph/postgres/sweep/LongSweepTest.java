@@ -51,7 +51,7 @@ class LongSweepTest extends AttachedBank {
     add(
         "CREATE TABLE letters (name text); INSERT INTO letters VALUES ('name of ann')",
         """
-        {"name": "public.letters", "via": {"table": "public.accounts", "on": {"name": "name"}, "reused": "trust"}}""");
+        {"name": "public.letters", "via": {"table": "public.accounts", "on": {"name": "name"}, "reused": "never"}}""");
   }
 
   private void assertLettersGoToo() throws Exception {
