@@ -1,9 +1,14 @@
 package dev.cenotaph.engines.repeats;
 
+import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import dev.cenotaph.engines.format.SavedRefusal;
 import dev.cenotaph.engines.format.SavedWrites;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,12 +20,30 @@ final class RefusedWrites {
   /** The table has one entry for each this many bytes of the senders' budget. */
   private static final int BUDGET_BYTES_EACH = 256;
 
+  /** A sender that has had no refusal for this long is taken to have gone. */
+  private static final Duration IDLE = Duration.ofSeconds(30);
+
   private final long room;
+  private final Ticker clock;
+  private final long idleNanos;
+  private final Map<Long, Long> lastAddedNanos = new HashMap<>();
   private final Map<Long, NavigableMap<Long, Refused>> idlestFirst = new LinkedHashMap<>();
   private int size;
 
   RefusedWrites(StoredWrites.Bounds bounds) {
     room = bounds.senderBytes() / BUDGET_BYTES_EACH;
+    clock = bounds.keys().clock();
+    idleNanos = Comparators.min(IDLE, bounds.keys().kept()).toNanos();
+  }
+
+  /** Whether so many more can be added, at the cost of no sender that may still send again. */
+  boolean hasRoomFor(int more) {
+    if (size + more <= room) {
+      return true;
+    }
+    Long idlest = Iterables.getFirst(idlestFirst.keySet(), null);
+    long now = clock.read();
+    return idlest != null && now - lastAddedNanos.getOrDefault(idlest, now) >= idleNanos;
   }
 
   @Nullable Refused get(Sender sender, long id) {
@@ -33,6 +56,7 @@ final class RefusedWrites {
     NavigableMap<Long, Refused> byId = idlestFirst.remove(sender);
     byId = byId == null ? new TreeMap<>() : byId;
     idlestFirst.put(sender, byId);
+    lastAddedNanos.put(sender, clock.read());
     size += byId.put(id, event) == null ? 1 : 0;
     if (size <= room) {
       return null;
@@ -51,11 +75,13 @@ final class RefusedWrites {
     }
     if (byId != null && byId.isEmpty()) {
       idlestFirst.remove(sender);
+      lastAddedNanos.remove(sender);
     }
   }
 
   void copyTo(RefusedWrites empty) {
     idlestFirst.forEach((sender, byId) -> empty.idlestFirst.put(sender, new TreeMap<>(byId)));
+    empty.lastAddedNanos.putAll(lastAddedNanos);
     empty.size = size;
   }
 

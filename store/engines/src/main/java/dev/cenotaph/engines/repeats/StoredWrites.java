@@ -5,7 +5,6 @@ import dev.cenotaph.core.Contents;
 import dev.cenotaph.engines.format.SavedKey;
 import dev.cenotaph.engines.format.SavedRefusal;
 import dev.cenotaph.engines.format.SavedWrites;
-import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import java.util.function.IntSupplier;
@@ -87,7 +86,7 @@ public final class StoredWrites {
   public void add(Stamp stamp) {
     Sender sender = stamp.sender();
     if (sender != null) {
-      long settled = Math.min(sender.getSettledBelow(), stamp.id()) - 1;
+      long settled = settledThrough(sender, stamp.id());
       refusals.dropThrough(sender.getId(), settled);
       if (stamp.refusal() == null) {
         senders.add(sender, stamp.id());
@@ -106,15 +105,32 @@ public final class StoredWrites {
     return senders.isSettled(sender, id) && refusals.get(sender, id) == null;
   }
 
+  /**
+   * Whether so many more refusals can be remembered. If not at first, it drops those that the
+   * sender of this write has settled, as adding the write would.
+   */
+  public boolean makeRoomForRefusals(int more, Sender sender, long id) {
+    if (!refusals.hasRoomFor(more)) {
+      long settled = settledThrough(sender, id);
+      refusals.dropThrough(sender.getId(), settled);
+      senders.forgetThrough(sender.getId(), settled);
+    }
+    return refusals.hasRoomFor(more);
+  }
+
+  private static long settledThrough(Sender sender, long id) {
+    return Math.min(sender.getSettledBelow(), id) - 1;
+  }
+
   /** The event with which an earlier sending of this write was refused, if it is remembered. */
   public @Nullable Refused refusalOf(Sender sender, long id) {
     return refusals.get(sender, id);
   }
 
-  /** A write that was called never stored must not pass for new once its event is dropped. */
+  /** A write whose event is dropped must not pass for new, or it could get a second answer. */
   private void addRefusal(long sender, long id, Refused event) {
     SavedRefusal dropped = refusals.add(sender, id, event);
-    if (dropped != null && dropped.getEvent().getRefusal().getReason() == Reason.UNVERIFIED) {
+    if (dropped != null) {
       senders.forgetThrough(dropped.getSender(), dropped.getId());
     }
   }

@@ -20,13 +20,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives one batch's refused writes one audit event each, however often they are sent. The event is
  * committed to the shard's log before it is audited, so whichever primary gets a resend ships that
- * same event, which the audit log keeps once.
+ * same event, which the audit log keeps once. A sender's write whose event cannot be logged is not
+ * refused at all, but turned away as by an overloaded node.
  */
 public final class LoggedRefusals {
+  private static final TurnedAway STARTING =
+      overloaded("The node is starting, and cannot yet record a refusal. Try again");
+  private static final TurnedAway NO_ROOM =
+      overloaded(
+          "The shard holds too many refusals that their senders have not settled. Try again");
+
   private final GroupCommit log;
   private final Repeats repeats;
   private final BooleanSupplier opened;
   private final Set<Long> neverStored = ConcurrentHashMap.newKeySet();
+
+  /** How many of the batch's writes are about to be refused. */
+  private int refusing;
 
   /**
    * @param opened whether the log has proved itself and the engine has caught up with it. Until
@@ -43,7 +53,22 @@ public final class LoggedRefusals {
   }
 
   @Nullable TurnedAway insteadOfRefusing(Write write, Reason now) {
-    return opened.getAsBoolean() ? repeats.insteadOfRefusing(write, now) : null;
+    if (!opened.getAsBoolean()) {
+      return write.sender() == null ? null : STARTING;
+    }
+    TurnedAway instead = repeats.insteadOfRefusing(write, now);
+    if (instead != null) {
+      return instead;
+    }
+    if (!repeats.hasRoomToRefuse(write, refusing)) {
+      return NO_ROOM;
+    }
+    refusing++;
+    return null;
+  }
+
+  private static TurnedAway overloaded(String detail) {
+    return TurnedAway.newBuilder().setCause(TurnedAway.Cause.OVERLOADED).setDetail(detail).build();
   }
 
   /**

@@ -134,6 +134,14 @@ public final class Repeats {
     return now == Reason.UNVERIFIED && verdictOn(write) == Verdict.STORED ? NOT_YET : null;
   }
 
+  /** Whether this write's refusal can be remembered, after so many others that are yet to be. */
+  boolean hasRoomToRefuse(Write write, int others) {
+    Sender sender = write.sender();
+    return sender == null
+        || logged.get().refusalOf(sender, write.id()) != null
+        || logged.get().makeRoomForRefusals(others + 1, sender, write.id());
+  }
+
   private Verdict verdictOn(Write write) {
     return logged.get().judge(new Stamp(write.sender(), write.id(), false, null));
   }

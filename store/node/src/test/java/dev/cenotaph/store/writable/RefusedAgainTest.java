@@ -4,7 +4,7 @@ import static dev.cenotaph.protocol.v1.Reason.ERASED;
 import static dev.cenotaph.protocol.v1.Reason.UNVERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
+import com.google.common.base.Ticker;
 import dev.cenotaph.engines.repeats.KeyBounds;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.protocol.v1.Reason;
@@ -13,8 +13,10 @@ import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway.Cause;
 import dev.cenotaph.store.Write;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What a primary makes of a refused write that is sent again. It has room for four of them. */
@@ -65,26 +67,56 @@ class RefusedAgainTest {
   }
 
   @Test
-  void aRefusalByANodeThatIsStartingIsRememberedToo() {
-    AtomicBoolean opened = new AtomicBoolean();
-    var refusals = new LoggedRefusals(null, repeats, opened::get);
-    refusals.commit(List.of(write(SENDER, 1)), List.of(event(UNVERIFIED)));
-    opened.set(true);
+  void aNodeThatIsStartingTurnsASendersWriteAwayAndRefusesOthers() {
+    var refusals = new LoggedRefusals(null, repeats, () -> false);
 
-    Refused again = refusals.before(write(SENDER, 1), null);
-    KnownBug.expectedToFail("known-34", () -> assertThat(again).isNotNull());
+    assertThat(refusals.insteadOfRefusing(write(SENDER, 1), UNVERIFIED).getCause())
+        .isEqualTo(Cause.OVERLOADED);
+    assertThat(refusals.insteadOfRefusing(write(null, 1), UNVERIFIED)).isNull();
   }
 
   @Test
-  void soIsOneThatTooManyOthersFollow() {
+  void aWriteWhoseEventHadToGoGetsNoSecondOne() {
     for (long id = 1; id <= 5; id++) {
       repeats.refuse(write(SENDER, id), event(ERASED));
     }
 
-    boolean noSecondEvent =
-        repeats.refusedBefore(write(SENDER, 1), ERASED) != null
-            || repeats.insteadOfRefusing(write(SENDER, 1), ERASED) != null;
-    KnownBug.expectedToFail("known-34", () -> assertThat(noSecondEvent).isTrue());
+    assertThat(repeats.insteadOfRefusing(write(SENDER, 1), ERASED).getCause())
+        .isEqualTo(Cause.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aFullTableTurnsWritesAwayUntilItsSenderSettlesOrHasGone() {
+    AtomicLong nanos = new AtomicLong();
+    Ticker clock =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nanos.get();
+          }
+        };
+    var keys = new KeyBounds(8, Duration.ofMinutes(2), 8, clock);
+    var table = new Repeats(() -> new StoredWrites(new StoredWrites.Bounds(1024, 700, keys)));
+    Supplier<LoggedRefusals> batch = () -> new LoggedRefusals(null, table, () -> true);
+    Sender other = SENDER.toBuilder().setId(8).build();
+    for (long id = 1; id <= 3; id++) {
+      table.refuse(write(SENDER, id), event(ERASED));
+    }
+
+    LoggedRefusals two = batch.get();
+    assertThat(two.insteadOfRefusing(write(SENDER, 4), ERASED)).isNull();
+    assertThat(two.insteadOfRefusing(write(SENDER, 5), ERASED).getCause())
+        .isEqualTo(Cause.OVERLOADED);
+    table.refuse(write(SENDER, 4), event(ERASED));
+    assertThat(batch.get().insteadOfRefusing(write(SENDER, 1), ERASED)).as("a resend").isNull();
+
+    Write later = write(SENDER.toBuilder().setSettledBelow(2).build(), 6);
+    assertThat(batch.get().insteadOfRefusing(later, ERASED)).isNull();
+    table.refuse(later, event(ERASED));
+
+    assertThat(batch.get().insteadOfRefusing(write(other, 1), ERASED)).isNotNull();
+    nanos.set(Duration.ofSeconds(30).toNanos());
+    assertThat(batch.get().insteadOfRefusing(write(other, 1), ERASED)).isNull();
   }
 
   private static Write write(Sender sender, long id) {
