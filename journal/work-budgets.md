@@ -68,5 +68,5 @@ The scan gains because it now seeks past an erased subject. The search gains bec
 | Lead | Result |
 |---|---|
 | Sixteen stalled readers gave other exports 429 | Real. The stalled readers were cut off, but only after the call that needed room had been refused. An export now waits for a place, and one token cannot hold them all (`RouteLimit`). |
-| 46 writes ended `Unknown` during an erasure of 2M subjects with a copy down | BULK |
+| 46 writes ended `Unknown` during an erasure of 2M subjects with a copy down | Not reproduced in three runs at 100 writes a second, with a follower killed, a follower frozen, and everything on two cores. None of 39,802 writes failed, and the slowest took 0.9 s. `Unknown` takes 15 s without an answer. With one copy down, every write waits for the other two disks, so a stall of either is enough. The gate's loop also syncs the fence log after each 262,144 fences, which would add to such a stall. Neither was shown to be the cause. |
 | A takeover followed 10,000 half-sent requests | Not reproduced in three more rounds, in which the slowest write took 0.3 s. A primary that is silent for 0.75 s is replaced, and the machine's load was 30 to 135 when it was seen. |

@@ -1,4 +1,4 @@
-# The bench excused any number of audit events for a write that met a fault (fixed), and a resend was judged again (narrowed)
+# The bench excused any number of audit events for a write that met a fault, and a resend was judged again
 
 ## Found by
 
@@ -22,18 +22,17 @@ That left a true primary that audits a refusal and loses the answer. Now the gat
 the client takes `Unverified` as final. A stored write's resend is turned away rather than called unverified, and a late sending of a settled write gets no event.
 The checker now excuses a resend's event only if it is `Unverified`.
 
-**Open:**
+Three cases were left, and are closed by one rule: a refusal that cannot be remembered is not made.
 
-- A node that is starting cannot log a refusal, since its log may be an old one, and a record would make it look longer.
-- The 0.2.0 client would resend a repeated `Unverified` until its deadline, and then report `Unknown`. Its write is accepted instead.
-- The 0.2.0 client names an event after the node that answered. When a new primary answers a resend with the old one's event, the boot id and sequence are right and the node is wrong (brk9-3, found by an independent tester).
-  That client reads no field that could say so. A new event would be a second one, and turning the resend away would make a definite refusal `Unknown`, so neither was built.
-- A shard remembers 32,768 unsettled refusals.
+- A node that is starting cannot log a refusal, since its log may be an old one, and a record would make it look longer. It answers a sender's write with `Overloaded`, which leaves no trace.
+- A shard remembers 32,768 unsettled refusals. When they are all there, it answers `Overloaded` too. Senders that have died would keep it full for ever, so one that has had no refusal for 30 s gives up its place.
+  A resend of a write that was dropped so gets `Unknown`, and no second event. Only the primary's answer depends on that clock, so the copies' tables stay alike.
+- The 0.2.0 client could not be told that `Unverified` was final, and named an event after the node that answered (brk9-3). It is no longer served.
 
 ## Test
 
 `CopiesCheckerTest.oneWriteDoesNotExplainMoreRefusalsThanItHadSendings`, `WritesTest.aResendThatWillNeverBeStoredEndsWithItsFirstEvent`, `FourteenStoresTest.aRefusedWriteThatIsSentAgainHasOneEvent` and
-`RefusedAgainTest`, whose last four are expected to fail. The simulation with three copies checks that no write is told two events, with the mutant `resend-is-judged-afresh`.
+`RefusedAgainTest`. The simulation with three copies checks that no write is told two events, with the mutant `resend-is-judged-afresh`.
 
 ## Cost
 
@@ -44,5 +43,6 @@ where it could have been accepted. The bench's history has format 3. One of form
 
 The first version gave a second event to a late sending of a write that its sender had settled. Seed 183 showed it. These were rejected on paper.
 
+- **Dropping the oldest refusal, and never answering `Overloaded`.** To drop one safely, the shard must forget all of that sender's earlier writes. In a storm, a takeover would then turn sound writes `Unknown`.
 - **A bound from the write's duration.** A change of primary resends with no pause, so it would be a guess.
 - **Merging events by sender and id in the audit log.** An answer from the spool is given before the log can say that it has another event, so the app would hold the id of one that was dropped.
