@@ -1602,21 +1602,25 @@ components:
         grants: {type: array, items: {type: object}}
     Shard:
       type: object
-      required: [store, shard, epoch, primary, copies, stopped_because]
+      required: [store, shard, residue, modulus, table_version, epoch, primary, copies, stopped_because]
       additionalProperties: false
       properties:
         store: {type: string}
         shard: {type: integer}
+        residue: {type: integer, description: "The shard owns the subjects whose CRC-32, divided by its modulus, leaves this"}
+        modulus: {type: integer}
+        table_version: {type: integer, description: Rises whenever the store's shards or their copies change}
         epoch: {type: integer, description: "Rises with each takeover. 0 for a shard that has only ever had one copy."}
         primary: {type: [string, "null"]}
         copies:
           type: array
           items:
             type: object
-            required: [node, in_sync, written_off]
+            required: [node, http, in_sync, written_off]
             additionalProperties: false
             properties:
               node: {type: string}
+              http: {type: [string, "null"], description: "The base URL of the node's HTTP API, where it last started"}
               in_sync: {type: boolean}
               written_off: {type: boolean}
         stopped_because: {type: [string, "null"], description: Why no copy may take over}

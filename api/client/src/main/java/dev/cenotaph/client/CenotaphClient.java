@@ -13,13 +13,16 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.shards.ShardWatcher;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.StoreShards;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -43,6 +46,8 @@ public final class CenotaphClient implements AutoCloseable {
   private final AuthorityClient authority;
   private final Map<String, StoreClient> stores = new ConcurrentHashMap<>();
   private final List<Connection> members;
+  private final NodeGroup authorityNodes;
+  private final Set<String> memberAddresses = new HashSet<>();
   private @Nullable ShardWatcher watcher;
   private boolean closed;
 
@@ -66,7 +71,9 @@ public final class CenotaphClient implements AutoCloseable {
     this.dial = dial;
     this.options = options;
     members = cluster.authority().stream().map(this::connectTo).toList();
-    authority = new AuthorityClient(new NodeGroup("authority node", members, options.deadline()));
+    authorityNodes = new NodeGroup("authority node", members, options.deadline());
+    authority = new AuthorityClient(authorityNodes);
+    cluster.authority().forEach(node -> memberAddresses.add(node.rpc()));
   }
 
   /** As {@link #connect(List, String, String, ClientOptions)}, with the default options. */
@@ -78,7 +85,8 @@ public final class CenotaphClient implements AutoCloseable {
   /**
    * A client that learns all else from the authority. It returns without waiting for it.
    *
-   * @param authority the gRPC address, as {@code HOST:PORT}, of each authority node
+   * @param authority the gRPC address, as {@code HOST:PORT}, of some authority nodes. One that is
+   *     up is enough
    * @param caPem the certificate that signed the nodes' own, or null for a cluster without TLS
    */
   public static CenotaphClient connect(
@@ -92,8 +100,11 @@ public final class CenotaphClient implements AutoCloseable {
           address);
       nodes.add(new NodeSpec(address, null, nodes.size(), "", address, List.of(), "", ""));
     }
-    return new CenotaphClient(
-        new ClusterMap("", List.of(), nodes), Channels.clients(token, caPem), options);
+    CenotaphClient client =
+        new CenotaphClient(
+            new ClusterMap("", List.of(), nodes), Channels.clients(token, caPem), options);
+    client.watcher();
+    return client;
   }
 
   /**
@@ -156,13 +167,30 @@ public final class CenotaphClient implements AutoCloseable {
         });
   }
 
-  /** Started at first need, so a client that only calls the authority does not watch. */
+  /**
+   * Started at first need, so a client with a file that only calls the authority does not watch.
+   */
   private synchronized ShardWatcher watcher() {
     checkState(!closed, "The client is closed");
     if (watcher == null) {
-      watcher = ShardWatcher.start(Lists.transform(members, Connection::channel), List.of());
+      watcher =
+          ShardWatcher.start(
+              Lists.transform(members, Connection::channel), List.of(), this::dialOthers);
     }
     return watcher;
+  }
+
+  /** A cluster file has every member already, perhaps by other addresses. */
+  private synchronized List<ManagedChannel> dialOthers(List<NodeAddress> all) {
+    List<ManagedChannel> added = new ArrayList<>();
+    for (NodeAddress member : closed || !cluster.id().isEmpty() ? List.<NodeAddress>of() : all) {
+      if (memberAddresses.add(member.getRpc())) {
+        Connection connection = connectTo(NodeSpec.heardOf(member, null, all.indexOf(member)));
+        authorityNodes.add(connection);
+        added.add(connection.channel());
+      }
+    }
+    return added;
   }
 
   private Connection connectTo(NodeSpec node) {

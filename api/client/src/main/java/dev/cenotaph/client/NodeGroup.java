@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,12 @@ final class NodeGroup implements AutoCloseable {
   private final String kind;
   private final List<Connection> nodes;
   private final Duration deadline;
-  private final Failover failover;
+  private volatile Failover failover;
 
   /** {@code kind} says what the nodes are, for an error message. */
   NodeGroup(String kind, List<Connection> nodes, Duration deadline) {
     this.kind = kind;
-    this.nodes = nodes;
+    this.nodes = new CopyOnWriteArrayList<>(nodes);
     this.deadline = deadline;
     failover = new Failover(nodes.size(), 0);
   }
@@ -64,6 +65,12 @@ final class NodeGroup implements AutoCloseable {
 
   boolean closed() {
     return nodes.get(0).closed();
+  }
+
+  /** Calls that begin from now on may use this node too. */
+  synchronized void add(Connection node) {
+    nodes.add(node);
+    failover = new Failover(nodes.size(), failover.preferred());
   }
 
   @Override

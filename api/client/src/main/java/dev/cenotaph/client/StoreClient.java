@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
-import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CatchUpReply;
@@ -37,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -55,7 +55,7 @@ public final class StoreClient {
   private final StoreKind kind;
   private final StoreRoutes routes;
   private final List<Shard> shards;
-  private final ShardMap shardMap;
+  private final ToIntFunction<String> owner;
   private final Duration deadline;
   private final StoreWriter writer;
 
@@ -68,7 +68,7 @@ public final class StoreClient {
         IntStream.range(0, routes.shards())
             .mapToObj(shard -> Shard.open(routes.route(shard), routes.agents(shard), options, name))
             .toList();
-    shardMap = new ShardMap(shards.size());
+    owner = routes::shardOf;
     deadline = options.deadline();
     writer = new StoreWriter(kind, this::owner, deadline, uploads);
   }
@@ -82,7 +82,7 @@ public final class StoreClient {
   }
 
   public int shardOf(String subject) {
-    return shardMap.shardOf(subject);
+    return owner.applyAsInt(subject);
   }
 
   /** The names of the nodes that hold a copy of the shard. */
@@ -327,7 +327,7 @@ public final class StoreClient {
   }
 
   private Shard owner(String subject) {
-    return shards.get(shardMap.shardOf(subject));
+    return shards.get(owner.applyAsInt(subject));
   }
 
   private static GetRequest getRequest(String subject, String key) {

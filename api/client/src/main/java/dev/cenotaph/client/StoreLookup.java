@@ -6,12 +6,10 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.shards.ShardWatcher;
 import dev.cenotaph.protocol.v1.CopyPlace;
-import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.StoreShards;
 import io.grpc.Status;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -30,12 +28,7 @@ final class StoreLookup {
             .setKind(Json.MAPPER.convertValue(spec.kind(), String.class));
     for (NodeSpec node : cluster.nodes()) {
       if (name.equals(node.store())) {
-        store.addNodes(
-            NodeAddress.newBuilder()
-                .setName(node.name())
-                .setHttp(node.http())
-                .setRpc(node.rpc())
-                .setFrames(Objects.requireNonNullElse(node.frames(), "")));
+        store.addNodes(node.address());
       }
     }
     for (int shard = 0; shard < spec.shards(); shard++) {

@@ -2,9 +2,10 @@ package dev.cenotaph.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.shards.ShardWatcher;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -26,7 +27,10 @@ final class StoreRoutes {
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
   private final List<Route> routes = new ArrayList<>();
 
+  private volatile ShardMap owners;
+
   // Guarded by this.
+  private final Map<String, NodeAddress> dialled = new HashMap<>();
   private final Map<String, NodeAddress> mapped = new HashMap<>();
   private boolean closed;
 
@@ -35,6 +39,7 @@ final class StoreRoutes {
     store = first.getStore();
     this.dial = dial;
     this.deadline = deadline;
+    owners = ShardMaps.owners(first);
     first.getNodesList().forEach(node -> connections.put(node.getName(), connect(node)));
     for (ShardState shard : first.getShardsList()) {
       List<Connection> copies =
@@ -47,6 +52,10 @@ final class StoreRoutes {
 
   int shards() {
     return routes.size();
+  }
+
+  int shardOf(String subject) {
+    return owners.shardOf(subject);
   }
 
   Route route(int shard) {
@@ -87,19 +96,22 @@ final class StoreRoutes {
         routes.get(shard.getShard()).update(shard, this::node);
       }
     }
+    owners = ShardMaps.owners(newest);
     replaced.forEach(Connection::close);
   }
 
   /**
    * Connects to the nodes that are new or have moved, and returns the connections that they had. A
    * cluster file may reach a node by another address than the map's, such as through a proxy, so
-   * its address stands until the map's changes.
+   * its address stands until the node has moved.
    */
   private synchronized List<Connection> reconnect(List<NodeAddress> nodes) {
     List<Connection> replaced = new ArrayList<>();
     for (NodeAddress node : closed ? List.<NodeAddress>of() : nodes) {
       NodeAddress before = mapped.put(node.getName(), node);
-      if (!connections.containsKey(node.getName()) || (before != null && !before.equals(node))) {
+      boolean moved = node.getVersion() > 0 || (before != null && !before.equals(node));
+      NodeAddress inUse = dialled.get(node.getName());
+      if (inUse == null || (moved && !inUse.equals(unversioned(node)))) {
         Connection old = connections.put(node.getName(), connect(node));
         if (old != null) {
           replaced.add(old);
@@ -119,9 +131,11 @@ final class StoreRoutes {
     String name = node.getName();
     // A name is the store's, a hyphen, the number, and perhaps more for a standby.
     int number = Integer.parseInt(name.substring(store.length() + 1).replaceFirst("-.*", ""));
-    String frames = Strings.emptyToNull(node.getFrames());
-    return dial.apply(
-        new NodeSpec(
-            name, store, number, node.getHttp(), node.getRpc(), frames, List.of(), "", ""));
+    dialled.put(name, unversioned(node));
+    return dial.apply(NodeSpec.heardOf(node, store, number));
+  }
+
+  private static NodeAddress unversioned(NodeAddress node) {
+    return node.toBuilder().clearVersion().build();
   }
 }

@@ -1,5 +1,7 @@
 package dev.cenotaph.protocol.config;
 
+import com.google.common.base.Strings;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,11 @@ public record NodeSpec(
     return node + STANDBY;
   }
 
+  /** A node of which only the authority has told. {@code number} ends its name. */
+  public static NodeSpec heardOf(NodeAddress address, @Nullable String store, int number) {
+    return new NodeSpec(address.getName(), store, number, "", "", List.of(), "", "").at(address);
+  }
+
   /** A node that is reached over gRPC alone. */
   public NodeSpec(
       String name,
@@ -42,6 +49,30 @@ public record NodeSpec(
       String dataDir,
       String pidFile) {
     this(name, store, shard, http, rpc, null, raft, dataDir, pidFile);
+  }
+
+  /** The address with no version. */
+  public NodeAddress address() {
+    return NodeAddress.newBuilder()
+        .setName(name)
+        .setHttp(Strings.nullToEmpty(http))
+        .setRpc(rpc)
+        .setFrames(Strings.nullToEmpty(frames))
+        .build();
+  }
+
+  /** The same node at another address. */
+  public NodeSpec at(NodeAddress moved) {
+    return new NodeSpec(
+        name,
+        store,
+        shard,
+        moved.getHttp(),
+        moved.getRpc(),
+        Strings.emptyToNull(moved.getFrames()),
+        raft,
+        dataDir,
+        pidFile);
   }
 
   /** Whether it is laid out as a second agent. Either agent may be the one in charge. */

@@ -27,6 +27,7 @@ public final class Callers implements ServerInterceptor {
       Status.UNAUTHENTICATED.withDescription("Send a valid bearer token");
   private static final Context.Key<Grant> CALLER = Context.key("caller");
   private static final Context.Key<BooleanSupplier> STANDS = Context.key("stands");
+  private static final Context.Key<Boolean> OVER_TLS = Context.key("tls");
 
   private final Grants grants;
 
@@ -51,6 +52,11 @@ public final class Callers implements ServerInterceptor {
   /** Tells, later and on any thread, whether the token of the call being served still stands. */
   public static BooleanSupplier standing() {
     return STANDS.get();
+  }
+
+  /** Whether the call being served came over TLS. */
+  public static boolean overTls() {
+    return OVER_TLS.get();
   }
 
   static Grant current() {
@@ -89,7 +95,8 @@ public final class Callers implements ServerInterceptor {
       return new ServerCall.Listener<>() {};
     }
     BooleanSupplier stands = () -> grants.stands(caller);
-    Context context = Context.current().withValues(CALLER, caller, STANDS, stands);
+    boolean tls = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION) != null;
+    Context context = Context.current().withValues(CALLER, caller, STANDS, stands, OVER_TLS, tls);
     if (caller.role() == Role.NODE) {
       return Contexts.interceptCall(context, call, headers, next);
     }

@@ -1,7 +1,10 @@
 package dev.cenotaph.protocol.shards;
 
+import com.google.common.collect.Lists;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.ShardTable;
 import dev.cenotaph.protocol.v1.StoreShards;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,13 +23,24 @@ public final class ShardMaps {
     return store.getNodesList().stream().filter(node -> node.getName().equals(name)).findFirst();
   }
 
+  /** Who owns each subject. */
+  public static ShardMap owners(StoreShards store) {
+    return store.hasTable()
+        ? ShardMap.ofModuli(
+            Lists.transform(store.getTable().getRowsList(), ShardTable.Row::getModulus))
+        : new ShardMap(store.getShardsCount());
+  }
+
   /**
-   * Each shard at the higher of its two versions. Addresses have no version, so those that were
-   * just heard win, unless they come from a member that is behind.
+   * The table, each shard and each address at the higher of its two versions. Of two addresses with
+   * one version, the one that was just heard wins, unless it comes from a member that is behind.
    */
   static StoreShards merge(StoreShards known, StoreShards heard) {
     StoreShards.Builder merged = heard.toBuilder();
-    boolean behind = false;
+    boolean behind = known.getTable().getVersion() > heard.getTable().getVersion();
+    if (behind) {
+      merged.setTable(known.getTable());
+    }
     for (int shard = 0; shard < known.getShardsCount(); shard++) {
       ShardState state = known.getShards(shard);
       if (shard >= heard.getShardsCount()) {
@@ -37,12 +51,16 @@ public final class ShardMaps {
         behind = true;
       }
     }
-    if (behind) {
-      Map<String, NodeAddress> nodes = new LinkedHashMap<>();
-      known.getNodesList().forEach(node -> nodes.put(node.getName(), node));
-      heard.getNodesList().forEach(node -> nodes.putIfAbsent(node.getName(), node));
-      merged.clearNodes().addAllNodes(nodes.values());
+    Map<String, NodeAddress> nodes = new LinkedHashMap<>();
+    (behind ? known : heard).getNodesList().forEach(node -> nodes.put(node.getName(), node));
+    for (NodeAddress other : (behind ? heard : known).getNodesList()) {
+      if (behind || nodes.containsKey(other.getName())) {
+        nodes.merge(
+            other.getName(),
+            other,
+            (first, next) -> next.getVersion() > first.getVersion() ? next : first);
+      }
     }
-    return merged.build();
+    return merged.clearNodes().addAllNodes(nodes.values()).build();
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.cenotaph.protocol.rpc.NetworkThread;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardMapUpdate;
 import dev.cenotaph.protocol.v1.ShardsGrpc;
 import dev.cenotaph.protocol.v1.StoreShards;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +55,7 @@ public final class ShardWatcher implements AutoCloseable {
   private static final long MAX_PAUSE_MS = 1000;
 
   private final WatchRequest request;
-  private final int majority;
+  private final Function<List<NodeAddress>, List<ManagedChannel>> dialOthers;
   private final ScheduledExecutorService timers;
   private final Map<String, StoreShards> stores = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
@@ -68,11 +70,16 @@ public final class ShardWatcher implements AutoCloseable {
   private final Set<ManagedChannel> answered = new HashSet<>();
   private final Set<ManagedChannel> refused = new HashSet<>();
   private final List<Consumer<StoreShards>> listeners = new ArrayList<>();
+  private int memberCount;
   private boolean closed;
 
-  private ShardWatcher(List<ManagedChannel> members, List<String> stores) {
+  private ShardWatcher(
+      List<ManagedChannel> members,
+      List<String> stores,
+      Function<List<NodeAddress>, List<ManagedChannel>> dialOthers) {
+    this.dialOthers = dialOthers;
     request = WatchRequest.newBuilder().addAllStores(stores).build();
-    majority = members.size() / 2 + 1;
+    memberCount = members.size();
     List<ManagedChannel> shuffled = new ArrayList<>(members);
     Collections.shuffle(shuffled);
     unwatched = new ArrayDeque<>(shuffled);
@@ -86,11 +93,22 @@ public final class ShardWatcher implements AutoCloseable {
    * @param stores none for all
    */
   public static ShardWatcher start(List<ManagedChannel> members, List<String> stores) {
-    checkArgument(!members.isEmpty(), "There is no authority member to watch");
-    ShardWatcher watcher = new ShardWatcher(members, stores);
-    for (int i = 0; i < watcher.majority; i++) {
-      watcher.serial.execute(() -> watcher.watchNext(FIRST_PAUSE_MS));
-    }
+    return start(members, stores, all -> List.of());
+  }
+
+  /**
+   * The same, from only some of the members.
+   *
+   * @param dialOthers is given every member's address, and gives channels to those that it has not
+   *     given before. It must not block
+   */
+  public static ShardWatcher start(
+      List<ManagedChannel> seeds,
+      List<String> stores,
+      Function<List<NodeAddress>, List<ManagedChannel>> dialOthers) {
+    checkArgument(!seeds.isEmpty(), "There is no authority member to watch");
+    ShardWatcher watcher = new ShardWatcher(seeds, stores, dialOthers);
+    watcher.serial.execute(() -> watcher.watchMore(watcher.majority()));
     return watcher;
   }
 
@@ -130,6 +148,26 @@ public final class ShardWatcher implements AutoCloseable {
           listeners.clear();
           List.copyOf(watches).forEach(Watch::end);
         });
+  }
+
+  private int majority() {
+    return memberCount / 2 + 1;
+  }
+
+  private void watchMore(int count) {
+    for (int i = 0; i < count; i++) {
+      watchNext(FIRST_PAUSE_MS);
+    }
+  }
+
+  private void meet(List<NodeAddress> authority) {
+    if (!closed && !authority.isEmpty()) {
+      int watched = majority();
+      List<ManagedChannel> others = dialOthers.apply(authority);
+      unwatched.addAll(others);
+      memberCount += others.size();
+      watchMore(majority() - watched);
+    }
   }
 
   private void watchNext(long pauseMs) {
@@ -185,8 +223,9 @@ public final class ShardWatcher implements AutoCloseable {
           () -> {
             silentIntervals = 0;
             pauseMs = FIRST_PAUSE_MS;
+            meet(update.getAuthorityList());
             update.getStoresList().forEach(ShardWatcher.this::learn);
-            if (answered.add(member) && answered.size() == majority) {
+            if (answered.add(member) && answered.size() == majority()) {
               loaded.complete(null);
             }
           });
@@ -196,7 +235,7 @@ public final class ShardWatcher implements AutoCloseable {
     public void onClose(Status status, Metadata trailers) {
       serial.execute(
           () -> {
-            if (refuses(status) && refused.add(member) && refused.size() == majority) {
+            if (refuses(status) && refused.add(member) && refused.size() == majority()) {
               loaded.completeExceptionally(status.asRuntimeException());
             }
             end();

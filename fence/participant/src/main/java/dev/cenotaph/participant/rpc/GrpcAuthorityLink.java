@@ -14,6 +14,7 @@ import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.HeadRequest;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
@@ -48,12 +49,14 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final int authorityNodes;
+  private final NodeAddress address;
   private final List<Member> members;
   private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
 
   private volatile Grants grants = new Grants(List.of());
 
   public GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
+    address = config.self().address();
     authorityNodes = config.cluster().authority().size();
     Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
     members =
@@ -104,7 +107,8 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   @Override
   public CompletionStage<StartReply> start(int member, StartRequest request) {
-    StartRequest introduced = request.toBuilder().setRelease(Levels.THIS_RELEASE).build();
+    StartRequest introduced =
+        request.toBuilder().setRelease(Levels.THIS_RELEASE).setAddress(address).build();
     return members.get(member).call(ParticipationGrpc.getStartMethod(), introduced);
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.StoreMaps;
 import dev.cenotaph.authority.state.ShardBook;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Newcomer;
@@ -20,11 +21,16 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreJoin;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.ShardTable;
 import dev.cenotaph.protocol.v1.Token;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,21 +39,26 @@ final class ShardRoutes {
   record ShardView(
       String store,
       int shard,
+      int residue,
+      int modulus,
+      long tableVersion,
       long epoch,
       @Nullable String primary,
       List<CopyView> copies,
       @Nullable String stoppedBecause) {}
 
-  record CopyView(String node, boolean inSync, boolean writtenOff) {}
+  record CopyView(String node, @Nullable String http, boolean inSync, boolean writtenOff) {}
 
   private final NodeConfig config;
   private final Controls controls;
   private final StoreDirectory directory;
+  private final StoreMaps maps;
 
   ShardRoutes(NodeConfig config, Controls controls, StoreDirectory directory) {
     this.config = config;
     this.controls = controls;
     this.directory = directory;
+    maps = new StoreMaps(config.cluster());
   }
 
   void addTo(Routes routes) {
@@ -62,17 +73,13 @@ final class ShardRoutes {
     if (only != null && !caller.mayUse(only)) {
       throw new Problem(403, "This token is limited to the stores " + caller.stores());
     }
-    ShardBook book = book(only);
-    write(
-        context,
-        book,
-        only == null ? book.stores().keySet().stream().filter(caller::mayUse) : Stream.of(only));
+    write(context, only, caller::mayUse);
   }
 
   private void raise(Context context) throws IOException {
     String store = context.pathParam("store");
     StoreJoin join = Bodies.read(context, StoreJoin.class);
-    book(store);
+    shards(store, any -> true);
     ClusterMap known =
         directory
             .mapOf(store)
@@ -108,36 +115,55 @@ final class ShardRoutes {
             .addAllNodeTokens(tokens)
             .build();
     Calls.await(controls.raise(spec, newcomer, Calls.caller(context)));
-    write(context, book(store), Stream.of(store));
+    write(context, store, any -> true);
   }
 
-  /** Answers 404 if a store is named that is not in service. */
-  private ShardBook book(@Nullable String store) {
-    ShardBook book = Calls.await(controls.read(View::shards));
-    if (store != null && book.states(store).isEmpty()) {
+  private void write(Context context, @Nullable String only, Predicate<String> shown) {
+    Bodies.write(context, new Listing<>(shards(only, shown), null));
+  }
+
+  /** Of one store, which must be in service, or else of all. */
+  private List<ShardView> shards(@Nullable String only, Predicate<String> shown) {
+    List<ShardView> shards =
+        Calls.await(
+            controls.read(
+                view ->
+                    view.shards().stores().keySet().stream()
+                        .filter(shown.and(store -> only == null || only.equals(store)))
+                        .flatMap(store -> shards(view, store))
+                        .toList()));
+    if (only != null && shards.isEmpty()) {
       throw new Problem(404, "No store in service has this name");
     }
-    return book;
+    return shards;
   }
 
-  private static void write(Context context, ShardBook book, Stream<String> stores) {
-    List<ShardView> shards =
-        stores.flatMap(store -> book.states(store).stream().map(s -> view(store, s))).toList();
-    Bodies.write(context, new Listing<>(shards, null));
+  private Stream<ShardView> shards(View view, String store) {
+    ShardTable table = view.table(store);
+    Map<String, String> urls =
+        maps.addresses(view, store).stream()
+            .collect(Collectors.toMap(NodeAddress::getName, NodeAddress::getHttp));
+    return view.shards().states(store).stream()
+        .map(
+            state ->
+                new ShardView(
+                    store,
+                    state.getShard(),
+                    table.getRows(state.getShard()).getResidue(),
+                    table.getRows(state.getShard()).getModulus(),
+                    table.getVersion(),
+                    state.getEpoch(),
+                    Strings.emptyToNull(state.getPrimary()),
+                    state.getCopiesList().stream().map(place -> view(state, place, urls)).toList(),
+                    Strings.emptyToNull(state.getStoppedBecause())));
   }
 
-  private static ShardView view(String store, ShardState state) {
-    return new ShardView(
-        store,
-        state.getShard(),
-        state.getEpoch(),
-        Strings.emptyToNull(state.getPrimary()),
-        state.getCopiesList().stream().map(place -> view(state, place)).toList(),
-        Strings.emptyToNull(state.getStoppedBecause()));
-  }
-
-  private static CopyView view(ShardState state, CopyPlace place) {
+  private static CopyView view(ShardState state, CopyPlace place, Map<String, String> urls) {
+    String node = place.getNode();
     return new CopyView(
-        place.getNode(), ShardBook.inSync(state, place.getNode()), place.getWrittenOff());
+        node,
+        Strings.emptyToNull(urls.get(node)),
+        ShardBook.inSync(state, node),
+        place.getWrittenOff());
   }
 }

@@ -52,6 +52,9 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
     requireSelf(Callers.require(Role.NODE), request.getNode());
     requireShards(request.getShards());
     checkArgument(Levels.wellFormed(request.getRelease()), "A start must name its release");
+    if (request.hasAddress()) {
+      StartAddresses.check(request, Callers.overTls());
+    }
     Replies.send(
         node.participants()
             .start(request)

@@ -14,6 +14,7 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardMapUpdate;
 import dev.cenotaph.protocol.v1.ShardsGrpc;
 import dev.cenotaph.protocol.v1.StoreShards;
@@ -56,12 +57,14 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
   }
 
   private final String clusterId;
+  private final List<NodeAddress> authority;
   private final Loop loop;
   private final Replica replica;
   private final StoreMaps maps;
   private final Set<Watcher> watchers = ConcurrentHashMap.newKeySet();
   private @Nullable ShardBook book;
   private Map<String, String> registered = Map.of();
+  private Map<String, NodeAddress> addresses = Map.of();
 
   /** Replaced on a change, in which an entry that is unchanged stays the same object. */
   private Map<String, StoreShards> stores = Map.of();
@@ -72,6 +75,7 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
     this.loop = loop;
     this.replica = replica;
     clusterId = cluster.id();
+    authority = cluster.authority().stream().map(NodeSpec::address).toList();
     maps = new StoreMaps(cluster);
     replica.watch(loop, this::refresh);
     loop.execute(this::tick);
@@ -119,11 +123,13 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
       return;
     }
     Map<String, String> described = view.controls().saved().getNewcomersMap();
-    if (view.shards() == book && described.equals(registered)) {
+    Map<String, NodeAddress> started = view.controls().saved().getAddressesMap();
+    if (view.shards() == book && described.equals(registered) && started.equals(addresses)) {
       return;
     }
     book = view.shards();
     registered = described;
+    addresses = started;
     Map<String, StoreShards> fresh = new LinkedHashMap<>();
     for (String store : book.stores().keySet()) {
       StoreShards now = describe(view, store);
@@ -149,6 +155,7 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
           }
         });
     if (sent == null) {
+      update.addAllAuthority(authority);
       replica.read(View::stores).orElse(List.of()).stream()
           .filter(store -> store.retired() != null && watcher.wanted.test(store.name()))
           .forEach(store -> update.addRetired(store.name()));
@@ -160,7 +167,11 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
 
   private StoreShards describe(View view, String store) {
     StoreShards.Builder entry =
-        StoreShards.newBuilder().setStore(store).addAllShards(view.shards().states(store));
+        StoreShards.newBuilder()
+            .setStore(store)
+            .addAllShards(view.shards().states(store))
+            .setTable(view.table(store))
+            .addAllNodes(maps.addresses(view, store));
     maps.of(view, store)
         .ifPresent(
             map -> {
@@ -168,16 +179,6 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
               entry
                   .setKind(Json.MAPPER.convertValue(spec.kind(), String.class))
                   .setFollows(Objects.requireNonNullElse(spec.primary(), ""));
-              for (NodeSpec node : map.nodes()) {
-                if (store.equals(node.store())) {
-                  entry
-                      .addNodesBuilder()
-                      .setName(node.name())
-                      .setHttp(Objects.requireNonNullElse(node.http(), ""))
-                      .setRpc(node.rpc())
-                      .setFrames(Objects.requireNonNullElse(node.frames(), ""));
-                }
-              }
             });
     return entry.build();
   }

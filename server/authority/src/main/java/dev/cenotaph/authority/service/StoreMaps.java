@@ -7,6 +7,7 @@ import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Each store's spec and addresses. They come from this node's configuration, and from what was
- * registered when the store joined or gained copies. The configuration's address for a node wins,
- * so that an administrator can move one. Any thread may call.
+ * registered when the store joined or gained copies. A node that has started is where it last said
+ * that it is. Any thread may call.
  */
 public final class StoreMaps {
   private final ClusterMap configured;
@@ -30,6 +31,34 @@ public final class StoreMaps {
 
   /** A map that has the store and all its nodes, unless nothing describes the store. */
   public Optional<ClusterMap> of(View view, String store) {
+    return described(view, store)
+        .map(
+            map ->
+                new ClusterMap(
+                    map.id(),
+                    map.stores(),
+                    map.nodes().stream().map(node -> node.at(address(view, node))).toList()));
+  }
+
+  /** Of a store's nodes, with their versions. Empty if nothing describes the store. */
+  public List<NodeAddress> addresses(View view, String store) {
+    return described(view, store).stream()
+        .flatMap(map -> map.nodes().stream())
+        .filter(node -> store.equals(node.store()))
+        .map(node -> address(view, node))
+        .toList();
+  }
+
+  /** A node whose very first start was not where it was laid out has moved as well. */
+  private static NodeAddress address(View view, NodeSpec node) {
+    NodeAddress laidOut = node.address();
+    NodeAddress started = view.controls().saved().getAddressesOrDefault(node.name(), laidOut);
+    return started.getVersion() > 0 || started.equals(laidOut)
+        ? started
+        : started.toBuilder().setVersion(1).build();
+  }
+
+  private Optional<ClusterMap> described(View view, String store) {
     String json = view.controls().saved().getNewcomersOrDefault(store, "");
     return json.isEmpty()
         ? configured(store)

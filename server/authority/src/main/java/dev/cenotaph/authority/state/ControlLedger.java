@@ -19,6 +19,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Mark;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.PositionSet;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,7 @@ final class ControlLedger {
   private final LevelLedger levels;
   private final Map<String, Deliveries> deliveries = new TreeMap<>();
   private final Map<String, String> newcomers;
+  private final Map<String, NodeAddress> addresses;
   private final Map<Long, Long> lastTerms;
   private List<RegistryLine> registryLines;
   private Electors electors;
@@ -89,6 +91,7 @@ final class ControlLedger {
     tokens = new TokenLedger(saved.getTokenList(), events);
     alerts = new AlertLedger(saved.getAlertsList(), events, new ProgressTable(table), host.log);
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
+    addresses = new TreeMap<>(saved.getAddressesMap());
     newcomers = new TreeMap<>(saved.getNewcomersMap());
     lastTerms = new TreeMap<>(saved.getLastTermsMap());
     registryLines = saved.getRegistryLinesList();
@@ -139,6 +142,7 @@ final class ControlLedger {
               .setReopenings(reopenings)
               .addAllDeliveries(deliveries.values())
               .putAllNewcomers(newcomers)
+              .putAllAddresses(addresses)
               .setRecoveredIn(recoveredIn)
               .putAllLastTerms(lastTerms)
               .setElectors(electors)
@@ -209,6 +213,20 @@ final class ControlLedger {
     if (request.hasNewcomer()) {
       newcomers.put(request.getStore(), request.getNewcomer().getMapJson());
       tokens.add(request.getNewcomer().getNodeTokensList(), intent, host.revise.getAsLong());
+      view = null;
+    }
+  }
+
+  /**
+   * Takes in where a process has started, in the change that makes this revision. A recovery may
+   * have forgotten that a node has moved, so afterwards every first address counts as a move.
+   */
+  void startedAt(NodeAddress address, long revision) {
+    NodeAddress known = addresses.get(address.getName());
+    if (known == null || !known.toBuilder().clearVersion().build().equals(address)) {
+      boolean moved = known != null || recoveredIn != 0;
+      addresses.put(
+          address.getName(), address.toBuilder().setVersion(moved ? revision : 0).build());
       view = null;
     }
   }

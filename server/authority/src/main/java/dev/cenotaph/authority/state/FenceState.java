@@ -246,6 +246,9 @@ public final class FenceState {
     }
     if (nodes.accepts(member, request)) {
       controls.levels().started(member.id(), request);
+      if (request.hasAddress()) {
+        controls.startedAt(request.getAddress(), revision + 1);
+      }
       Registration store =
           copies.started(registry.copiesOf(member.store()), member, request, atMs, format);
       if (!store.equals(member.store())) {

@@ -5,6 +5,7 @@ import dev.cenotaph.authority.state.v1.Copy;
 import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.protocol.ShardMap;
+import dev.cenotaph.protocol.v1.ShardTable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,13 +24,15 @@ final class StoreCopies {
   private final List<List<Member>> countedByShard;
 
   StoreCopies(Registration saved) {
-    store =
-        saved.getCopiesCount() > 0
-            ? saved
-            : saved.toBuilder()
-                .addAllCopies(numbered(onePerShard(saved.getShards()), saved.getFirstNode()))
-                .build();
-    map = new ShardMap(store.getShards());
+    Registration.Builder whole = saved.toBuilder();
+    if (saved.getCopiesCount() == 0) {
+      whole.addAllCopies(numbered(onePerShard(saved.getShards()), saved.getFirstNode()));
+    }
+    if (saved.getModuliCount() == 0) {
+      whole.addAllModuli(new ShardMap(saved.getShards()).moduli());
+    }
+    store = whole.build();
+    map = ShardMap.ofModuli(store.getModuliList());
     all = store.getCopiesList().stream().map(copy -> new Member(store, copy)).toList();
     Map<Place, Member> newest = new LinkedHashMap<>();
     all.forEach(member -> newest.put(member.copy().getPlace(), member));
@@ -58,6 +61,23 @@ final class StoreCopies {
 
   int shardOf(String subject) {
     return map.shardOf(subject);
+  }
+
+  /** Its version is the revision at which the newest copy was registered. */
+  ShardTable table() {
+    ShardTable.Builder table = ShardTable.newBuilder();
+    all.forEach(
+        member ->
+            table.setVersion(Math.max(table.getVersion(), member.registered().getRevision())));
+    List<Integer> moduli = map.moduli();
+    for (int shard = 0; shard < moduli.size(); shard++) {
+      table
+          .addRowsBuilder()
+          .setResidue(shard)
+          .setModulus(moduli.get(shard))
+          .addAllNodes(present(shard).stream().map(Member::name).toList());
+    }
+    return table.build();
   }
 
   /** Every copy that the store has ever had, oldest first. */

@@ -21,6 +21,7 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.NodeRelease;
+import dev.cenotaph.protocol.v1.ShardTable;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SubjectState;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -122,6 +124,12 @@ public final class View {
 
   public ShardBook shards() {
     return shards;
+  }
+
+  /** For a store that has been registered. */
+  public ShardTable table(String store) {
+    Registry registry = completion.registry();
+    return registry.copiesOf(Objects.requireNonNull(registry.store(store))).table();
   }
 
   /** Of the copy's current incarnation, or 0. */

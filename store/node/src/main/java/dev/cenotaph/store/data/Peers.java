@@ -10,8 +10,8 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.v1.CopyPlace;
-import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.StoreShards;
 import io.grpc.Status;
@@ -99,35 +99,22 @@ public final class Peers {
   }
 
   /**
-   * Where a node is. Empty for one that has joined since the configuration was written, until the
-   * shard map names it.
+   * Where a node is: as configured, unless the authority says that it has moved. Empty for one that
+   * has joined since the configuration was written, until the shard map names it.
    */
   public Optional<NodeSpec> node(String name) {
-    return config.cluster().nodes().stream()
-        .filter(node -> node.name().equals(name))
-        .findFirst()
-        .or(() -> heardOf(name));
-  }
-
-  private Optional<NodeSpec> heardOf(String name) {
-    for (StoreShards shards : heard.values()) {
-      for (NodeAddress node : shards.getNodesList()) {
-        if (node.getName().equals(name)) {
-          return Optional.of(
-              new NodeSpec(
-                  name,
-                  shards.getStore(),
-                  numberOf(name),
-                  node.getHttp(),
-                  node.getRpc(),
-                  Strings.emptyToNull(node.getFrames()),
-                  List.of(),
-                  "",
-                  ""));
-        }
-      }
-    }
-    return Optional.empty();
+    Optional<NodeSpec> configured =
+        config.cluster().nodes().stream().filter(node -> node.name().equals(name)).findFirst();
+    String its = StoreSpec.storeOfNode(name);
+    return Optional.ofNullable(heard.get(its))
+        .flatMap(shards -> ShardMaps.node(shards, name))
+        .filter(address -> configured.isEmpty() || address.getVersion() > 0)
+        .map(
+            address ->
+                configured
+                    .map(node -> node.at(address))
+                    .orElseGet(() -> NodeSpec.heardOf(address, its, numberOf(name))))
+        .or(() -> configured);
   }
 
   /** The nodes that hold a shard of this node's store. */

@@ -59,6 +59,7 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
   private final class Line extends ClientCall.Listener<SendReply> {
     private final String node;
     private @Nullable ManagedChannel channel;
+    private @Nullable NodeSpec dialledAt;
     private volatile @Nullable ClientCall<CopyMessage, SendReply> call;
     private long dialledNanos = System.nanoTime() - REDIAL_NANOS;
 
@@ -79,8 +80,11 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
 
     private void dial() {
       dialledNanos = System.nanoTime();
-      if (channel == null) {
-        channel = directory.node(node).map(channels).orElse(null);
+      NodeSpec now = directory.node(node).orElse(null);
+      if (now != null && !now.equals(dialledAt)) {
+        close();
+        dialledAt = now;
+        channel = channels.apply(now);
       }
       if (channel != null) {
         channel.resetConnectBackoff();

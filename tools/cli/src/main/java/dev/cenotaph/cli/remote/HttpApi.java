@@ -46,6 +46,7 @@ public final class HttpApi {
   private final String token;
   private final @Nullable SSLSocketFactory tls;
   private final Failover failover;
+  private final NodePlaces places;
 
   public HttpApi(ClusterFile file, String token) {
     cluster = file.map();
@@ -55,6 +56,7 @@ public final class HttpApi {
             : new KeepAliveSockets(Trust.only(file.caPem()).getSocketFactory());
     this.token = token;
     failover = new Failover(cluster.authority().size(), 0);
+    places = new NodePlaces(cluster, () -> json(askAuthority("GET", "/v1/shards", STATUS_TIMEOUT)));
   }
 
   public JsonNode subject(String subject) throws IOException {
@@ -157,7 +159,7 @@ public final class HttpApi {
 
   /** Returns if the node serves, and otherwise says why not. */
   public void checkReady(String node) throws IOException {
-    json(send(cluster.node(node), "GET", "/readyz", STATUS_TIMEOUT));
+    json(places.call(node, at -> send(at, "GET", "/readyz", STATUS_TIMEOUT)));
   }
 
   /** The authority node that leads the fence log. Each knows only whether it does itself. */
@@ -175,37 +177,43 @@ public final class HttpApi {
   }
 
   public JsonNode storeStatus(String node) throws IOException {
-    return json(send(storeNode(node), "GET", "/v1/status", STATUS_TIMEOUT));
+    return json(askStore(node, at -> send(at, "GET", "/v1/status", STATUS_TIMEOUT)));
   }
 
   /** The raw rows of a subject in one node's copy. */
   public long count(String node, String subject) throws IOException {
     String path = "/v1/subjects/" + encode(subject) + "/count";
-    return json(send(storeNode(node), "GET", path, AUTHORITY_TIMEOUT)).required("rows").asLong();
+    return json(askStore(node, at -> send(at, "GET", path, AUTHORITY_TIMEOUT)))
+        .required("rows")
+        .asLong();
   }
 
   public JsonNode backup(String node) throws IOException {
-    return json(send(cluster.node(node), "POST", "/v1/backup", NO_TIMEOUT));
+    return json(places.call(node, at -> send(at, "POST", "/v1/backup", NO_TIMEOUT)));
   }
 
   public JsonNode scrub(String node) throws IOException {
-    return json(send(storeNode(node), "POST", "/v1/scrub", NO_TIMEOUT));
+    return json(askStore(node, at -> send(at, "POST", "/v1/scrub", NO_TIMEOUT)));
   }
 
   public JsonNode acceptLoss(String node, @Nullable Integer shard, Object options)
       throws IOException {
     byte[] body = Json.MAPPER.writeValueAsBytes(options);
     String path = "/v1/accept-loss" + (shard == null ? "" : "?shard=" + shard);
-    return json(send(storeNode(node), "POST", path, NO_TIMEOUT, body, null));
+    return json(askStore(node, at -> send(at, "POST", path, NO_TIMEOUT, body, null)));
   }
 
   /** The node, or an {@link IllegalArgumentException} if it is no store's. */
   public NodeSpec storeNode(String name) {
-    NodeSpec node = cluster.node(name);
+    NodeSpec node = places.first(name);
     if (node.store() == null) {
       throw new IllegalArgumentException(name + " is an authority node; name a store's node");
     }
     return node;
+  }
+
+  private InputStream askStore(String node, Function<NodeSpec, InputStream> call) {
+    return places.call(storeNode(node).name(), call);
   }
 
   JsonNode postToAuthority(String path) throws IOException {
@@ -293,8 +301,11 @@ public final class HttpApi {
   }
 
   private static Failure unreachable(NodeSpec node, IOException cause) {
-    return new Failure(
-        Failure.Kind.UNAVAILABLE, node.name() + " is unreachable: " + cause.getMessage());
+    Failure failure =
+        new Failure(
+            Failure.Kind.UNAVAILABLE, node.name() + " is unreachable: " + cause.getMessage());
+    failure.initCause(cause);
+    return failure;
   }
 
   private static JsonNode json(InputStream body) throws IOException {
