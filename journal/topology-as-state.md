@@ -18,7 +18,7 @@ address that stands is always that of the process which may serve.
 |---|---|
 | An operator's command that sets a node's address | It is a second step that can be forgotten, or can disagree with where the node listens. |
 | The authority notes where a node's connection came from | That gives neither the ports nor the name on the certificate. |
-| The authority's address always wins | A client that reaches a node through a proxy would be sent past it. The client's tests pin that case. |
+| The authority's address always wins | A client that reaches a node through a proxy would be sent past it. The client has always allowed for that. |
 
 So an address has a version, which is 0 until the node first moves. A caller keeps its own file's address while the version is 0.
 

@@ -27,8 +27,9 @@ class ShardRoutesTest extends ApiTest {
 
     assertThat(items.toString().replace('"', '\''))
         .isEqualTo(
-            "[{'store':'ledger','shard':0,'epoch':0,'primary':'ledger-0','copies':[{'node':"
-                + "'ledger-0','in_sync':true,'written_off':false}],'stopped_because':null}]");
+            "[{'store':'ledger','shard':0,'residue':0,'modulus':1,'table_version':1,'epoch':0,"
+                + "'primary':'ledger-0','copies':[{'node':'ledger-0','http':'http://127.0.0.1:0',"
+                + "'in_sync':true,'written_off':false}],'stopped_because':null}]");
     assertThat(api.get("/v1/shards").json().get("items")).hasSize(2);
     assertThat(api.get("/v1/shards?store=nothing").status()).isEqualTo(404);
     assertThat(api.get("/v1/shards?stor=ledger").status()).isEqualTo(400);
