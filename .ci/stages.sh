@@ -2,6 +2,7 @@
 #
 #   build                           builds every module, which the stages then share and never change
 #   stage NAME CORES COMMAND...     starts the command as soon as that many cores are free
+#   await NAME...                   waits for those stages, and ends the run if one failed
 #   finish                          waits for all stages, reports, and fails if one of them did
 #
 # A stage finds its budget in CORES. A machine with fewer cores than a stage asks for gives it all
@@ -11,7 +12,7 @@ logs=$PWD/target/ci/logs
 repository=$PWD/target/ci/repository
 machine_cores=$(nproc)
 stages=()
-declare -A cores_by_pid=()
+declare -A cores_by_pid=() pid_by_name=()
 
 rm -rf "$logs"
 mkdir -p "$logs"
@@ -100,17 +101,18 @@ stage() {
   CORES=$cores run_stage "$1" "${@:3}" </dev/null &
   set +m
   cores_by_pid[$!]=$cores
+  pid_by_name[$1]=$!
 }
 
 passed() {
   grep -qs ' passed ' "$(log_of "$1").result"
 }
 
-# Waits for the stages so far, and goes on only if they all passed.
-checkpoint() {
+# await NAME... goes on once these stages have passed. If one fails, it reports and ends the run.
+await() {
   local name
-  await_free_cores "$machine_cores"
-  for name in "${stages[@]}"; do
+  for name in "$@"; do
+    while kill -0 "${pid_by_name[$name]}" 2>/dev/null; do sleep 0.2; done
     passed "$name" || { finish || exit; }
   done
 }

@@ -26,14 +26,11 @@ record Run(int exitCode, String output) {
   }
 
   static List<String> cenotaphCommand(List<String> arguments, String... more) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Cenotaph.class.getName()));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ArchivedClasses.options());
+    command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Cenotaph.class.getName()));
     command.addAll(arguments);
     command.addAll(List.of(more));
     return command;

@@ -39,6 +39,10 @@ final class TestCluster implements AutoCloseable {
   /** Far above what any step needs, so that a slow machine does not fail a test. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  static {
+    ArchivedClasses.leadClassPath();
+  }
+
   record Answer(int status, String body, String contentType) {
     JsonNode json() {
       return Io.call(() -> Json.MAPPER.readTree(body));
