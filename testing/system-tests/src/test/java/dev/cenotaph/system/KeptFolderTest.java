@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -130,11 +131,8 @@ class KeptFolderTest {
     for (String stopped : VAULT) {
       soon()
           .until(
-              () ->
-                  cluster.look("/v1/shards?store=vault").items().stream()
-                      .map(shard -> shard.get("in_sync").size())
-                      .toList(),
-              List.of(3, 3)::equals);
+              () -> cluster.look("/v1/shards?store=vault").json().findValuesAsText("in_sync"),
+              Collections.nCopies(6, "true")::equals);
       cluster.processes.stop(stopped);
       assertThat(rowsOfVault(cluster, "live"))
           .containsExactlyInAnyOrder("first@1", "second@1", "logged@1");
