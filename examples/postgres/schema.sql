@@ -1,7 +1,7 @@
 CREATE TABLE currencies (code text PRIMARY KEY);
 CREATE TABLE addresses (id int PRIMARY KEY, street text);
 CREATE TABLE customers (id text PRIMARY KEY, name text NOT NULL, email text UNIQUE, home int REFERENCES addresses,
-  referred_by text REFERENCES customers);
+  referred_by text);
 CREATE TABLE accounts (id int PRIMARY KEY, customer_id text NOT NULL REFERENCES customers ON DELETE CASCADE,
   currency text NOT NULL REFERENCES currencies);
 CREATE TABLE entries (account_id int NOT NULL REFERENCES accounts, id int, cents bigint,

@@ -200,6 +200,7 @@ public abstract class AttachedBank {
     new Thread(task).start();
     await()
         .atMost(Duration.ofMinutes(1))
+        .failFast("They did not wait", task::isDone)
         .until(() -> !server.sql("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
     return task;
   }
