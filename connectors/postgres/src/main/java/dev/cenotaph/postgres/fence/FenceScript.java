@@ -171,7 +171,8 @@ public final class FenceScript {
     script.append(stampingFunctions()).append(create(table, stampingTriggers()));
     table
         .joins()
-        .forEach(link -> script.append(create(link.target(), Followers.targetTriggers(link))));
+        .forEach(
+            link -> script.append(create(link.target(), Followers.targetTriggers(schema, link))));
     return script + dropDefaults();
   }
 
@@ -199,7 +200,7 @@ public final class FenceScript {
   private String attached() {
     Map<String, String> triggers = stampingTriggers();
     triggers.putAll(Upkeep.triggers(schema, table));
-    schema.linksTo(table).forEach(link -> triggers.putAll(Followers.targetTriggers(link)));
+    schema.linksTo(table).forEach(link -> triggers.putAll(Followers.targetTriggers(schema, link)));
     return dropDefaults()
         + Template.of(ATTACHED)
             .with("id", table.id)

@@ -47,7 +47,8 @@ final class Followers {
             + Quote.join(
                 table.joins(),
                 "",
-                link -> link instanceof Link.Parent ? handOn(link) : claim(link));
+                link ->
+                    link instanceof Link.Parent ? handOn(link) + noteDeleted(link) : claim(link));
   }
 
   /** The table's own trigger, by name, which settles its pending rows at the commit. */
@@ -67,7 +68,7 @@ final class Followers {
   }
 
   /** The triggers that a join needs on its target, by name. */
-  static Map<String, String> targetTriggers(Link.Join link) {
+  static Map<String, String> targetTriggers(Schema schema, Link.Join link) {
     Set<Column> deciding = link.target().ownerColumns();
     String run = " EXECUTE FUNCTION " + function(link) + "()";
     Map<String, String> triggers = new LinkedHashMap<>();
@@ -76,12 +77,41 @@ final class Followers {
       triggers.put(
           "zzz_cen_refer_" + link.id(),
           "AFTER INSERT OR DELETE ON " + Scripts.MEMBER + " FOR EACH ROW" + run);
+    } else if (!schema.enforced(link)) {
+      triggers.put(
+          "aaa_cen_deleted_" + link.id(),
+          "AFTER DELETE ON %s FOR EACH ROW WHEN (NOT cenotaph.sweeping()) EXECUTE FUNCTION %s_deleted()"
+              .formatted(Scripts.MEMBER, function(link)));
     }
     triggers.put(
         "zzz_cen_follow_" + link.id(),
         "AFTER UPDATE ON %s FOR EACH ROW WHEN (NOT %s)%s"
             .formatted(Scripts.MEMBER, Scripts.same(deciding), run));
     return triggers;
+  }
+
+  /** The owners of the new row's parent, if its deletion has set off the insert. Otherwise null. */
+  static String deletedParent(Link.Join link) {
+    return !(link instanceof Link.Parent)
+        ? "NULL"
+        : "CASE WHEN %s THEN cenotaph_private.deleted_parent('%s', jsonb_build_array(%s)) END"
+            .formatted(
+                link.present("NEW"),
+                deleted(link),
+                Quote.list(link.pairs(), pair -> pair.own().in("NEW")));
+  }
+
+  private static String noteDeleted(Link.Join link) {
+    return Scripts.template("deleted", link.table())
+        .with("function", function(link) + "_deleted")
+        .with("setting", deleted(link))
+        .with("key", Quote.list(link.pairs(), pair -> pair.other().in("OLD")))
+        .with("old_owners", Owners.of(link.target(), "OLD"))
+        .sql();
+  }
+
+  private static String deleted(Link.Join link) {
+    return "cenotaph.deleted_" + link.id();
   }
 
   private static String function(Link.Join link) {

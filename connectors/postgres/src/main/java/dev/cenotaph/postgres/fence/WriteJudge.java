@@ -181,6 +181,7 @@ final class WriteJudge {
             "(%s AND NOT %s)"
                 .formatted(Quote.all(key, c -> c.in("NEW") + " IS NOT NULL"), join.applies("NEW")))
         .with("look_up", Owners.lookUp(join, "NEW"))
+        .with("deleted_parent", Followers.deletedParent(join))
         .with("back_fill", Owners.backFill(join, "OLD"))
         .with("stated", link.owns() ? link.stamp().in("NEW") : "NULL")
         .with("held", link.owns() ? "coalesce(was, '{}')" : "'{}'")

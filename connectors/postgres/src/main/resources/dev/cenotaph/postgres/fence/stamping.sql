@@ -96,6 +96,14 @@ BEGIN
   RETURN CASE WHEN cenotaph_private.prove(live, reuse) THEN live END;
 END $$;
 
+-- For a trigger's insert: the owners of the parent that was deleted last, if it had this key. See table/deleted.sql.
+CREATE OR REPLACE FUNCTION cenotaph_private.deleted_parent(setting text, key jsonb) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  parent jsonb := nullif(current_setting(setting, true), '');
+BEGIN
+  RETURN CASE WHEN pg_trigger_depth() > 1 AND parent -> 0 = key THEN ARRAY(SELECT jsonb_array_elements_text(parent -> 1)) END;
+END $$;
+
 -- The stamp for a new key. "joined" is null if the key leads to no row, and "stated" came with the row.
 CREATE OR REPLACE FUNCTION cenotaph_private.resolve(has_key boolean, joined text[], stated text[], reuse text, attached integer)
 RETURNS text[] LANGUAGE plpgsql AS $$

@@ -116,4 +116,24 @@ class LateParentsTest extends AttachedBank {
       }
     }
   }
+
+  @Test
+  void aTriggersHistoryOfADeletedRowIsItsOwners() throws Exception {
+    add(
+        """
+        CREATE TABLE past (entry bigint);
+        CREATE FUNCTION remember() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO past VALUES (OLD.id); RETURN NULL; END';
+        CREATE TRIGGER remember AFTER DELETE ON entries FOR EACH ROW EXECUTE FUNCTION remember()""",
+        """
+        {"name": "public.past", "via": {"table": "public.entries", "on": {"entry": "id"}}}""");
+    sql(app, "INSERT INTO entries VALUES (11, 1)");
+
+    sql(app, "DELETE FROM entries WHERE id <> 11");
+
+    assertFails("CE005", app, "DELETE FROM entries; INSERT INTO past VALUES (11)");
+    erase("pat");
+    assertThat(server.sql("SELECT entry FROM past")).containsExactly("20");
+    erase("kim");
+    assertThat(server.sql("TABLE past")).isEmpty();
+  }
 }
