@@ -10,6 +10,7 @@ import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.catalog.UndatedRows;
 import dev.cenotaph.postgres.fence.SharedRowGuard;
+import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
@@ -53,14 +54,14 @@ final class RowReader implements Closeable {
       ORDER BY n""";
   private static final String ROWS =
       """
-      (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", (to_jsonb(t." row") - ARRAY[${added}])::text,
+      (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", (to_jsonb(t." row") - ARRAY[${added}] - t." others")::text,
         t." sharers"
       FROM w, LATERAL (${rows}) t WHERE ${condition} ORDER BY ${key})""";
 
   /** A row that also has one of the subject's earlier generations is the newest one's. */
   private static final String FIELDS =
       """
-      ${key}, CASE WHEN ${is_whole} THEN t.*::${table} END AS " row", ${sharers} AS " sharers",
+      ${key}, CASE WHEN ${is_whole} THEN t.*::${table} END AS " row", ${sharers} AS " sharers", ${others} AS " others",
       (SELECT max(cenotaph_private.generation_of(" o")) FROM unnest(${owners}) " o"
         WHERE cenotaph_private.subject_of(" o") = w.subject) AS " generation"\
       """;
@@ -205,6 +206,7 @@ final class RowReader implements Closeable {
         Template.of(FIELDS)
             .with("key", order)
             .with("sharers", sharers(root))
+            .with("others", othersColumns(root))
             .with("is_whole", SharedRowGuard.check(schema, root))
             .with("table", table.name())
             .with("owners", Owners.of(root, "t"))
@@ -217,6 +219,24 @@ final class RowReader implements Closeable {
         .with("condition", condition)
         .with("key", order)
         .sql();
+  }
+
+  /** The names of the columns of the row {@code t} that are someone else's alone. */
+  private static String othersColumns(PersonalTable table) {
+    List<Column> owned =
+        table.links.stream().flatMap(link -> link.owned().stream()).distinct().toList();
+    return "array_remove(ARRAY[%s]::text[], NULL)"
+        .formatted(
+            Quote.list(
+                owned,
+                column ->
+                    "CASE WHEN NOT %s THEN %s END"
+                        .formatted(
+                            OwnedRows.has(
+                                table.links.stream()
+                                    .filter(link -> link.owned().contains(column))
+                                    .toList()),
+                            Quote.text(column.name()))));
   }
 
   /** The live owners whose erasure would change the row {@code t}. */

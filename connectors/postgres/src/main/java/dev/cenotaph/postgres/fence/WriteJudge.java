@@ -43,6 +43,7 @@ final class WriteJudge {
             .with("update_steps", Quote.join(table.links, "  ", this::updateStep))
             .with("may_be_a_copy", mayBeACopy())
             .with("mark_new_row", markNewRow())
+            .with("leave_nothing_behind", Quote.join(table.links, "", this::leaveNothingBehind))
             .with("keep_mark", keepMark())
             .with(
                 "is_a_parent",
@@ -238,6 +239,29 @@ final class WriteJudge {
                   END IF;"""),
             table)
         .with("refills", String.join(" OR ", refills))
+        .sql();
+  }
+
+  /** A subject may leave a link only if the columns that are theirs go, or change, as well. */
+  private String leaveNothingBehind(Link link) {
+    if (link.owned().isEmpty()) {
+      return "";
+    }
+    return step(
+            Template.of(
+                """
+                IF TG_OP = 'UPDATE' AND NOT ${old_owners} <@ ${new_owners} AND ${left} THEN
+                    PERFORM cenotaph_private.require_owners_stay(${old_owners}, ${new_owners}, ${id}, ${columns});
+                  END IF;
+                """),
+            link)
+        .with("new_owners", Owners.of(link, "NEW"))
+        .with(
+            "left",
+            Quote.any(
+                link.owned(),
+                c -> "(num_nulls(%s) = 0 AND %s)".formatted(c.in("NEW"), Scripts.same(List.of(c)))))
+        .with("columns", Quote.text(Quote.list(link.owned(), Column::name) + " of " + table.name))
         .sql();
   }
 

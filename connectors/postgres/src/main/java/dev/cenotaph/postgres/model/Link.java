@@ -41,12 +41,16 @@ public sealed interface Link {
     return Quote.join(columns(), ",", Column::name);
   }
 
+  /** The columns that the file's {@code owned} says are this link's subjects' alone. */
+  default List<Column> owned() {
+    Map<String, List<String>> owned = table().rule.listed().owned();
+    List<String> names = owned == null ? List.of() : owned.getOrDefault(name(), List.of());
+    return names.stream().map(table()::column).toList();
+  }
+
   /** The columns that are set to null when a row loses one of the link's owners, and stays. */
   default List<Column> cleared() {
-    Map<String, List<String>> owned = table().rule.listed().owned();
-    List<String> own = owned == null ? List.of() : owned.getOrDefault(name(), List.of());
-    return Stream.concat(
-            own.stream().map(table()::column), owns() ? table().anonymized().stream() : Stream.of())
+    return Stream.concat(owned().stream(), owns() ? table().anonymized().stream() : Stream.of())
         .distinct()
         .toList();
   }

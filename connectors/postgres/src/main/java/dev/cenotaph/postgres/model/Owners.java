@@ -18,7 +18,7 @@ public final class Owners {
   public static String of(Link link, String row) {
     String stamp = "coalesce(%s, %s)".formatted(link.stamp().in(row), NOBODY);
     return link instanceof Link.Subject subject
-        ? "CASE WHEN %s IS NULL THEN %s ELSE ARRAY[%s] END"
+        ? "(CASE WHEN %s IS NULL THEN %s ELSE ARRAY[%s] END)"
             .formatted(subject.column().in(row), stamp, named(subject, row))
         : stamp;
   }

@@ -59,7 +59,7 @@ public final class OwnedRows {
   }
 
   /** That one of these links of the row {@code t} names the subject. */
-  static String has(List<Link> links) {
+  public static String has(List<Link> links) {
     return Quote.any(ways(links), Way::has);
   }
 

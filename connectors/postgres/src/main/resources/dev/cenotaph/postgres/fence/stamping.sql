@@ -140,6 +140,23 @@ BEGIN
   RETURN true;
 END $$;
 
+-- For an update that leaves a link's "owned" columns as they were. No erasure would find them once their subject has
+-- left the link. A new id or generation is the same person.
+CREATE OR REPLACE FUNCTION cenotaph_private.require_owners_stay(was text[], now text[], attached integer, columns text)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  leaver text := (SELECT min(owner) FROM unnest(was) owner
+    WHERE owner <> '?' AND cenotaph_private.subject_of(owner) NOT IN (SELECT cenotaph_private.subject_of(o) FROM unnest(now) o)
+      AND NOT EXISTS (SELECT FROM jsonb_each_text(cenotaph_private.renamed()) WHERE owner IN (key, value)));
+BEGIN
+  IF leaver IS NOT NULL AND NOT cenotaph.sweeping() AND NOT cenotaph_private.replicating() THEN
+    PERFORM cenotaph_private.audit_owner(leaver, 'owner_changed', attached);
+    RAISE 'cenotaph: write refused: owner_changed' USING ERRCODE = 'CE006',
+      DETAIL = format('A subject would leave a row, and leave behind their own %s.', columns),
+      HINT = 'Clear or change those columns first, or in the same update.';
+  END IF;
+END $$;
+
 -- The stamp of a row whose key has changed.
 CREATE OR REPLACE FUNCTION cenotaph_private.relink(was text[], joined text[], reuse text, moves boolean, attached integer)
 RETURNS text[] LANGUAGE plpgsql AS $$

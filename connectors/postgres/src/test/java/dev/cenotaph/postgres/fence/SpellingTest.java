@@ -81,7 +81,9 @@ class SpellingTest extends AttachedBank {
     assertThat(store.verifier().survey().getFaultsList())
         .extracting(StoreFault::getKind, StoreFault::getName)
         .containsExactly(tuple(StoreFault.Kind.UNNAMEABLE_OWNER, "public.notes"));
-    sql(app, "SELECT cenotaph.rename('two words', 'two-words'); UPDATE notes SET customer = 'two-words' WHERE customer = 'two words'");
+    sql(
+        app,
+        "SELECT cenotaph.rename('two words', 'two-words'); UPDATE notes SET customer = 'two-words' WHERE customer = 'two words'");
     patrol("ann");
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
   }

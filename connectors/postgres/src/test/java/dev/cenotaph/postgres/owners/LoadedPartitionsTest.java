@@ -1,12 +1,12 @@
 package dev.cenotaph.postgres.owners;
 
-import dev.cenotaph.postgres.model.PostgresConfig;
-import dev.cenotaph.postgres.attach.Attachment;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import java.io.IOException;
 import java.sql.Connection;
 import java.time.Duration;
@@ -147,10 +147,12 @@ class LoadedPartitionsTest extends AttachedBank {
         listing(rule.formatted("sales")).tables().stream()
             .filter(table -> !table.name().matches("public.(east|west)"))
             .toList();
-    new Attachment(new PostgresConfig(config.url(), tables, config.impersonal(), null, true)).attach();
+    new Attachment(new PostgresConfig(config.url(), tables, config.impersonal(), null, true))
+        .attach();
 
     for (int id : List.of(1, 2)) {
-      assertFails("CE001", connect("postgres"), "UPDATE sales SET address = 'Elm' WHERE id = " + id);
+      assertFails(
+          "CE001", connect("postgres"), "UPDATE sales SET address = 'Elm' WHERE id = " + id);
     }
   }
 

@@ -263,7 +263,23 @@ final class OwnershipModel {
     objectIf(row.mentioned != null && !isLive(row.mentioned.subject()), ERASED);
   }
 
+  /** A subject leaves a link only if the column that is theirs goes too. */
+  private void leaveNothingBehind(Row before, Row row) {
+    Link link = row.table.secretOf;
+    objectIf(
+        link != null
+            && row.values.get("secret") != null
+            && Objects.equals(row.values.get("secret"), before.values.get("secret"))
+            && !subjects(row.owners(link)).containsAll(subjects(before.owners(link))),
+        OWNER_CHANGED);
+  }
+
+  private static Set<Integer> subjects(Set<Owner> owners) {
+    return owners.stream().map(Owner::subject).collect(toSet());
+  }
+
   private void followChange(Row before, Row row) {
+    leaveNothingBehind(before, row);
     boolean ownersChanged = !before.owners().equals(row.owners());
     // A new row gets its first owners, and takes no children from its key's earlier holders.
     if (ownersChanged && !awaitingReferrers.contains(row)) {

@@ -11,6 +11,7 @@ DECLARE
 BEGIN
   IF pg_trigger_depth() > 1 OR current_setting('session_replication_role') = 'replica' THEN
     IF cenotaph_private.needs_no_judge() THEN
+      ${leave_nothing_behind}
       RETURN NEW;
     END IF;
   END IF;
@@ -67,6 +68,7 @@ BEGIN
   END IF;
   ${update_steps}
   ${keep_mark}
+  ${leave_nothing_behind}
   IF pg_partition_root(TG_RELID) IS NOT NULL THEN
     PERFORM cenotaph_private.note_move(to_jsonb(NEW), CASE
       WHEN ${is_a_parent} AND ${old_owners} <> ${new_owners} THEN coalesce((${old_owners})[1], '?') END);
