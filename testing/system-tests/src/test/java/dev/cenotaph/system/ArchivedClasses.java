@@ -1,10 +1,13 @@
 package dev.cenotaph.system;
 
+import com.google.common.base.Splitter;
 import dev.cenotaph.core.Io;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The archive of {@code .ci/archive-classes}, if {@code system.archive} names its folder. */
 final class ArchivedClasses {
@@ -19,10 +22,17 @@ final class ArchivedClasses {
   static synchronized void leadClassPath() {
     if (FOLDER != null) {
       String jars = Io.call(() -> Files.readString(Path.of(FOLDER, "classpath"))).strip();
-      String inherited = System.getProperty("java.class.path");
-      if (!inherited.startsWith(jars)) {
-        System.setProperty("java.class.path", jars + File.pathSeparator + inherited);
-      }
+      // A jar that is there twice would make Logback print a warning.
+      Stream<String> others =
+          Splitter.on(File.pathSeparator)
+              .omitEmptyStrings()
+              .splitToStream(System.getProperty("java.class.path"))
+              .filter(
+                  entry ->
+                      !entry.endsWith(".jar") || !jars.contains("/" + new File(entry).getName()));
+      System.setProperty(
+          "java.class.path",
+          Stream.concat(Stream.of(jars), others).collect(Collectors.joining(File.pathSeparator)));
     }
   }
 
