@@ -25,6 +25,7 @@
     <module>server/authority</module>
     <module>server/console</module>
     <module>server/agent</module>
+    <module>server/hub</module>
     <module>store/node</module>
     <module>store/engines</module>
     <module>connectors/postgres</module>
@@ -98,6 +99,14 @@
         <groupId>ch.qos.logback</groupId>
         <artifactId>logback-classic</artifactId>
         <version>1.6.8</version>
+      </dependency>
+      <!-- The hubs' HTTP client and Javalin's server must be of one release. -->
+      <dependency>
+        <groupId>org.eclipse.jetty</groupId>
+        <artifactId>jetty-bom</artifactId>
+        <version>12.1.15</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <dependency>
         <groupId>io.javalin</groupId>

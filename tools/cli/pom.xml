@@ -43,6 +43,11 @@
     </dependency>
     <dependency>
       <groupId>dev.cenotaph</groupId>
+      <artifactId>cenotaph-hub</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.cenotaph</groupId>
       <artifactId>cenotaph-authority</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -7,6 +7,7 @@ info:
 tags:
   - {name: authority, description: Served by any authority node}
   - {name: store, description: Served by a built-in store's node}
+  - {name: hub, description: Served by any hub}
 paths:
   /readyz:
     get:
@@ -825,6 +826,125 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/host:
+    post:
+      operationId: hostStore
+      tags: [authority]
+      summary: Register a store that the hubs serve, such as a service
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind, level]
+              additionalProperties: false
+              properties:
+                kind: {type: string, description: "The name of the hubs' connector, such as service"}
+                level: {type: string, enum: [fenced]}
+      responses:
+        "201": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/move:
+    post:
+      operationId: moveStore
+      tags: [authority]
+      summary: Choose the hub that sweeps a service while that hub is up
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [hub]
+              additionalProperties: false
+              properties:
+                hub: {type: string}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/reopened-rows:
+    post:
+      operationId: declareReopenedRows
+      tags: [authority]
+      summary: Say whether a service's rows of a subject that was reopened before it joined are old or new
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [store, rows, reason]
+              additionalProperties: false
+              properties:
+                store: {type: string}
+                rows: {type: string, enum: [old, new], description: Old rows are deleted}
+                reason: {type: string, description: It goes in the audit log}
+      responses:
+        "202": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/gate:
+    post:
+      operationId: passGate
+      tags: [hub]
+      summary: Judge a service's writes and reads. Any status but 200 means refuse, and no answer may be cached
+      security: [{token: [writer]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Up to 10,000 writes and reads together
+              additionalProperties: false
+              properties:
+                writes:
+                  type: array
+                  items:
+                    type: object
+                    required: [subject]
+                    additionalProperties: false
+                    properties:
+                      subject: {type: string}
+                      generation: {type: integer, minimum: 0}
+                reads: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: The verdicts, in the order of the request. Each refusal is on record.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [writes, reads]
+                additionalProperties: false
+                properties:
+                  writes:
+                    type: array
+                    items:
+                      type: object
+                      required: [accepted, reason, expected_generation]
+                      additionalProperties: false
+                      properties:
+                        accepted: {type: boolean}
+                        reason: {enum: [null, erased, stale_generation, future_generation, missing_generation, unverified, audit_pending]}
+                        expected_generation: {type: integer}
+                  reads:
+                    type: array
+                    items:
+                      type: object
+                      required: [generation, erased]
+                      additionalProperties: false
+                      properties:
+                        generation: {type: integer}
+                        erased: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}/write-off:
     post:
       operationId: writeOffNode
@@ -1507,7 +1627,7 @@ components:
       required: [kind, name, detail, may_hold_erased_rows]
       additionalProperties: false
       properties:
-        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following, writes_lost]}
+        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following, writes_lost, failed_call]}
         name: {type: string}
         detail: {type: string}
         may_hold_erased_rows: {type: boolean}
@@ -1583,6 +1703,8 @@ components:
         longest_lease_ms: {type: [integer, "null"], description: The longest lease that a copy has ever claimed}
         name: {type: string}
         kind: {type: [string, "null"]}
+        level: {type: string, enum: [fenced], description: Only for a store that the hubs serve}
+        hub: {type: string, description: "The hub that sweeps it while that is up, if an operator has chosen one"}
         state: {type: string, enum: [current, behind, faulty, retired]}
         paused: {type: boolean}
         rows_per_s: {type: [integer, "null"]}

@@ -5,6 +5,7 @@ import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.participant.calls.ClosableLoop;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.maintenance.Maintenance;
+import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.participant.saga.SweepPass;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Standing;
@@ -127,7 +128,12 @@ public final class GuestSaga {
 
     Positions saved =
         record.getForeignProgress() ? Positions.NONE : Positions.from(request.getProgress());
-    Positions own = blind ? Positions.from(record.getConfirmed()) : saved;
+    Positions confirmed = Positions.from(record.getConfirmed());
+    Positions own = blind ? confirmed : saved;
+    if (own.isEmpty() && confirmed.isEmpty()) {
+      // Earlier incarnations may all have been blind, so a store with no progress has lost nothing.
+      own = ProgressMark.OWNER.with(own, 1);
+    }
     var setting =
         new CopySaga.Setting(
             guest.identity(),

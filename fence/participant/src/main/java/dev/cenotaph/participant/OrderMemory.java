@@ -3,12 +3,13 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.KnownDisks;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.KnownDisk;
 import java.util.List;
 
 /**
- * The last pause and limit that a copy has heard of, and its store's disks, for a recovery of the
- * authority.
+ * The last pause and limit that a copy has heard of, its store's disks, and a hub's stores, for a
+ * recovery of the authority.
  */
 final class OrderMemory {
   static final Remembered.Kind<Directives> KIND =
@@ -32,6 +33,10 @@ final class OrderMemory {
     if (now.getVersion() > old.getVersion()) {
       // An authority on old disks must not make the copy forget any.
       List<KnownDisk> disks = KnownDisks.union(old.getDisksList(), now.getDisksList());
+      List<HostedStore> hosted =
+          now.getHostedList().stream()
+              .map(store -> store.toBuilder().clearDirectives().clearJoining().build())
+              .toList();
       orders.set(
           Directives.newBuilder()
               .setVersion(now.getVersion())
@@ -40,8 +45,10 @@ final class OrderMemory {
               .setPauseChangedAtMs(now.getPauseChangedAtMs())
               .setLimitChangedAtMs(now.getLimitChangedAtMs())
               .addAllDisks(disks)
+              .addAllHosted(hosted)
               .build(),
           !disks.equals(old.getDisksList())
+              || !hosted.equals(old.getHostedList())
               || now.getPaused() != old.getPaused()
               || now.getRowsPerS() != old.getRowsPerS()
               || now.getPauseChangedAtMs() != old.getPauseChangedAtMs()

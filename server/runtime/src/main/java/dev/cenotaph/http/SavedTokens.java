@@ -26,7 +26,7 @@ public final class SavedTokens {
 
   /** The node's configured tokens, and all that it has heard of since. */
   public static Grants load(NodeConfig config) {
-    Grants grants = new Grants(config.grants(), config.self().store());
+    Grants grants = new Grants(config.grants(), config.self().hub() ? null : config.self().store());
     if (Files.exists(file(config))) {
       byte[] tokenList =
           Base64.getDecoder().decode(Json.read(file(config), Contents.class).rollBase64);

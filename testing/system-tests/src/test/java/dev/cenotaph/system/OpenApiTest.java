@@ -86,14 +86,19 @@ class OpenApiTest {
     // These need a lost log, a store that has ids in other spellings, one with three copies, and
     // nodes laid out by the command line. LostCopyTest and RaisedCopiesTest check the write-off and
     // the raise against the file.
+    // ServiceTest checks the calls that need hubs.
     assertThat(api.neverSucceeded())
         .containsExactly(
             "POST /v1/accept-loss",
             "POST /v1/erasures/{id}/delete-newer-rows",
             "POST /v1/erasures/{id}/other-subjects",
+            "POST /v1/erasures/{id}/reopened-rows",
             "POST /v1/nodes/{node}/write-off",
             "POST /v1/stores",
-            "POST /v1/stores/{store}/copies");
+            "POST /v1/stores/{store}/copies",
+            "POST /v1/stores/{store}/gate",
+            "POST /v1/stores/{store}/host",
+            "POST /v1/stores/{store}/move");
   }
 
   private void useStores() {

@@ -34,14 +34,16 @@ public final class ClusterEdits {
   public static void addStore(Layout layout, StoreSpec store) throws IOException {
     Topology old = layout.topology();
     List<StoreSpec> stores = append(old.stores(), List.of(store));
-    Growth.prepare(layout, new Topology(old.authorityNodes(), stores, old.standbys())).commit();
+    Growth.prepare(layout, new Topology(old.authorityNodes(), stores, old.standbys(), old.hubs()))
+        .commit();
   }
 
   /** Likewise lays out a second agent for each shard of an external store that has only one. */
   public static void addStandby(Layout layout, String store) throws IOException {
     Topology old = layout.topology();
     Set<String> standbys = Sets.union(old.standbys(), Set.of(store));
-    Growth.prepare(layout, new Topology(old.authorityNodes(), old.stores(), standbys)).commit();
+    Growth.prepare(layout, new Topology(old.authorityNodes(), old.stores(), standbys, old.hubs()))
+        .commit();
   }
 
   /** Lays out the nodes that a store with one copy needs to become {@code raised}. */

@@ -226,7 +226,7 @@ public final class Deployment {
         keys.ca().certify(node.identity(), host.address()),
         node.store() == null ? null : host.foldersOf(node.name()),
         node.store() == null ? WebhooksFile.read(dir) : List.of(),
-        node.store() == null ? null : relays.of(host, node.name()),
+        node.store() == null || node.hub() ? null : relays.of(host, node.name()),
         node.store() == null ? keys.sealKey() : null);
   }
 

@@ -9,6 +9,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,7 +68,7 @@ final class HostChooser {
         .forEach(store -> placed.put(store.name(), place(store)));
     Topology topology = asked.changing(store -> requireNonNull(placed.get(store.name())));
     List<PlannedNode> places = topology.places();
-    places.stream().filter(node -> !chosen.containsKey(node.name())).forEach(this::placeStandby);
+    places.stream().filter(node -> !chosen.containsKey(node.name())).forEach(this::placeApart);
     return new Placement(topology, hosts.stream().map(host -> filled(host, places)).toList());
   }
 
@@ -229,14 +230,21 @@ final class HostChooser {
             file.saysNodesOf(store.name()) ? ", or leave it out of \"nodes\"" : ""));
   }
 
-  private void placeStandby(PlannedNode node) {
+  /** A standby avoids the host of its agent, and a hub those of the other hubs. */
+  private void placeApart(PlannedNode node) {
     Host host = fixedHost(node);
     if (host == null) {
-      Host agents = chosen.get(requireNonNull(node.store()) + "-" + node.shard());
+      List<Host> avoided =
+          Hubs.LABEL.equals(node.store())
+              ? IntStream.range(0, node.shard())
+                  .mapToObj(hub -> requireNonNull(chosen.get(Hubs.SPEC.nodeName(hub))))
+                  .toList()
+              : List.of(
+                  requireNonNull(chosen.get(requireNonNull(node.store()) + "-" + node.shard())));
       host =
           open.stream()
               .min(
-                  comparingInt((Host next) -> next.equals(agents) ? 1 : 0)
+                  comparingLong((Host next) -> count(avoided, next::equals))
                       .thenComparingInt(load::count))
               .orElseThrow(() -> unplaced(node));
     }

@@ -181,7 +181,7 @@ public final class Jvm {
   /** Each further copy brings its own buffers, and in some engines an index on the heap. */
   private static long shares(Layout layout, String node) {
     NodeSpec spec = layout.spec(node);
-    if (spec.store() == null) {
+    if (spec.store() == null || spec.hub()) {
       return SHARES_OF_A_NODE;
     }
     int further = layout.cluster().map().store(spec.store()).shardsOn(spec.shard()).size() - 1;
@@ -223,11 +223,15 @@ public final class Jvm {
   private static boolean indexesOnHeap(Layout layout, String node) {
     String store = layout.spec(node).store();
     return store != null
+        && !layout.spec(node).hub()
         && Set.of(StoreKind.SEARCH, StoreKind.APPEND_LOG)
             .contains(layout.cluster().map().store(store).kind());
   }
 
   private static String mainClass(NodeSpec node) {
+    if (node.hub()) {
+      return "dev.cenotaph.hub.HubMain";
+    }
     return node.store() == null
         ? "dev.cenotaph.authority.AuthorityMain"
         : "dev.cenotaph.store.StoreMain";

@@ -124,7 +124,9 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
   /** Whether the node is an external store's agent, which that store's team starts. */
   public boolean isAgent(String node) {
     String store = spec(node).store();
-    return store != null && cluster.map().store(store).kind() == StoreKind.EXTERNAL;
+    return store != null
+        && !spec(node).hub()
+        && cluster.map().store(store).kind() == StoreKind.EXTERNAL;
   }
 
   void checkHere(String node) {
@@ -147,7 +149,8 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
             .filter(NodeSpec::standby)
             .map(NodeSpec::store)
             .collect(Collectors.toSet());
-    return new Topology(cluster.map().authority().size(), cluster.stores(), standbys);
+    return new Topology(
+        cluster.map().authority().size(), cluster.stores(), standbys, cluster.map().hubs().size());
   }
 
   public int basePort() {

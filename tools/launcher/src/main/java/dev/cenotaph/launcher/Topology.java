@@ -2,6 +2,7 @@ package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -16,13 +17,14 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How many authority nodes a cluster has, and which stores.
+ * How many authority nodes and hubs a cluster has, and which stores.
  *
  * @param standbys the external stores that have a second agent for each shard
  */
-public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> standbys) {
+public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> standbys, int hubs) {
   static final int DEFAULT_AUTHORITY_NODES = 3;
   static final int ADVISED_AUTHORITY_NODES = 5;
+  private static final int MAX_HUBS = 64;
 
   public Topology {
     checkArgument(
@@ -30,8 +32,12 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
         "authority_nodes must be 3 or 5, not %s",
         authorityNodes);
     checkArgument(!stores.isEmpty(), "a cluster needs at least one store");
+    checkArgument(hubs >= 0 && hubs <= MAX_HUBS, "hubs must be 0 to %s, not %s", MAX_HUBS, hubs);
     Set<String> names = new HashSet<>();
     for (StoreSpec store : stores) {
+      checkArgument(
+          hubs == 0 || !store.name().equals(Hubs.NAME),
+          "a cluster with hubs can have no store named hub");
       checkArgument(names.add(store.name()), "two stores are named %s", store.name());
       checkArgument(
           store.kind() == StoreKind.EXTERNAL || !standbys.contains(store.name()),
@@ -43,7 +49,11 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
   }
 
   public Topology(int authorityNodes, List<StoreSpec> stores) {
-    this(authorityNodes, stores, Set.of());
+    this(authorityNodes, stores, Set.of(), 0);
+  }
+
+  public Topology withHubs(int count) {
+    return new Topology(authorityNodes, stores, standbys, count);
   }
 
   /** Three authority nodes and the 14 standard stores, with one node each. */
@@ -74,7 +84,7 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
   }
 
   Topology changing(UnaryOperator<StoreSpec> change) {
-    return new Topology(authorityNodes, stores.stream().map(change).toList(), standbys);
+    return new Topology(authorityNodes, stores.stream().map(change).toList(), standbys, hubs);
   }
 
   /** Reads a topology file, or throws {@link IllegalArgumentException} naming what is wrong. */
@@ -113,6 +123,9 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
               new PlannedNode(NodeSpec.standbyName(store.nodeName(number)), store.name(), number));
         }
       }
+    }
+    for (int i = 0; i < hubs; i++) {
+      places.add(new PlannedNode(Hubs.SPEC.nodeName(i), Hubs.LABEL, i));
     }
     return places;
   }

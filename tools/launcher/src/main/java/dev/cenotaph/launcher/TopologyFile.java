@@ -32,6 +32,7 @@ record TopologyFile(
     @Nullable Map<String, Integer> nodes,
     @Nullable Map<String, Lease> leases,
     @Nullable Map<String, Schedule> schedules,
+    @Nullable Integer hubs,
     @Nullable List<Host> hosts) {
   private static final int MAX_SHARDS = 1024;
 
@@ -71,7 +72,8 @@ record TopologyFile(
       @Nullable List<Store> stores,
       Map<String, Integer> shards,
       @Nullable Map<String, Schedule> schedules) {
-    return new TopologyFile(authorityNodes, stores, shards, null, null, null, schedules, null);
+    return new TopologyFile(
+        authorityNodes, stores, shards, null, null, null, schedules, null, null);
   }
 
   static <T> T read(Path file, Function<TopologyFile, T> meaning) {
@@ -142,7 +144,8 @@ record TopologyFile(
         listed().stream()
             .filter(store -> requireNonNullElse(store.standby(), false))
             .map(Store::name)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        requireNonNullElse(hubs, 0));
   }
 
   private StoreSpec resolve(Store store) {

@@ -8,6 +8,10 @@ public record ClusterMap(String id, List<StoreSpec> stores, List<NodeSpec> nodes
     return nodes.stream().filter(node -> node.store() == null).toList();
   }
 
+  public List<NodeSpec> hubs() {
+    return nodesOf(Hubs.LABEL);
+  }
+
   /** A store's nodes by number, with no standby. */
   public List<NodeSpec> nodesOf(String store) {
     return nodes.stream().filter(node -> store.equals(node.store()) && !node.standby()).toList();

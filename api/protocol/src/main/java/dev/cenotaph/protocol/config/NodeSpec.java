@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where one node is.
  *
- * @param store null for an authority node
+ * @param store null for an authority node, and {@link Hubs#LABEL} for a hub
  * @param name for the second agent of an external store's node, that node's and {@code -standby}
  * @param shard the number in the node's name
  * @param http the base URL of its HTTP API
@@ -73,6 +73,10 @@ public record NodeSpec(
         raft,
         dataDir,
         pidFile);
+  }
+
+  public boolean hub() {
+    return Hubs.LABEL.equals(store);
   }
 
   /** Whether it is laid out as a second agent. Either agent may be the one in charge. */

@@ -26,6 +26,7 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.replication.Members",
           "cenotaph.v1.FenceCopy",
           "cenotaph.v1.Levels",
+          "cenotaph.v1.Hub",
           "cenotaph.v1.Rows/Count",
           "cenotaph.v1.Rows/CountEach",
           "cenotaph.v1.Rows/Get",

@@ -49,6 +49,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final int authorityNodes;
+  private final String self;
   private final NodeAddress address;
   private final List<Member> members;
   private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
@@ -56,6 +57,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private volatile Grants grants = new Grants(List.of());
 
   public GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
+    self = config.self().identity();
     address = config.self().address();
     authorityNodes = config.cluster().authority().size();
     Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
@@ -107,9 +109,12 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   @Override
   public CompletionStage<StartReply> start(int member, StartRequest request) {
-    StartRequest introduced =
-        request.toBuilder().setRelease(Levels.THIS_RELEASE).setAddress(address).build();
-    return members.get(member).call(ParticipationGrpc.getStartMethod(), introduced);
+    StartRequest.Builder introduced = request.toBuilder().setRelease(Levels.THIS_RELEASE);
+    // A guest has no address of its own.
+    if (request.getNode().equals(self)) {
+      introduced.setAddress(address);
+    }
+    return members.get(member).call(ParticipationGrpc.getStartMethod(), introduced.build());
   }
 
   @Override

@@ -45,6 +45,7 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     new TokenRoutes(config, authority.controls(), stores).addTo(routes);
     new StoreRoutes(config, authority, stores, audit).addTo(routes);
     new ShardRoutes(config, authority.controls(), directory).addTo(routes);
+    new HostingRoutes(authority, stores).addTo(routes);
     new CustodyRoutes(authority.custodian(), audit).addTo(routes);
     routes.get("/v1/stores", stores::list, Calls.READERS);
     routes.get(

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
-import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.http.Download;
 import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Problem;
@@ -92,7 +91,7 @@ final class Export implements Handler {
     requireUnchanged(before);
   }
 
-  private void copy(StoreClient store, SubjectState before, JsonGenerator json)
+  private void copy(StoreReader store, SubjectState before, JsonGenerator json)
       throws IOException, InterruptedException {
     String cursor = "";
     do {
@@ -122,7 +121,7 @@ final class Export implements Handler {
     }
   }
 
-  private static void beginLine(StoreClient store, Row row, JsonGenerator json) throws IOException {
+  private static void beginLine(StoreReader store, Row row, JsonGenerator json) throws IOException {
     json.writeStartObject();
     json.writeStringField("store", store.name());
     json.writeStringField("key", row.getKey());
@@ -136,7 +135,7 @@ final class Export implements Handler {
   }
 
   /** For a value too large for its page. A row that has gone since is left out, as if unlisted. */
-  private static void streamLine(StoreClient store, Row row, JsonGenerator json)
+  private static void streamLine(StoreReader store, Row row, JsonGenerator json)
       throws IOException, InterruptedException {
     var line = new StreamedLine(store, row, json);
     boolean found;
@@ -172,12 +171,12 @@ final class Export implements Handler {
    * download pushes it, so the value bypasses the generator. Closing it leaves the response open.
    */
   private static final class StreamedLine extends OutputStream {
-    private final StoreClient store;
+    private final StoreReader store;
     private final Row row;
     private final JsonGenerator json;
     private boolean begun;
 
-    StreamedLine(StoreClient store, Row row, JsonGenerator json) {
+    StreamedLine(StoreReader store, Row row, JsonGenerator json) {
       this.store = store;
       this.row = row;
       this.json = json;

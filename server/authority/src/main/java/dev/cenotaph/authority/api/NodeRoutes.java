@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,7 +150,12 @@ public final class NodeRoutes implements Consumer<Routes> {
   }
 
   private static Registered registered(View view) {
-    List<StoreStatus> stores = view.stores().stream().filter(s -> s.retired() == null).toList();
+    List<StoreStatus> stores =
+        Stream.concat(
+                view.stores().stream()
+                    .filter(s -> s.retired() == null && view.hosting(s.name()).isEmpty()),
+                view.hubs().stream())
+            .toList();
     Map<CopyId, Long> bootIds = new HashMap<>();
     stores.stream()
         .flatMap(store -> store.nodes().stream())

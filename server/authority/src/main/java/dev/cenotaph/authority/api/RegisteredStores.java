@@ -1,16 +1,17 @@
 package dev.cenotaph.authority.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
-import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
-import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Hosting;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,9 @@ final class RegisteredStores {
 
   record StoreView(
       String name,
-      @Nullable StoreKind kind,
+      @Nullable String kind,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String level,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String hub,
       String state,
       boolean paused,
       @Nullable Long rowsPerS,
@@ -67,7 +70,7 @@ final class RegisteredStores {
   }
 
   /** Throws {@link IllegalArgumentException} if this node has no address for the store. */
-  StoreClient open(String store) {
+  StoreReader open(String store) {
     return directory.open(store);
   }
 
@@ -76,7 +79,7 @@ final class RegisteredStores {
   }
 
   /** Calls a store. Having no address for it fails the future, like any other failure. */
-  <T> CompletableFuture<T> ask(String store, Function<StoreClient, CompletableFuture<T>> call) {
+  <T> CompletableFuture<T> ask(String store, Function<StoreReader, CompletableFuture<T>> call) {
     return CompletableFuture.completedFuture(store).thenApply(this::open).thenCompose(call);
   }
 
@@ -103,16 +106,13 @@ final class RegisteredStores {
   private List<StoreView> views(View state) {
     Map<String, Integer> leasesMs = StoreLeases.longestMs(state);
     return state.stores().stream()
-        .map(
-            store ->
-                view(
-                    store,
-                    state.directives(store.nodes().get(0).name()),
-                    leasesMs.get(store.name())))
+        .map(store -> view(store, state, leasesMs.get(store.name())))
         .toList();
   }
 
-  private StoreView view(StoreStatus store, Directives directives, @Nullable Integer leaseMs) {
+  private StoreView view(StoreStatus store, View state, @Nullable Integer leaseMs) {
+    Directives directives = state.directives(store.nodes().get(0).name());
+    Optional<Hosting> hosting = state.hosting(store.name());
     List<NodeView> nodes =
         store.nodes().stream()
             .map(
@@ -135,7 +135,15 @@ final class RegisteredStores {
         nodes.stream().anyMatch(node -> !node.writtenOff && FaultView.anyStops(node.faults));
     return new StoreView(
         store.name(),
-        spec(store.name()).map(StoreSpec::kind).orElse(null),
+        hosting
+            .map(Hosting::getKind)
+            .or(
+                () ->
+                    spec(store.name())
+                        .map(spec -> Json.MAPPER.convertValue(spec.kind(), String.class)))
+            .orElse(null),
+        hosting.map(Hosting::getLevel).orElse(null),
+        directives.getHub(),
         retired != null ? "retired" : faulty ? "faulty" : backlog > 0 ? "behind" : "current",
         directives.getPaused(),
         directives.getRowsPerS() == 0 ? null : directives.getRowsPerS(),

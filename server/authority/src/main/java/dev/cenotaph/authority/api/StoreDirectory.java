@@ -21,12 +21,14 @@ final class StoreDirectory implements AutoCloseable {
   private final NodeConfig config;
   private final Controls controls;
   private final StoreMaps maps;
+  private final HubReads hubs;
   private final Map<ClusterMap, CenotaphClient> clients = new ConcurrentHashMap<>();
 
   StoreDirectory(NodeConfig config, Controls controls) {
     this.config = config;
     this.controls = controls;
     maps = new StoreMaps(config.cluster());
+    hubs = new HubReads(config);
   }
 
   Optional<StoreSpec> spec(String store) {
@@ -34,7 +36,12 @@ final class StoreDirectory implements AutoCloseable {
   }
 
   /** Throws {@link IllegalArgumentException} if this node has no address for the store. */
-  StoreClient open(String store) {
+  StoreReader open(String store) {
+    boolean hosted = controls.peek(view -> view.hosting(store).isPresent()).orElse(false);
+    return hosted ? hubs.open(store) : new StoreReader.Direct(client(store));
+  }
+
+  private StoreClient client(String store) {
     return clients
         .computeIfAbsent(
             mapOf(store).orElse(config.cluster()),
@@ -47,6 +54,7 @@ final class StoreDirectory implements AutoCloseable {
   @Override
   public void close() {
     clients.values().forEach(CenotaphClient::close);
+    hubs.close();
   }
 
   Optional<ClusterMap> mapOf(String store) {

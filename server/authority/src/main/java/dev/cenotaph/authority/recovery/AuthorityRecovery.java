@@ -121,7 +121,10 @@ public final class AuthorityRecovery implements Closeable {
     long number = nextEra(images.all(), survey.stores(), shards);
 
     Image state = rebuild.state();
-    registerForgotten(state, stores, by);
+    var hosting =
+        new SurvivingHosting(config.cluster().hubs().size(), rebuild.standing(), survey.stores());
+    registerForgotten(state, hosting.withNodesOfTheirOwn(stores), by);
+    hosting.registerForgotten(state, by);
     Chain longest = rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by);
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);

@@ -49,7 +49,7 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
 
   @Override
   public void start(StartRequest request, StreamObserver<StartReply> reply) {
-    requireSelf(Callers.require(Role.NODE), request.getNode());
+    requireSelfOrGuest(request.getNode());
     requireShards(request.getShards());
     checkArgument(Levels.wellFormed(request.getRelease()), "A start must name its release");
     if (request.hasAddress()) {
@@ -64,7 +64,7 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
 
   @Override
   public void confirm(Receipt receipt, StreamObserver<ReceiptReply> reply) {
-    requireSelf(Callers.require(Role.NODE), receipt.getFrom().getNode());
+    requireSelfOrGuest(receipt.getFrom().getNode());
     requireShards(receipt.getFrom().getShards());
     Replies.send(node.participants().confirm(receipt), reply);
   }
@@ -89,12 +89,30 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
     if (batch.getActionsCount() > 0) {
       requireSelf(caller, batch.getNode());
     }
-    requireOwnStore(caller.name(), batch.getStore());
+    if (!hosts(caller, batch.getNode())) {
+      requireOwnStore(caller.name(), batch.getStore());
+    }
     requireOwnStore(batch.getNode(), batch.getStore());
     if (!batch.getNode().equals(caller.name())) {
       requireRegistered(batch.getStore(), batch.getNode());
     }
     Replies.send(recorder.apply(batch).thenApply(done -> RecordReply.getDefaultInstance()), reply);
+  }
+
+  private void requireSelfOrGuest(String speaker) {
+    Grant caller = Callers.require(Role.NODE);
+    if (!hosts(caller, speaker)) {
+      requireSelf(caller, speaker);
+    }
+  }
+
+  /** A member that has yet to hear of the store denies the hub, which then asks another. */
+  private boolean hosts(Grant caller, String speaker) {
+    return !caller.name().equals(speaker)
+        && node.operations()
+            .controls()
+            .peek(view -> view.hosts(caller.name(), speaker))
+            .orElse(false);
   }
 
   /** This member may only be behind. A denied batch stays in its spool, and is sent again. */

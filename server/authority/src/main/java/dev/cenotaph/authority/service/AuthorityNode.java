@@ -32,8 +32,7 @@ public final class AuthorityNode {
     disclosure = new Disclosure(loops.changes, replica, peers, leases);
     Proposer proposer =
         new Proposer(loops.changes, replica.group(), disclosure.applied::await, replica.level());
-    Bootstrap bootstrap =
-        new Bootstrap(loops.changes, replica, proposer, cluster.stores(), founding);
+    Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster, founding);
     presence = new Presence(loops.changes);
     RollbackCheck check = new RollbackCheck(loops.changes, replica, peers);
     barriers = new Barriers(loops.changes, replica, check, leases, presence, disclosure::refresh);

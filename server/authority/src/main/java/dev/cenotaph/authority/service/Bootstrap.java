@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,16 +35,17 @@ final class Bootstrap {
   private final Replica replica;
   private final Proposer proposer;
   private final List<StoreSpec> configured;
+  private final int hubs;
   private final Seals founding;
   private volatile @Nullable String obstacle = "This authority node is still starting";
 
-  Bootstrap(
-      Loop loop, Replica replica, Proposer proposer, List<StoreSpec> configured, Seals founding) {
+  Bootstrap(Loop loop, Replica replica, Proposer proposer, ClusterMap cluster, Seals founding) {
     this.founding = founding;
     this.loop = loop;
     this.replica = replica;
     this.proposer = proposer;
-    this.configured = configured;
+    configured = cluster.stores();
+    hubs = cluster.hubs().size();
   }
 
   /** Why the node cannot take requests, or null if it can. Any thread may call. */
@@ -82,6 +84,16 @@ final class Bootstrap {
         LOG.error("{}. Put the configuration back and restart.", obstacle);
         return;
       }
+    }
+    if (replica
+            .read(View::hubs)
+            .flatMap(entry -> entry)
+            .map(entry -> entry.nodes().size())
+            .orElse(0)
+        < hubs) {
+      missing.add(
+          proposer.propose(
+              Change.newBuilder().setRegister(Placement.ofHubs(hubs)).setBy(REQUESTER).build()));
     }
     if (founding.exist() && !replica.read(view -> view.controls().seals().exist()).orElse(false)) {
       missing.add(proposer.propose(founding.adoption().build()));

@@ -12,6 +12,7 @@ import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Hosting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -119,6 +120,13 @@ public final class Controls {
 
   public CompletableFuture<Void> register(StoreSpec store, Newcomer newcomer, String by) {
     return register(store, newcomer, Requester.named(by));
+  }
+
+  /** Registers a store that the hubs serve. */
+  public CompletableFuture<Void> host(String store, Hosting hosting, Requester caller) {
+    return calls
+        .send(Change.newBuilder().setRegister(Placement.ofHosted(store, hosting)), caller)
+        .thenAccept(outcome -> {});
   }
 
   /** Registers the copies that a store lacks, and answers once the audit log shows them. */

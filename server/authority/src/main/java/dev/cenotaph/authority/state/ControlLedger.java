@@ -291,6 +291,9 @@ final class ControlLedger {
       case SWEEPS ->
           new SweepOrders(host.orders, events, host.log)
               .apply(control.getSweeps(), registry, intent);
+      case HOSTING ->
+          new HostingOrders(host.orders, events, host.log)
+              .apply(control.getHosting(), registry, intent);
       case WRITE_OFF -> host.writeOff.apply(control.getWriteOff(), intent);
       case RAISE_LEVEL ->
           levels.raise(

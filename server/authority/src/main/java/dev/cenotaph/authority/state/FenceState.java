@@ -68,6 +68,7 @@ public final class FenceState {
   private final CustodyLedger custody;
   private final ControlLedger controls;
   private final CallLedger calls;
+  private final HostedList hosted;
   private long rechecks;
   private Registry registry;
   private long revision;
@@ -90,6 +91,7 @@ public final class FenceState {
     this.log = log;
     records = new ProgressTable(table);
     orders = new DirectiveLedger(summary.getDirectivesMap());
+    hosted = new HostedList(orders);
     custody = new CustodyLedger(records.custody(), orders, summary.getLapses());
     rechecks = summary.getRechecks();
     registry = new Registry(summary.getStoresList());
@@ -122,7 +124,7 @@ public final class FenceState {
         .setRechecks(rechecks)
         .setControls(controls.view().toMessage())
         .setRecovered(epoch.began())
-        .addAllStores(registry.stores())
+        .addAllStores(registry.withHubs())
         .putAllShards(shards.book().stores())
         .addAllNodes(nodes.states().stream().map(NodeState::toMessage).toList())
         .build();
@@ -141,6 +143,7 @@ public final class FenceState {
       outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent, format)));
       shards.follow(registry, epoch);
     }
+    hosted.follow(registry, nodes);
     long mark = controls.mark(command.getMarkId());
     view = newView();
     Answer.Builder answer = Answer.newBuilder();
@@ -308,6 +311,10 @@ public final class FenceState {
   }
 
   private Outcome.Builder register(Register request, Intent intent) {
+    if (request.getHubs() && registry.hubs().isPresent()) {
+      registry = registry.with(copies.add(registry.hubs().get(), request.getPlacesList(), intent));
+      return Outcome.newBuilder();
+    }
     Registration known = registry.store(request.getStore());
     if (known == null) {
       List<Place> places =
@@ -317,7 +324,7 @@ public final class FenceState {
       int first = nodes.add(Collections.nCopies(places.size(), NodeState.NEW));
       registry =
           registry.with(
-              Registration.newBuilder()
+              HostedList.entryFor(request, log.position())
                   .setStore(request.getStore())
                   .setShards(request.getShards())
                   .setPrimary(request.getPrimary())
@@ -424,7 +431,7 @@ public final class FenceState {
     revision = recover.getRevision();
     rechecks = revision;
     recover.getKnownDisksList().forEach(orders::addDisk);
-    registry.stores().forEach(store -> orders.leap(store.getStore(), revision));
+    registry.withHubs().forEach(store -> orders.leap(store.getStore(), revision));
     epoch = new RecoveryEpoch(stamp(intent));
     controls.recovered(recover);
     nodes.recovered(recover, registry, intent.getAtMs());

@@ -95,7 +95,10 @@ final class LevelLedger {
     SortedMap<String, NodeRelease> nodes = new TreeMap<>();
     for (CopyRelease copy : saved.getCopiesMap().values()) {
       Member member = registry.member(new CopyId(copy.getNode(), copy.getShard()));
-      if (member != null && !member.writtenOff() && !member.store().hasRetired()) {
+      if (member != null
+          && !member.writtenOff()
+          && !member.store().hasRetired()
+          && !member.store().hasHosting()) {
         nodes.merge(copy.getNode(), copy.getRelease(), Levels::older);
       }
     }

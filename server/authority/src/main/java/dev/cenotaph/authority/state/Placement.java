@@ -1,7 +1,10 @@
 package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.Hosting;
+import java.util.stream.IntStream;
 
 /**
  * Spells out where a store's copies are. The places are logged with the command, so that a replay
@@ -9,6 +12,16 @@ import dev.cenotaph.protocol.config.StoreSpec;
  */
 public final class Placement {
   private Placement() {}
+
+  public static Register.Builder ofHubs(int count) {
+    Register.Builder request = Register.newBuilder().setStore(Hubs.NAME).setShards(1).setHubs(true);
+    IntStream.range(0, count).forEach(node -> request.addPlacesBuilder().setNode(node));
+    return request;
+  }
+
+  public static Register.Builder ofHosted(String store, Hosting hosting) {
+    return Register.newBuilder().setStore(store).setShards(1).setHosting(hosting);
+  }
 
   public static Register.Builder of(StoreSpec store) {
     Register.Builder request =

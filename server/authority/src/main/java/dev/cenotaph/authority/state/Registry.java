@@ -3,15 +3,22 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.authority.state.v1.Copy;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.protocol.config.Hubs;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Every store ever registered, in that order, and the copies of their shards. Immutable. */
+/**
+ * Every store ever registered, in that order, and the copies of their shards. Immutable.
+ *
+ * <p>The hubs have an entry too, so that each has incarnations like any node. They hold no rows, so
+ * that entry is no store.
+ */
 final class Registry {
   /** A copy's entry in the registry. */
   record Member(Registration store, Copy copy) {
@@ -41,6 +48,7 @@ final class Registry {
     }
   }
 
+  private final List<StoreCopies> withHubs;
   private final List<StoreCopies> entries;
   private final List<Registration> stores;
   private final Map<String, StoreCopies> byName = new LinkedHashMap<>();
@@ -51,9 +59,10 @@ final class Registry {
   }
 
   private Registry(Stream<StoreCopies> all) {
-    entries = all.toList();
+    withHubs = all.toList();
+    entries = withHubs.stream().filter(entry -> !entry.store().getHubs()).toList();
     stores = entries.stream().map(StoreCopies::store).toList();
-    for (StoreCopies entry : entries) {
+    for (StoreCopies entry : withHubs) {
       byName.put(entry.store().getStore(), entry);
       entry.present().forEach(member -> members.put(member.id(), member));
     }
@@ -84,7 +93,21 @@ final class Registry {
 
   @Nullable Registration store(String name) {
     StoreCopies entry = byName.get(name);
-    return entry == null ? null : entry.store();
+    return entry == null || entry.store().getHubs() ? null : entry.store();
+  }
+
+  /** Every entry, the hubs' too. */
+  List<Registration> withHubs() {
+    return withHubs.stream().map(StoreCopies::store).toList();
+  }
+
+  Optional<StoreCopies> hubs() {
+    return Optional.ofNullable(byName.get(Hubs.NAME)).filter(entry -> entry.store().getHubs());
+  }
+
+  /** The entries in service whose nodes are processes. A hosted store's node is only a name. */
+  Stream<Registration> withProcesses() {
+    return withHubs().stream().filter(entry -> !entry.hasRetired() && !entry.hasHosting());
   }
 
   /** For each store, in order. */

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.protocol.config.Hubs;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,6 +29,19 @@ record RegistryRules(Registry registry) {
   }
 
   Optional<String> againstRegistering(Register request) {
+    Registration known = registry.store(request.getStore());
+    boolean hasHubs = registry.hubs().isPresent();
+    if (request.getHubs() ? known != null : hasHubs && request.getStore().equals(Hubs.NAME)) {
+      return Optional.of("A cluster with hubs can have no store named " + Hubs.NAME);
+    }
+    if (request.hasHosting() && !hasHubs) {
+      return Optional.of("The cluster has no hubs. Its topology needs \"hubs\"");
+    }
+    if (known != null
+        && !(known.getHosting().getKind().equals(request.getHosting().getKind())
+            && known.getHosting().getLevel().equals(request.getHosting().getLevel()))) {
+      return Optional.of(request.getStore() + " exists, with another kind or level");
+    }
     String primary = request.getPrimary();
     return primary.isEmpty() || inService(primary)
         ? Optional.empty()

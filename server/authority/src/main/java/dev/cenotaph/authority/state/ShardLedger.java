@@ -43,7 +43,7 @@ final class ShardLedger {
     }
     followed = registry;
     Map<String, SavedShards> stores = new TreeMap<>();
-    for (Registration store : registry.active().toList()) {
+    for (Registration store : registry.active().filter(entry -> !entry.hasHosting()).toList()) {
       SavedShards old = book.entry(store.getStore());
       SavedShards.Builder entry = old.toBuilder();
       for (int shard = 0; shard < store.getShards(); shard++) {

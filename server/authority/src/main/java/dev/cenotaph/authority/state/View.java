@@ -13,10 +13,12 @@ import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.LogHead;
@@ -260,6 +262,10 @@ public final class View {
   /** The copies, in every store, of the shards that own any of these fences' subjects. */
   public Set<CopyId> owners(List<Fence> fences) {
     Set<CopyId> owners = new HashSet<>();
+    completion
+        .registry()
+        .hubs()
+        .ifPresent(hubs -> hubs.present().forEach(hub -> owners.add(hub.id())));
     for (StoreCopies copies : completion.registry().copies()) {
       fences.stream()
           .mapToInt(fence -> copies.shardOf(fence.getSubject()))
@@ -320,6 +326,26 @@ public final class View {
     return page;
   }
 
+  /** Empty unless the hubs serve this store, or did until it was retired. */
+  public Optional<Hosting> hosting(String store) {
+    return Optional.ofNullable(completion.registry().store(store))
+        .filter(Registration::hasHosting)
+        .map(Registration::getHosting);
+  }
+
+  /** The hubs' entry in the registry, which is not among the {@link #stores}. */
+  public Optional<StoreStatus> hubs() {
+    return completion.registry().hubs().map(hubs -> status(hubs.store()));
+  }
+
+  /** Whether the caller is a hub, and the node stands for a store that the hubs serve. */
+  public boolean hosts(String caller, String node) {
+    return hosting(Registry.storeOf(node)).isPresent()
+        && !completion.registry().membersOn(node).isEmpty()
+        && completion.registry().membersOn(caller).stream()
+            .anyMatch(member -> member.store().getHubs());
+  }
+
   public boolean isRetired(String store) {
     Registration known = completion.registry().store(store);
     return known != null && known.hasRetired();
@@ -357,7 +383,7 @@ public final class View {
   public List<CopyId> startedCopies() {
     return completion
         .registry()
-        .active()
+        .withProcesses()
         .flatMap(store -> completion.registry().copiesOf(store).counted().stream())
         .filter(member -> completion.nodes().get(member.number()).incarnation() > 0)
         .map(Member::id)
@@ -435,7 +461,7 @@ public final class View {
       }
     }
     return new StoreStatus(
-        store.getStore(),
+        store.getHubs() ? Hubs.LABEL : store.getStore(),
         store.getShards(),
         decision(store.getRegistered()),
         store.hasRetired() ? decision(store.getRetired()) : null,

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -32,10 +33,11 @@ import picocli.CommandLine.Option;
       "  cenotaph store add notes --kind key-value --shards 2 --copies 3 --dir run",
       "  cenotaph store add notes-copy --primary notes --dir run",
       "  cenotaph store add cache --kind external --standby --dir run",
+      "  cenotaph store add crm --kind service --level fenced --url http://127.0.0.1:8080 --token-file crm.token --dir run",
       "  cenotaph store add notes --dir production"
     })
 final class AddStoreCommand extends StoreCommands.OneStore {
-  @Option(names = "--kind", paramLabel = "KIND", description = "As in a topology file.")
+  @Option(names = "--kind", paramLabel = "KIND", description = "As in a topology file, or service.")
   @Nullable String kind;
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: 1.")
@@ -62,6 +64,8 @@ final class AddStoreCommand extends StoreCommands.OneStore {
           "Lay out a second agent for an external store, even one that was added earlier.")
   boolean standby;
 
+  @Mixin HostedStoreOptions hosted = new HostedStoreOptions();
+
   @Override
   protected void run() throws IOException {
     HttpApi api = httpApi();
@@ -72,6 +76,20 @@ final class AddStoreCommand extends StoreCommands.OneStore {
           !known.path("name").asText().equals(store) || !known.hasNonNull("retired_at"),
           "%s was retired; choose another name",
           store);
+      checkArgument(
+          !known.path("name").asText().equals(store) || !known.has("level") || hosted.applyTo(kind),
+          "%s exists, with another kind",
+          store);
+    }
+    if (hosted.applyTo(kind)) {
+      checkArgument(
+          shards == 1 && copies == null && nodeCount == null && primary == null && !standby,
+          "A service has no shards, copies, nodes, primary or standby");
+      print(
+          hosted.register(api, dir, store, kind),
+          store
+              + " is registered. Every erasure now waits for it, and \"cenotaph status\" shows if it fails.");
+      return;
     }
     ClusterMap map = clusterFile().map();
     boolean isNew = map.nodesOf(store).isEmpty();
@@ -120,10 +138,14 @@ final class AddStoreCommand extends StoreCommands.OneStore {
     print(added, store + " is registered" + start() + restart);
   }
 
+  static boolean hasOwnNodes(String kind) {
+    return kind.matches("key-value|append-log|blob|search|queue|external");
+  }
+
   private StoreSpec described(ClusterMap map) {
     checkArgument(
-        kind == null || kind.matches("key-value|append-log|blob|search|queue|external"),
-        "--kind is key-value, append-log, blob, search, queue or external");
+        kind == null || hasOwnNodes(kind),
+        "--kind is key-value, append-log, blob, search, queue, external or service");
     StoreKind parsed = kind == null ? null : Json.MAPPER.convertValue(kind, StoreKind.class);
     checkArgument(copies == null || copies > 0, "--copies is 1 or 3");
     checkArgument(nodeCount == null || nodeCount > 0, "--nodes is at least 1");

@@ -8,6 +8,7 @@ import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.launcher.ClusterEdits;
+import dev.cenotaph.launcher.HubFiles;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -36,6 +37,8 @@ import picocli.CommandLine.Parameters;
       StoreCommands.Retry.class,
       AddStoreCommand.class,
       CopiesCommand.class,
+      MoveStoreCommand.class,
+      ReopenedRowsCommand.class,
       StoreCommands.Retire.class
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -152,7 +155,12 @@ public final class StoreCommands {
       }
       JsonNode retired = post("retire", Map.of("reason", reason));
       String advice = "Stop its nodes, take it out of the topology, and destroy its data.";
-      if (clusterFile().caPem() == null) {
+      if (retired.has("level")) {
+        advice = "The hubs refuse its calls from now on. Destroying its data is up to you.";
+        if (clusterFile().caPem() == null) {
+          HubFiles.delete(Layout.open(dir), store);
+        }
+      } else if (clusterFile().caPem() == null) {
         // Its nodes never serve again, so "up" would wait for them in vain.
         LocalCluster cluster = localCluster();
         Layout layout = cluster.layout();

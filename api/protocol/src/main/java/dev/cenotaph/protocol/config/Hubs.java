@@ -1,0 +1,22 @@
+package dev.cenotaph.protocol.config;
+
+import java.nio.file.Path;
+
+/** The names of the hubs, which are the nodes that serve stores that have none of their own. */
+public final class Hubs {
+  /** What a hub has for a store in {@code cluster.json}. No store can have this name. */
+  public static final String LABEL = "(hub)";
+
+  /** The hubs are {@code hub-0}, {@code hub-1} and so on, so no store beside them is named this. */
+  public static final String NAME = "hub";
+
+  /** The hubs register as the copies of one shard that holds nothing. */
+  public static final StoreSpec SPEC = new StoreSpec(NAME, StoreKind.EXTERNAL, 1, null);
+
+  private Hubs() {}
+
+  /** A hub's folder of {@code NAME.json} files, which say where its stores are. */
+  public static Path storesFolder(NodeSpec hub) {
+    return Path.of(hub.dataDir()).resolveSibling("stores");
+  }
+}

@@ -1,0 +1,67 @@
+package dev.cenotaph.authority.state;
+
+import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.Hubs;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.HostedStore;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the list of hosted stores in the hubs' directives, which their barriers bring them. */
+final class HostedList {
+  private final DirectiveLedger orders;
+  private @Nullable Registry followed;
+  private Map<String, Directives> followedOrders = Map.of();
+  private boolean anyJoining;
+
+  HostedList(DirectiveLedger orders) {
+    this.orders = orders;
+  }
+
+  /** Begins the registry's entry for a request that is applied at this position. */
+  static Registration.Builder entryFor(Register request, long position) {
+    Registration.Builder entry = Registration.newBuilder().setHubs(request.getHubs());
+    if (request.hasHosting()) {
+      entry.setHosting(request.getHosting());
+      if (!request.getHosting().hasJoinedAt()) {
+        entry.getHostingBuilder().setJoinedAt(position);
+      }
+    }
+    return entry;
+  }
+
+  /** It follows every command, and most change nothing that the list shows. */
+  @SuppressWarnings("ReferenceEquality")
+  void follow(Registry registry, NodeLedger nodes) {
+    if (registry.hubs().isEmpty()
+        || (registry == followed && orders.byStore() == followedOrders && !anyJoining)) {
+      return;
+    }
+    List<HostedStore> stores =
+        registry
+            .active()
+            .filter(Registration::hasHosting)
+            .map(store -> describe(registry.copiesOf(store), nodes))
+            .toList();
+    orders.change(Hubs.NAME, directives -> directives.clearHosted().addAllHosted(stores));
+    followed = registry;
+    followedOrders = orders.byStore();
+    anyJoining = stores.stream().anyMatch(store -> store.getJoining().getBoundsCount() > 0);
+  }
+
+  private HostedStore describe(StoreCopies copies, NodeLedger nodes) {
+    Registration store = copies.store();
+    Positions confirmed = nodes.get(copies.present().get(0)).progress();
+    return HostedStore.newBuilder()
+        .setName(store.getStore())
+        .setHosting(store.getHosting())
+        .setDirectives(
+            orders.byStore().getOrDefault(store.getStore(), Directives.getDefaultInstance()))
+        .setJoining(
+            Positions.range(1, store.getHosting().getJoinedAt()).minus(confirmed).toMessage())
+        .build();
+  }
+}

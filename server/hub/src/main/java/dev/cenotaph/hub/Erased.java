@@ -1,0 +1,33 @@
+package dev.cenotaph.hub;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.v1.Hosting;
+import java.util.Arrays;
+
+/**
+ * Where a subject that has been erased stands, as far as a store may act on it.
+ *
+ * @param tombstone the generation of its latest erasure
+ * @param position that erasure's place in the fence log
+ * @param reopenedAt the place of the reopening that followed, or 0
+ */
+record Erased(String subject, long tombstone, long position, long reopenedAt) {
+  /** By the fences up to a position, which must include one of the subject's. */
+  static Erased of(String subject, FenceLog fences, long through) {
+    long[] history = Arrays.stream(fences.history(subject)).filter(at -> at <= through).toArray();
+    // Erasures and reopenings alternate, and the first fence has generation 2.
+    int last = (history.length - 1) / 2 * 2;
+    return new Erased(
+        subject, last + 2L, history[last], last + 1 < history.length ? history[last + 1] : 0);
+  }
+
+  /** No hub admitted a write to the store before it joined, so none can be on its way. */
+  boolean before(Hosting store) {
+    return position <= store.getJoinedAt();
+  }
+
+  /** Rows that the store brought with it may then be from before the erasure, or from after it. */
+  boolean reopenedBefore(Hosting store) {
+    return reopenedAt != 0 && reopenedAt <= store.getJoinedAt();
+  }
+}

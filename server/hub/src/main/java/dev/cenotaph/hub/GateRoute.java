@@ -1,0 +1,116 @@
+package dev.cenotaph.hub;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Exchange;
+import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.Routes;
+import dev.cenotaph.participant.Gate;
+import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.config.Role;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Judges any hosted store's writes and reads, behind a barrier that left after they arrived. */
+record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
+  record Write(@Nullable String subject, @Nullable Long generation) {}
+
+  record Request(@Nullable List<@Nullable Write> writes, @Nullable List<@Nullable String> reads) {}
+
+  record Reading(long generation, boolean erased) {}
+
+  record Answer(List<GateCall.Verdict> writes, List<Reading> reads) {}
+
+  void addTo(Routes routes) {
+    routes.explain(
+        GateClosedException.class,
+        e ->
+            new Problem(e.kind() == GateClosedException.Kind.OVERLOADED ? 429 : 503, e.getMessage())
+                .with("reason", Ascii.toLowerCase(e.kind().name())));
+    routes.post("/v1/stores/{store}/gate", this::judge, Role.WRITER);
+  }
+
+  private void judge(Context context) throws IOException {
+    String store = context.pathParam("store");
+    if (!Routes.caller(context).mayUse(store)) {
+      throw new Problem(
+          403, "This token is limited to the stores " + Routes.caller(context).stores());
+    }
+    Request request = Bodies.read(context, Request.class);
+    List<GateCall.Asked> writes = new ArrayList<>();
+    for (Write write : requireNonNullElse(request.writes, List.<@Nullable Write>of())) {
+      checkArgument(write != null, "\"writes\" holds a null");
+      long generation = requireNonNullElse(write.generation, Generations.MISSING);
+      checkArgument(generation >= 0, "A generation cannot be negative");
+      writes.add(new GateCall.Asked(writes.size(), subject(write.subject), generation));
+    }
+    List<String> reads =
+        requireNonNullElse(request.reads, List.<@Nullable String>of()).stream()
+            .map(GateRoute::subject)
+            .toList();
+    checkArgument(
+        writes.size() + reads.size() <= Limits.SUBJECTS_PER_CALL,
+        "A call takes at most %s writes and reads",
+        Limits.SUBJECTS_PER_CALL);
+    context.future(
+        () ->
+            tenants
+                .find(store)
+                .thenCompose(
+                    tenant ->
+                        judge(
+                                tenant.orElseThrow(
+                                    () ->
+                                        new Problem(404, "The hubs serve no store with this name")),
+                                writes)
+                            .thenCombine(read(reads), Answer::new))
+                .whenCompleteAsync(
+                    (answer, failure) -> {
+                      if (failure == null) {
+                        // The barrier has brought every revocation that preceded the call.
+                        Routes.recheck(context);
+                        Bodies.write(context, answer);
+                      }
+                    },
+                    Exchange.of(context).threads()));
+  }
+
+  private static String subject(@Nullable String text) {
+    checkArgument(text != null, "A subject is missing");
+    return Ids.subject(text);
+  }
+
+  private static CompletableFuture<List<GateCall.Verdict>> judge(
+      Tenant tenant, List<GateCall.Asked> writes) {
+    if (writes.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    GateCall call = new GateCall(writes);
+    tenant.gate().accept(call);
+    return call.judged();
+  }
+
+  private CompletableFuture<List<Reading>> read(List<String> subjects) {
+    if (subjects.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return gate.read(
+        filter ->
+            CompletableFuture.completedFuture(
+                subjects.stream()
+                    .map(fences::generation)
+                    .map(generation -> new Reading(generation, Generations.isTombstone(generation)))
+                    .toList()));
+  }
+}

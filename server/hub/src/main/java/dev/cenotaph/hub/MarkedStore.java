@@ -1,0 +1,140 @@
+package dev.cenotaph.hub;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.v1.PositionSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation's hold on a store. Every change replaces the store's mark with a new random one,
+ * and fails unless the mark was the last that this incarnation set. Any other mark ends the hold
+ * for good, since the store has been restored or another hub has it. Thread-safe.
+ */
+final class MarkedStore {
+  private static final String PROGRESS_FORMAT = "1:";
+
+  /** Gives the store by the hub's present settings. */
+  interface Opener {
+    StoreFiles.Opened open() throws StoreFailure;
+  }
+
+  private final Opener opener;
+  private volatile boolean held;
+  private String mark = "";
+  private String progress = "";
+
+  /** The last call, if its outcome is unknown. */
+  private GuardedStore.@Nullable Erase doubtful;
+
+  MarkedStore(Opener opener) {
+    this.opener = opener;
+  }
+
+  boolean held() {
+    return held;
+  }
+
+  /** Shuts out every earlier incarnation, and leaves the progress as it is. */
+  synchronized void take() throws StoreFailure {
+    GuardedStore store = opener.open().store();
+    GuardedStore.State found = store.state();
+    decode(found.progress());
+    var call = new GuardedStore.Erase(found.mark(), newMark(), found.progress(), 1, List.of());
+    if (store.erase(call).isEmpty()) {
+      throw new StoreFailure("the store refuses the mark that it has just shown");
+    }
+    if (!store.state().equals(new GuardedStore.State(call.mark(), call.progress()))) {
+      throw new StoreFailure("the store does not keep the mark and progress that it is given");
+    }
+    mark = call.mark();
+    progress = call.progress();
+    held = true;
+  }
+
+  /** Throws unless the store is as this incarnation left it. */
+  synchronized void check() throws StoreFailure {
+    requireHeld();
+    GuardedStore.State found = opener.open().store().state();
+    if (doubtful != null && found.mark().equals(doubtful.mark())) {
+      applied(doubtful);
+    }
+    held = found.equals(new GuardedStore.State(mark, progress));
+    requireHeld();
+  }
+
+  synchronized Positions progress() throws StoreFailure {
+    requireHeld();
+    return decode(progress);
+  }
+
+  /** Each sweep is durable when it returns, so progress that has not changed needs no call. */
+  synchronized void save(Positions next) throws StoreFailure {
+    requireHeld();
+    String text = PROGRESS_FORMAT + BaseEncoding.base64Url().encode(next.toMessage().toByteArray());
+    if (!text.equals(progress) || doubtful != null) {
+      send(text, 1, List.of());
+    }
+  }
+
+  synchronized List<GuardedStore.Removal> erase(List<GuardedStore.Target> targets, int limit)
+      throws StoreFailure {
+    return send(null, limit, targets);
+  }
+
+  private List<GuardedStore.Removal> send(
+      @Nullable String newProgress, int limit, List<GuardedStore.Target> targets)
+      throws StoreFailure {
+    if (doubtful != null) {
+      check();
+    }
+    requireHeld();
+    var call =
+        new GuardedStore.Erase(
+            mark, newMark(), requireNonNullElse(newProgress, progress), limit, targets);
+    doubtful = call;
+    Optional<List<GuardedStore.Removal>> removals = opener.open().store().erase(call);
+    held = removals.isPresent();
+    requireHeld();
+    applied(call);
+    return removals.orElseThrow();
+  }
+
+  private void applied(GuardedStore.Erase call) {
+    mark = call.mark();
+    progress = call.progress();
+    doubtful = null;
+  }
+
+  private void requireHeld() throws StoreFailure {
+    if (!held) {
+      throw new StoreFailure("the store has been restored, or another hub has taken it over");
+    }
+  }
+
+  private static String newMark() {
+    return UUID.randomUUID().toString();
+  }
+
+  private static Positions decode(String progress) throws StoreFailure {
+    if (progress.isEmpty()) {
+      return Positions.NONE;
+    }
+    try {
+      checkArgument(progress.startsWith(PROGRESS_FORMAT));
+      return Positions.from(
+          PositionSet.parseFrom(
+              BaseEncoding.base64Url().decode(progress.substring(PROGRESS_FORMAT.length()))));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
+      throw new StoreFailure("the store's progress is not what a hub of this release has saved");
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.cenotaph.hub;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.Fence;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/**
+ * The patrol of a store whose rows cannot be listed. It goes through the fence log instead, and has
+ * the store count each erased subject again. That finds partial restores, and writes that went
+ * around the guard. One row stands for all of a subject's.
+ */
+record Recount(Sweeper sweeper, FenceLog fences, LongSupplier horizon) implements RowScan {
+  private static final int ROWS_PER_SWEEP = 1024;
+  private static final int MOST_FENCES = 512;
+
+  @Override
+  public Stretch scan(String cursor, int limit) throws IOException {
+    long first = cursor.isEmpty() ? 1 : Long.parseLong(cursor);
+    long end = horizon.getAsLong();
+    long last = Math.min(end, first + Math.min(limit, MOST_FENCES) - 1);
+    List<RowScan.Row> rows =
+        sweeper.withRows(fences.read(first, last).stream().map(Fence::getSubject)).stream()
+            .map(found -> new RowScan.Row(found.subject(), found.tombstone(), ByteString.EMPTY))
+            .toList();
+    String next = Long.toString(last + 1);
+    return last == end ? Stretch.last(rows) : new Stretch(rows, next, next, (double) last / end);
+  }
+
+  /** What is left of a huge subject is found again by the next pass. */
+  @Override
+  public long remove(List<RowScan.Row> rows) throws IOException {
+    List<Target> targets =
+        rows.stream().map(row -> new Target(row.subject(), row.generation())).toList();
+    return LongStream.of(sweeper.sweep(targets, ROWS_PER_SWEEP)).filter(gone -> gone > 0).count();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.cenotaph.hub;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.hub.connector.Connector;
+import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.v1.Hosting;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens stores from the hub's own folder of {@code NAME.json} files, which is its only source of
+ * addresses. A file is read at every use, so a change needs no restart. Thread-safe.
+ */
+final class StoreFiles implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
+  private static final int MAX_FILE_BYTES = 64 << 10;
+
+  record Opened(GuardedStore store, Connector.Capabilities can) {}
+
+  /** {@code opened} is null if the connector refused the settings. */
+  private record Known(ByteString settings, @Nullable Opened opened) {}
+
+  private final String hub;
+  private final Path folder;
+  private final Map<String, Connector> connectors;
+  private final Map<String, Known> known = new ConcurrentHashMap<>();
+
+  StoreFiles(String hub, Path folder, Iterable<Connector> connectors) {
+    this.hub = hub;
+    this.folder = folder;
+    this.connectors = Maps.uniqueIndex(connectors, Connector::kind);
+  }
+
+  Opened open(String store, Hosting hosting) throws StoreFailure {
+    Connector connector = connectors.get(hosting.getKind());
+    if (connector == null || !connector.capabilities().levels().contains(hosting.getLevel())) {
+      throw new StoreFailure(
+          hub + " has no connector for a " + hosting.getLevel() + " " + hosting.getKind());
+    }
+    ByteString settings = read(store + ".json");
+    Known now = known.get(store);
+    if (now == null || !now.settings.equals(settings)) {
+      now = new Known(settings, parse(store, connector, settings));
+      known.put(store, now);
+    }
+    if (now.opened == null) {
+      throw new StoreFailure(hub + " has an invalid " + store + ".json; see its log");
+    }
+    return now.opened;
+  }
+
+  private ByteString read(String name) throws StoreFailure {
+    try (InputStream in = Files.newInputStream(folder.resolve(name))) {
+      return ByteString.copyFrom(in.readNBytes(MAX_FILE_BYTES));
+    } catch (IOException e) {
+      throw new StoreFailure(hub + " cannot read " + name + " in its folder of stores");
+    }
+  }
+
+  private static @Nullable Opened parse(String store, Connector connector, ByteString settings) {
+    try {
+      return new Opened(connector.open(settings.toByteArray()), connector.capabilities());
+    } catch (IllegalArgumentException e) {
+      LOG.error("{}.json is invalid: {}", store, e.getMessage());
+      return null;
+    }
+  }
+
+  @Override
+  public void close() {
+    connectors.values().forEach(Connector::close);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.cenotaph.hub;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.CountReply;
+import dev.cenotaph.protocol.v1.RowPage;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Reads one store for previews and exports. Each kind of read makes one call at a time. */
+final class StoreReads {
+  private static final int MOST_WAITING = 128;
+
+  /** A store whose pages never end must not hold an export for ever. */
+  private static final int MOST_PAGES = 1_000_000;
+
+  private final MarkedStore.Opener opener;
+  private final FenceLog fences;
+  private final Predicate<String> undecided;
+  private final Function<String, Loop> loops;
+  private final Semaphore room = new Semaphore(MOST_WAITING);
+
+  StoreReads(
+      MarkedStore.Opener opener,
+      FenceLog fences,
+      Predicate<String> undecided,
+      Function<String, Loop> loops) {
+    this.opener = opener;
+    this.fences = fences;
+    this.undecided = undecided;
+    this.loops = loops;
+  }
+
+  /** The subject's rows of any generation. */
+  CompletableFuture<CountReply> count(String subject) {
+    return run("preview", () -> CountReply.newBuilder().setRows(countNow(subject).rows()).build());
+  }
+
+  /** Call it only once a barrier has passed. */
+  CompletableFuture<RowPage> list(String subject, String cursor) {
+    return run("export", () -> page(subject, cursor));
+  }
+
+  private GuardedStore.Count countNow(String subject) throws StoreFailure {
+    return opener.open().store().count(List.of(subject)).get(0);
+  }
+
+  /** A cursor is the number of pages so far, a colon, and the store's own cursor. */
+  private RowPage page(String subject, String cursor) throws StoreFailure {
+    int colon = cursor.indexOf(':');
+    int pages = colon < 0 ? 0 : Integer.parseInt(cursor.substring(0, colon));
+    String own = cursor.substring(colon + 1);
+    StoreFiles.Opened opened = opener.open();
+    GuardedStore.Page page =
+        (opened.can().export()
+                ? opened.store().export(subject, own)
+                : Optional.<GuardedStore.Page>empty())
+            .orElse(null);
+    if (page == null) {
+      GuardedStore.Count count = countNow(subject);
+      if (count.rows() > 0 && shows(subject, count.generation())) {
+        throw new StoreFailure("it has rows of the subject, and offers no export");
+      }
+      return RowPage.getDefaultInstance();
+    }
+    if ((page.items().isEmpty() && page.next().isEmpty()) || !shows(subject, page.generation())) {
+      return RowPage.getDefaultInstance();
+    }
+    if (!page.next().isEmpty() && (page.next().equals(own) || pages >= MOST_PAGES)) {
+      throw new StoreFailure("the pages of its export do not end");
+    }
+    RowPage.Builder rows = RowPage.newBuilder();
+    for (GuardedStore.Item item : page.items()) {
+      rows.addRowsBuilder()
+          .setSubject(subject)
+          .setGeneration(Math.max(Generations.FIRST, page.generation()))
+          .setKey(item.key())
+          .setValue(item.value())
+          .setSize(item.value().size());
+    }
+    return rows.setNext(page.next().isEmpty() ? "" : (pages + 1) + ":" + page.next()).build();
+  }
+
+  /** Whether rows under this guard are the live subject's. It throws if that cannot be known. */
+  private boolean shows(String subject, long guard) throws StoreFailure {
+    long generation = fences.generation(subject);
+    if (Generations.isTombstone(generation)) {
+      return false;
+    }
+    if (guard > generation) {
+      throw new StoreFailure(
+          "the subject's guard is above any generation that the subject has had");
+    }
+    boolean current = Math.max(Generations.FIRST, guard) == generation;
+    if (!current && undecided.test(subject)) {
+      throw new StoreFailure("it has rows of the subject that nobody has yet called old or new");
+    }
+    return current;
+  }
+
+  private <T> CompletableFuture<T> run(String loop, Io.Call<T> read) {
+    if (!room.tryAcquire()) {
+      return CompletableFuture.failedFuture(new StoreFailure("too many reads are waiting for it"));
+    }
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(() -> Io.call(read), loops.apply(loop));
+    return result.whenComplete((value, failure) -> room.release());
+  }
+}

@@ -1,0 +1,213 @@
+package dev.cenotaph.hub;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.participant.RemoteEngine;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.protocol.v1.HostedStore;
+import dev.cenotaph.protocol.v1.Hosting;
+import dev.cenotaph.protocol.v1.PositionSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A guarded store as the saga's engine and verifier, for one incarnation.
+ *
+ * <p>A sweep raises the subject's guard to its tombstone, which waits for the writes that were
+ * admitted earlier, and turns away those that come later. Erasures from before the store joined
+ * have no such writes. They are counted first, so that the store gets no guard for the millions of
+ * subjects that it never knew, and so that no reopened subject loses a row unasked.
+ */
+final class Sweeper implements RemoteEngine, Verifier {
+  /**
+   * What outlasts an incarnation. {@code listed} gives the authority's latest word on the store.
+   */
+  record Setting(
+      FenceLog fences,
+      LongSupplier horizon,
+      Supplier<HostedStore> listed,
+      MarkedStore.Opener opener,
+      Breaker erases,
+      Breaker counts) {}
+
+  private final Setting setting;
+  private final MarkedStore store;
+
+  Sweeper(Setting setting, MarkedStore store) {
+    this.setting = setting;
+    this.store = store;
+  }
+
+  @Override
+  public void shutOutEarlierWriters() throws StoreFailure {
+    store.take();
+  }
+
+  @Override
+  public void commit(Positions progress) throws StoreFailure {
+    store.save(progress);
+  }
+
+  @Override
+  public Positions progress() throws StoreFailure {
+    return store.progress();
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws StoreFailure {
+    HostedStore listed = setting.listed.get();
+    List<Erased> all = standing(targets.stream().map(Target::subject));
+    Map<String, GuardedStore.Count> brought =
+        look(all.stream().filter(one -> one.before(listed.getHosting())).toList());
+    List<GuardedStore.Target> old = new ArrayList<>();
+    List<GuardedStore.Target> kept = new ArrayList<>();
+    for (Erased one : all) {
+      GuardedStore.Count count = brought.get(one.subject());
+      if (count != null && oldRows(one, count) == 0) {
+        continue;
+      }
+      if (!one.reopenedBefore(listed.getHosting())
+          || names(listed.getDirectives().getOldRows(), one)) {
+        old.add(new GuardedStore.Target(one.subject(), one.tombstone()));
+      } else if (names(listed.getDirectives().getNewRows(), one)) {
+        kept.add(new GuardedStore.Target(one.subject(), one.tombstone() + 1));
+      } else {
+        throw new StoreFailure(
+            "the subject was reopened before the store joined, and has "
+                + requireNonNull(count).rows()
+                + " rows there. Say whether they are old or new, with cenotaph store reopened-rows");
+      }
+    }
+    erase(kept, 0);
+    Map<String, Long> removed = erase(old, limit);
+    return targets.stream()
+        .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
+        .toArray();
+  }
+
+  @Override
+  public long[] count(List<Target> targets) throws StoreFailure {
+    Hosting hosting = setting.listed.get().getHosting();
+    Map<String, Long> rows = new HashMap<>();
+    for (List<Erased> batch : batches(standing(targets.stream().map(Target::subject)))) {
+      setting.counts.call(
+          Lists.transform(batch, Erased::subject),
+          () -> {
+            Iterator<GuardedStore.Count> counts = ask(batch).iterator();
+            for (Erased one : batch) {
+              GuardedStore.Count count = counts.next();
+              if (count.rows() == 0
+                  && count.generation() < one.tombstone()
+                  && !one.before(hosting)) {
+                throw new StoreFailure(
+                    "the subject's guard is below its tombstone, so a late write could land");
+              }
+              rows.put(one.subject(), oldRows(one, count));
+            }
+            return true;
+          });
+    }
+    requireSameData(rows.values().stream().anyMatch(found -> found > 0));
+    return targets.stream().mapToLong(one -> requireNonNull(rows.get(one.subject()))).toArray();
+  }
+
+  /** Those of these erased subjects that have rows which should be gone. */
+  List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
+    List<Erased> all = standing(subjects);
+    Map<String, GuardedStore.Count> counts = look(all);
+    List<Erased> found =
+        all.stream()
+            .filter(one -> oldRows(one, requireNonNull(counts.get(one.subject()))) > 0)
+            .toList();
+    requireSameData(!found.isEmpty());
+    return found;
+  }
+
+  /** Rows that a restore has brought back are for the next incarnation, and are no lapse. */
+  private void requireSameData(boolean foundRows) throws StoreFailure {
+    if (foundRows) {
+      store.check();
+    }
+  }
+
+  private static long oldRows(Erased subject, GuardedStore.Count count) {
+    return count.generation() > subject.tombstone() ? 0 : count.rows();
+  }
+
+  private static boolean names(PositionSet erasures, Erased subject) {
+    return Positions.from(erasures).contains(subject.position());
+  }
+
+  private List<Erased> standing(Stream<String> subjects) {
+    long horizon = setting.horizon.getAsLong();
+    return subjects.distinct().map(subject -> Erased.of(subject, setting.fences, horizon)).toList();
+  }
+
+  private Map<String, GuardedStore.Count> look(List<Erased> subjects) throws StoreFailure {
+    Map<String, GuardedStore.Count> found = new HashMap<>();
+    for (List<Erased> batch : batches(subjects)) {
+      Iterator<GuardedStore.Count> counts =
+          setting.counts.call(Lists.transform(batch, Erased::subject), () -> ask(batch)).iterator();
+      batch.forEach(one -> found.put(one.subject(), counts.next()));
+    }
+    return found;
+  }
+
+  /** A higher guard excuses the subject's rows, so it must be one that the subject has had. */
+  private List<GuardedStore.Count> ask(List<Erased> batch) throws StoreFailure {
+    List<GuardedStore.Count> counts =
+        setting.opener.open().store().count(batch.stream().map(Erased::subject).toList());
+    for (int i = 0; i < batch.size(); i++) {
+      long guard = counts.get(i).generation();
+      if (guard > batch.get(i).tombstone()
+          && guard > setting.fences.generation(batch.get(i).subject())) {
+        throw new StoreFailure(
+            "the subject's guard is above any generation that the subject has had");
+      }
+    }
+    return counts;
+  }
+
+  private Map<String, Long> erase(List<GuardedStore.Target> targets, int limit)
+      throws StoreFailure {
+    Map<String, Long> removed = new HashMap<>();
+    for (List<GuardedStore.Target> batch : batches(targets)) {
+      setting.erases.call(
+          Lists.transform(batch, GuardedStore.Target::subject),
+          () -> {
+            Iterator<GuardedStore.Removal> removals = store.erase(batch, limit).iterator();
+            for (GuardedStore.Target target : batch) {
+              removed.put(target.subject(), checked(removals.next(), limit));
+            }
+            return true;
+          });
+    }
+    return removed;
+  }
+
+  private static long checked(GuardedStore.Removal removal, int limit) throws StoreFailure {
+    boolean plausible = removal.removed() <= (limit == 0 ? 0 : Integer.MAX_VALUE);
+    if (!plausible || (!removal.done() && removal.removed() < limit)) {
+      throw new StoreFailure(
+          "the rows that the store says it removed do not fit the limit that it was given");
+    }
+    return removal.removed();
+  }
+
+  private <T> List<List<T>> batches(List<T> all) throws StoreFailure {
+    return all.isEmpty() ? List.of() : Lists.partition(all, setting.opener.open().can().batch());
+  }
+}

@@ -1,0 +1,238 @@
+package dev.cenotaph.hub;
+
+import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.GuestSaga;
+import dev.cenotaph.participant.Host;
+import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.HostedStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One store on one hub. It always has a gate, and has a saga while this hub is the one to sweep it.
+ * Gate loop only, except where it says otherwise.
+ */
+final class Tenant {
+  private static final Logger LOG = LoggerFactory.getLogger(Tenant.class);
+  private static final long POLL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** One failed poll may be a connection that the store closed at that moment. */
+  private static final int FAILURES_FOR_A_FAULT = 2;
+
+  /** What a hub's stores share. {@code threads} never makes a task wait. */
+  record Commons(String clusterId, Host host, StoreFiles files, Executor threads) {}
+
+  private final Commons commons;
+  private final Host host;
+  private final Identity identity;
+  private final Sweeper.Setting setting;
+  private final Consumer<Writes<?>> gate;
+  private final StoreReads reads;
+  private final Map<String, Loop> loops = new ConcurrentHashMap<>();
+  private volatile HostedStore listed;
+  private volatile Positions joining = Positions.NONE;
+  private volatile @Nullable String trouble;
+  private volatile boolean sweeping;
+
+  /** The incarnation that has the store. Null if there is none, or if it is blind. */
+  private @Nullable Tenure tenure;
+
+  private @Nullable GuestSaga saga;
+  private boolean wanted;
+  private boolean stopping;
+  private boolean calling;
+  private int failures;
+  private long nextPollAt;
+  private long nextTakeAt;
+
+  Tenant(Commons commons, HostedStore listed) {
+    this.commons = commons;
+    this.listed = listed;
+    host = commons.host;
+    identity =
+        new Identity(
+            commons.clusterId, new StoreSpec(listed.getName(), StoreKind.EXTERNAL, 1, null), 0);
+    MarkedStore.Opener opener = () -> commons.files.open(listed.getName(), listed.getHosting());
+    LongSupplier nanos = host.loop()::nanos;
+    setting =
+        new Sweeper.Setting(
+            host.fences(),
+            host::horizon,
+            this::listed,
+            opener,
+            new Breaker(nanos),
+            new Breaker(nanos));
+    gate = host.gateFor(identity, this::undecided);
+    reads = new StoreReads(opener, host.fences(), this::undecided, this::loop);
+    nextTakeAt = nanos.getAsLong();
+    update(listed);
+  }
+
+  void update(HostedStore now) {
+    listed = now;
+    joining = Positions.from(now.getJoining());
+  }
+
+  /** Any thread may call this and the other accessors. */
+  HostedStore listed() {
+    return listed;
+  }
+
+  Identity identity() {
+    return identity;
+  }
+
+  Consumer<Writes<?>> gate() {
+    return gate;
+  }
+
+  StoreReads reads() {
+    return reads;
+  }
+
+  boolean sweeping() {
+    return sweeping;
+  }
+
+  Optional<String> trouble() {
+    return Optional.ofNullable(trouble);
+  }
+
+  Loop engineLoop() {
+    return loop("engine");
+  }
+
+  /** Its incarnations share their loops, so that one store never holds more than a few threads. */
+  Loop loop(String name) {
+    return loops.computeIfAbsent(name, first -> new SerialLoop(commons.threads, host.loop()));
+  }
+
+  /**
+   * Whether the store may hold rows of a reopened subject that nobody has yet called old or new. A
+   * write would raise the guard and delete them.
+   */
+  private boolean undecided(String subject) {
+    Positions unconfirmed = joining;
+    return !unconfirmed.isEmpty()
+        && LongStream.of(host.fences().history(subject)).anyMatch(unconfirmed::contains);
+  }
+
+  /** Whether it has no saga left. */
+  boolean idle() {
+    return saga == null || saga.ended();
+  }
+
+  /** {@code responsible} says whether this hub is now the one to sweep the store. */
+  void tick(boolean responsible) {
+    wanted = responsible;
+    if (saga != null && (saga.ended() || (tenure != null && !tenure.store().held()))) {
+      end();
+    }
+    long now = host.loop().nanos();
+    if (!responsible) {
+      handOver();
+    } else if (calling || stopping) {
+      return;
+    } else if (tenure == null && now - nextTakeAt >= 0) {
+      nextTakeAt = now + POLL_NANOS;
+      take();
+    } else if (tenure != null && now - nextPollAt >= 0) {
+      nextPollAt = now + POLL_NANOS;
+      call(tenure.store()::check, () -> {});
+    }
+  }
+
+  void end() {
+    if (saga != null) {
+      saga.end();
+    }
+    saga = null;
+    tenure = null;
+    stopping = false;
+    sweeping = false;
+  }
+
+  private void handOver() {
+    trouble = null;
+    failures = 0;
+    if (saga != null && !stopping) {
+      stopping = true;
+      saga.stop();
+    }
+  }
+
+  private void take() {
+    Tenure next = Tenure.of(this, setting);
+    call(
+        next.engine()::shutOutEarlierWriters,
+        () -> {
+          end();
+          LOG.info("This hub now sweeps {}", listed.getName());
+          tenure = next;
+          saga = host.sweep(next);
+          sweeping = true;
+          nextPollAt = host.loop().nanos() + POLL_NANOS;
+        });
+  }
+
+  private void call(Io.Action action, Runnable succeeded) {
+    calling = true;
+    engineLoop()
+        .execute(
+            () -> {
+              Runnable then = attempt(action, succeeded);
+              host.loop()
+                  .execute(
+                      () -> {
+                        calling = false;
+                        if (wanted) {
+                          then.run();
+                        }
+                      });
+            });
+  }
+
+  private Runnable attempt(Io.Action action, Runnable succeeded) {
+    try {
+      action.run();
+      return () -> {
+        failures = 0;
+        trouble = null;
+        succeeded.run();
+      };
+    } catch (IOException e) {
+      return () -> failed(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      LOG.error("The connector of {} failed", listed.getName(), e);
+      return () -> failed("its connector failed; see the hub's log");
+    }
+  }
+
+  private void failed(String why) {
+    if (++failures < FAILURES_FOR_A_FAULT) {
+      return;
+    }
+    if (!why.equals(trouble)) {
+      LOG.warn("Cannot use {}: {}", listed.getName(), why);
+    }
+    trouble = why;
+    if (saga == null) {
+      saga = host.report(Tenure.of(this, setting));
+    }
+  }
+}

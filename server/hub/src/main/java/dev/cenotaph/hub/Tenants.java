@@ -1,0 +1,114 @@
+package dev.cenotaph.hub;
+
+import com.google.common.collect.Maps;
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.participant.Condition;
+import dev.cenotaph.participant.Participant;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.HostedStore;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * The stores that the authority lists for the hubs. It starts and stops their sagas on this one.
+ */
+final class Tenants {
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /**
+   * A hub that returns waits for the others to notice, so that they hand its stores back cleanly.
+   */
+  private static final int TICKS_BEFORE_SWEEPING = 10;
+
+  private final Tenant.Commons commons;
+  private final String self;
+  private final Participant node;
+  private final Peers peers;
+  private final Map<String, Tenant> tenants = new ConcurrentSkipListMap<>();
+  private final CompletableFuture<Void> handedOver = new CompletableFuture<>();
+  private long ticksServing;
+  private volatile boolean leaving;
+
+  Tenants(Tenant.Commons commons, Participant node, Peers peers) {
+    this.commons = commons;
+    this.node = node;
+    this.peers = peers;
+    self = node.identity().node();
+    commons
+        .host()
+        .loop()
+        .execute(
+            () -> {
+              commons.host().listen(this::follow);
+              tick();
+            });
+  }
+
+  boolean serving() {
+    return !leaving && node.condition() == Condition.SERVING && !node.cutOff();
+  }
+
+  Collection<Tenant> all() {
+    return tenants.values();
+  }
+
+  String sweeperOf(Tenant tenant) {
+    return peers.sweeperOf(tenant.listed().getName(), tenant.listed().getDirectives().getHub());
+  }
+
+  /** Empty only if no such store was in service when the call was made. */
+  CompletableFuture<Optional<Tenant>> find(String store) {
+    Optional<Tenant> known = ready(store);
+    return known.isPresent()
+        ? CompletableFuture.completedFuture(known)
+        : node.gate().read(filter -> CompletableFuture.completedFuture(ready(store)));
+  }
+
+  /** The sweeps rely on no write being admitted without the fences from before the store joined. */
+  private Optional<Tenant> ready(String store) {
+    return Optional.ofNullable(tenants.get(store))
+        .filter(
+            tenant ->
+                tenant.listed().getHosting().getJoinedAt() <= commons.host().fences().position());
+  }
+
+  /** Stops every saga. The result completes once the authority has their counts, if ever. */
+  CompletableFuture<Void> leave() {
+    leaving = true;
+    return handedOver.copy();
+  }
+
+  private void follow(Directives directives) {
+    Map<String, HostedStore> listed =
+        Maps.uniqueIndex(directives.getHostedList(), HostedStore::getName);
+    for (Tenant tenant : List.copyOf(tenants.values())) {
+      HostedStore now = listed.get(tenant.listed().getName());
+      if (now == null || !now.getHosting().equals(tenant.listed().getHosting())) {
+        tenants.remove(tenant.listed().getName());
+        tenant.tick(/* responsible= */ false);
+        tenant.end();
+      }
+    }
+    listed.forEach(
+        (name, store) ->
+            tenants.computeIfAbsent(name, first -> new Tenant(commons, store)).update(store));
+  }
+
+  private void tick() {
+    commons.host().loop().schedule(TICK, this::tick);
+    if (node.condition() == Condition.SUPERSEDED) {
+      Fatal.halt("Stopping", new IllegalStateException("Another process has started as " + self));
+    }
+    ticksServing += serving() ? 1 : 0;
+    boolean sweeps = serving() && ticksServing > TICKS_BEFORE_SWEEPING;
+    tenants.values().forEach(tenant -> tenant.tick(sweeps && sweeperOf(tenant).equals(self)));
+    if (leaving && tenants.values().stream().allMatch(Tenant::idle)) {
+      handedOver.complete(null);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.cenotaph.hub.connector;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Set;
+
+/** One kind of store. A hub makes one instance, and calls it from many threads. */
+public interface Connector extends AutoCloseable {
+  /**
+   * What the connector's stores can do.
+   *
+   * @param levels the levels at which they may join, such as {@code fenced}
+   * @param export whether {@link GuardedStore#export} may be called
+   * @param batch the most subjects in one call
+   */
+  record Capabilities(Set<String> levels, boolean export, int batch) {
+    public Capabilities {
+      levels = Set.copyOf(levels);
+      checkArgument(batch >= 1, "A batch has at least one subject");
+    }
+  }
+
+  /** The name that {@code cenotaph store add --kind} takes. */
+  String kind();
+
+  Capabilities capabilities();
+
+  /**
+   * Gives the store that a hub's {@code NAME.json} describes. It must not reach the store, and the
+   * result is never closed.
+   *
+   * @throws IllegalArgumentException if the settings are wrong. The message goes in the hub's log.
+   */
+  GuardedStore open(byte[] settings);
+
+  @Override
+  default void close() {}
+}

@@ -1,0 +1,142 @@
+package dev.cenotaph.hub.service;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.Json;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
+import org.eclipse.jetty.client.BytesRequestContent;
+import org.eclipse.jetty.client.CompletableResponseListener;
+import org.eclipse.jetty.client.ContentResponse;
+import org.eclipse.jetty.client.HttpClient;
+import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.http.HttpCookieStore;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes HTTP calls to services. It uses no proxy, follows no redirect, keeps no cookie, and bounds
+ * each answer's time and size. Thread-safe.
+ */
+public final class ServiceCalls implements AutoCloseable {
+  private static final String PREFIX = "/cenotaph/v1";
+  private static final int MAX_ANSWER_BYTES = 8 << 20;
+  private static final long CONNECT_MS = 3000;
+
+  /** Longer than the time between two polls, and shorter than common servers keep a connection. */
+  private static final long IDLE_MS = 1500;
+
+  /** Many stores may share one address, and a slow one must not use up the others' connections. */
+  private static final int CONNECTIONS_PER_ADDRESS = 8192;
+
+  /** An answer, and the call that it belongs to, such as {@code POST /erase}. */
+  public record Answer(String call, int status, ByteString body) {
+    public JsonNode json() throws StoreFailure {
+      if (status != 200) {
+        throw new StoreFailure(call + " answered " + status + hint());
+      }
+      try {
+        JsonNode json = Json.MAPPER.readTree(body.newInput());
+        if (json != null && json.isObject()) {
+          return json;
+        }
+      } catch (IOException malformed) {
+        // The parser's message would quote the body.
+      }
+      throw new StoreFailure(call + " answered with no JSON object");
+    }
+
+    private String hint() {
+      if (status == 401 || status == 403) {
+        return ", so the service does not accept the hubs' token";
+      }
+      return status / 100 == 3 ? ", and a hub follows no redirect" : "";
+    }
+  }
+
+  private final HttpClient http = new HttpClient();
+
+  public ServiceCalls() {
+    QueuedThreadPool threads = new QueuedThreadPool(200, 2);
+    threads.setName("services");
+    threads.setDaemon(true);
+    http.setExecutor(threads);
+    http.setFollowRedirects(false);
+    http.setHttpCookieStore(new HttpCookieStore.Empty());
+    http.setConnectTimeout(CONNECT_MS);
+    http.setIdleTimeout(IDLE_MS);
+    http.setMaxConnectionsPerDestination(CONNECTIONS_PER_ADDRESS);
+    http.setMaxRequestsQueuedPerDestination(CONNECTIONS_PER_ADDRESS);
+    try {
+      http.start();
+    } catch (Exception e) {
+      throw new IllegalStateException("Cannot start an HTTP client", e);
+    }
+    http.getContentDecoderFactories().clear();
+    http.getProtocolHandlers().clear();
+  }
+
+  /** A GET if there is no body, and otherwise a POST. */
+  public Answer send(ServiceAddress to, String path, @Nullable Object body, Duration timeout)
+      throws StoreFailure {
+    String method = body == null ? "GET" : "POST";
+    String call = method + " " + path;
+    Request request =
+        http.newRequest(URI.create(to.url() + PREFIX + path))
+            .method(method)
+            .timeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .idleTimeout(2 * timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .headers(headers -> headers.put(HttpHeader.AUTHORIZATION, "Bearer " + to.token()));
+    if (body != null) {
+      request.body(
+          new BytesRequestContent(
+              "application/json", Io.call(() -> Json.MAPPER.writeValueAsBytes(body))));
+    }
+    try {
+      ContentResponse answer =
+          new CompletableResponseListener(request, MAX_ANSWER_BYTES).send().join();
+      return new Answer(call, answer.getStatus(), ByteString.copyFrom(answer.getContent()));
+    } catch (CompletionException e) {
+      Throwable cause = Throwables.getRootCause(e);
+      if (cause instanceof TimeoutException) {
+        throw new StoreFailure(
+            call + " got no answer within " + timeout.toSeconds() + " s", /* timedOut= */ true);
+      }
+      throw new StoreFailure(call + " " + describe(e));
+    }
+  }
+
+  private static String describe(Throwable failure) {
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      if (cause instanceof ConnectException || cause instanceof SocketTimeoutException) {
+        return "could not connect";
+      } else if (cause instanceof UnknownHostException) {
+        return "could not find the service's host";
+      } else if (cause instanceof SSLException) {
+        return "failed in TLS; check the service's certificate";
+      }
+    }
+    return "got an answer that was cut short, malformed or over 8 MiB";
+  }
+
+  @Override
+  public void close() {
+    try {
+      http.stop();
+    } catch (Exception e) {
+      throw new IllegalStateException("Cannot stop an HTTP client", e);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.cenotaph.hub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.HostedStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SweeperTest {
+  private final FakeStore store = new FakeStore();
+  private final HostedStore.Builder listed = HostedStore.newBuilder();
+  private FenceLog fences;
+  private long horizon;
+  private Sweeper sweeper;
+
+  @BeforeEach
+  void take(@TempDir Path folder) throws StoreFailure {
+    fences = new FenceLog(new FolderDisk(folder), "test");
+    var setting =
+        new Sweeper.Setting(
+            fences,
+            () -> horizon,
+            listed::build,
+            store::opened,
+            new Breaker(() -> 0),
+            new Breaker(() -> 0));
+    sweeper = new Sweeper(setting, new MarkedStore(store::opened));
+    sweeper.shutOutEarlierWriters();
+  }
+
+  @AfterEach
+  void close() {
+    fences.close();
+  }
+
+  private void fence(String... subjects) {
+    for (String subject : subjects) {
+      fences.append(
+          List.of(
+              Fence.newBuilder()
+                  .setSubject(subject)
+                  .setGeneration(fences.generation(subject) + 1)
+                  .build()));
+    }
+    horizon = fences.position();
+  }
+
+  private void join() {
+    listed.getHostingBuilder().setJoinedAt(fences.position());
+  }
+
+  private static List<Target> targets(String... subjects) {
+    return Stream.of(subjects).map(subject -> new Target(subject, Long.MAX_VALUE)).toList();
+  }
+
+  @Test
+  void aLateSweepSparesAReopenedSubjectsNewRows() throws StoreFailure {
+    fence("ann", "ann");
+    store.guards.put("ann", 3L);
+    store.rows.put("ann", 4L);
+
+    assertThat(sweeper.sweep(targets("ann"), 10)).containsExactly(0);
+    assertThat(sweeper.count(targets("ann"))).containsExactly(0);
+    assertThat(store.rows).containsEntry("ann", 4L);
+  }
+
+  @Test
+  void aTombstoneBeyondTheHorizonIsNotUsed() throws StoreFailure {
+    fence("ann", "ann", "ann");
+    horizon = 2;
+    sweeper.sweep(targets("ann"), 10);
+    assertThat(store.guards).containsEntry("ann", 2L);
+  }
+
+  @Test
+  void zeroRowsUnderNoGuardProveNothing() throws StoreFailure {
+    fence("ann");
+    store.setsNoGuard = true;
+    sweeper.sweep(targets("ann"), 10);
+    assertThatThrownBy(() -> sweeper.count(targets("ann"))).hasMessageContaining("guard is below");
+  }
+
+  @Test
+  void aGuardThatTheSubjectNeverHadExcusesNoRow() {
+    fence("ann");
+    store.guards.put("ann", 3L);
+    store.rows.put("ann", 1L);
+    assertThatThrownBy(() -> sweeper.count(targets("ann"))).hasMessageContaining("guard is above");
+  }
+
+  @Test
+  void joiningLeavesNoGuardForSubjectsThatTheStoreNeverKnew() throws StoreFailure {
+    fence("ann", "bo", "cy");
+    join();
+    store.rows.put("cy", 3L);
+
+    assertThat(sweeper.sweep(targets("ann", "bo", "cy"), 10)).containsExactly(0, 0, 3);
+    assertThat(sweeper.count(targets("ann", "bo", "cy"))).containsExactly(0, 0, 0);
+    assertThat(store.guards).containsOnlyKeys("cy");
+  }
+
+  @Test
+  void joiningDeletesAReopenedSubjectsRowsOnlyOnceTheyAreCalledOld() throws StoreFailure {
+    fence("ann", "ann", "bo", "bo");
+    join();
+    store.rows.putAll(Map.of("ann", 2L, "bo", 2L));
+    assertThatThrownBy(() -> sweeper.sweep(targets("ann"), 10)).hasMessageContaining("has 2 rows");
+    assertThat(store.rows).containsEntry("ann", 2L);
+
+    listed
+        .getDirectivesBuilder()
+        .setOldRows(Positions.of(1).toMessage())
+        .setNewRows(Positions.of(3).toMessage());
+    assertThat(sweeper.sweep(targets("ann", "bo"), 10)).containsExactly(2, 0);
+    assertThat(sweeper.count(targets("ann", "bo"))).containsExactly(0, 0);
+    assertThat(store.rows).containsEntry("bo", 2L);
+    assertThat(store.guards).containsEntry("bo", 3L);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.cenotaph.cli.controls;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.hub.service.ServiceAddress;
+import dev.cenotaph.hub.service.ServiceConnector;
+import dev.cenotaph.launcher.HubFiles;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The part of {@code store add} that registers a store which the hubs serve. */
+final class HostedStoreOptions {
+  @Option(names = "--level", paramLabel = "LEVEL", description = "For a service: fenced.")
+  @Nullable String level;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      description = "For a service: its address, without /cenotaph/v1.")
+  @Nullable String url;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "For a service: holds the bearer token that it expects of the hubs.")
+  @Nullable Path tokenFile;
+
+  @Option(
+      names = "--hub",
+      paramLabel = "HUB",
+      description = "For a service: the hub that sweeps it while that is up. Default: any.")
+  @Nullable String hub;
+
+  /** A plug-in's kind is known only to the hubs, so a level is what marks such a store. */
+  boolean applyTo(@Nullable String kind) {
+    return ServiceConnector.KIND.equals(kind)
+        || level != null
+        || url != null
+        || tokenFile != null
+        || hub != null;
+  }
+
+  JsonNode register(HttpApi api, Path dir, String store, @Nullable String kind) throws IOException {
+    ClusterFile cluster = Layout.readClusterFile(dir);
+    List<String> hubs = Lists.transform(cluster.map().hubs(), NodeSpec::name);
+    checkArgument(
+        StoreSpec.isName(store),
+        "A store's name is up to 48 lower-case letters, digits and hyphens");
+    checkArgument(
+        !hubs.isEmpty(), "The cluster has no hubs. Its topology needs \"hubs\": 2 or more");
+    checkArgument(hub == null || hubs.contains(hub), "--hub must be one of %s", hubs);
+    checkArgument(
+        kind != null && !AddStoreCommand.hasOwnNodes(kind),
+        "--level, --url, --token-file and --hub are for --kind service");
+    checkArgument(
+        ServiceConnector.FENCED.equals(level),
+        "--level must be fenced, which is the only level so far");
+    checkArgument(
+        (url == null) == (tokenFile == null), "Give both --url and --token-file, or neither");
+    List<String> hosted = new ArrayList<>();
+    for (JsonNode known : api.stores()) {
+      String name = known.path("name").asText();
+      checkArgument(
+          !name.equals(store) || known.path("kind").asText().equals(kind),
+          "%s exists, with another kind",
+          store);
+      if (known.path("kind").asText().equals(ServiceConnector.KIND) && !name.equals(store)) {
+        hosted.add(name);
+      }
+    }
+    if (url != null && tokenFile != null) {
+      checkArgument(
+          cluster.caPem() == null,
+          "Put %s.json in each hub's folder of stores, and leave out --url and --token-file",
+          store);
+      checkArgument(kind.equals(ServiceConnector.KIND), "--url is for --kind service");
+      checkArgument(Files.isRegularFile(tokenFile), "%s: no such file", tokenFile);
+      tellHubs(
+          Layout.open(dir),
+          store,
+          new ServiceAddress(url, Files.readString(tokenFile).strip()),
+          hosted);
+    } else if (cluster.caPem() == null) {
+      Path file = HubFiles.first(Layout.open(dir), store);
+      checkArgument(Files.exists(file), "Give --url and --token-file, since there is no %s", file);
+    }
+    String path = "/v1/stores/" + store;
+    JsonNode added = api.post(path + "/host", Map.of("kind", kind, "level", level));
+    return hub == null ? added : api.post(path + "/move", Map.of("hub", hub));
+  }
+
+  /** Two stores with one database would take its mark from each other for ever. */
+  private static void tellHubs(
+      Layout layout, String store, ServiceAddress address, List<String> others) throws IOException {
+    for (String other : others) {
+      Path file = HubFiles.first(layout, other);
+      checkArgument(
+          !Files.exists(file)
+              || !Json.MAPPER.readTree(file.toFile()).path("url").asText().equals(address.url()),
+          "%s has joined already, as %s",
+          address.url(),
+          other);
+    }
+    HubFiles.write(layout, store, address);
+  }
+}
