@@ -1,15 +1,12 @@
 package dev.cenotaph.http;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import dev.cenotaph.protocol.config.LiveTls;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Tls;
-import io.grpc.util.CertificateUtils;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -66,19 +63,12 @@ final class Connectors {
 
   private static SslContextFactory.Server tls(Tls tls) {
     try {
-      KeyStore keys = KeyStore.getInstance(KeyStore.getDefaultType());
-      keys.load(null, null);
-      keys.setKeyEntry(
-          "node",
-          CertificateUtils.getPrivateKey(new ByteArrayInputStream(tls.keyPem().getBytes(US_ASCII))),
-          new char[0],
-          CertificateUtils.getX509Certificates(
-              new ByteArrayInputStream(tls.certificatePem().getBytes(US_ASCII))));
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(new KeyManager[] {LiveTls.of(tls).keys()}, null, null);
       SslContextFactory.Server factory = new SslContextFactory.Server();
-      factory.setKeyStore(keys);
-      factory.setKeyStorePassword("");
+      factory.setSslContext(context);
       return factory;
-    } catch (GeneralSecurityException | IOException e) {
+    } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot read the TLS material: " + e.getMessage(), e);
     }
   }

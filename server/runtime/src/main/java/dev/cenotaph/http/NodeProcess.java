@@ -39,6 +39,7 @@ public final class NodeProcess {
       NodeConfig config = NodeConfig.read(Path.of(args[0]));
       Node node = Node.of(config);
       try (NodeLock ignored = NodeLock.acquire(config);
+          CertificateWatch unusedWatch = CertificateWatch.of(node, Path.of(args[0]));
           AuthorityFollowers unused = new AuthorityFollowers(node, NodeProcess::refuse)) {
         AutoCloseable running = starter.start(node);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running), "shutdown"));

@@ -119,6 +119,11 @@ class DeploymentTest {
                         foreign.caPem(), ledger.tls().certificatePem(), ledger.tls().keyPem()))))
         .as("a caller that trusts another cluster")
         .isEqualTo(Status.Code.UNAVAILABLE);
+    String byName = ledger.cluster().node("authority-0").rpc();
+    assertThat(head(Channels.peer(ledger, byName))).isEqualTo(Status.Code.OK);
+    assertThat(head(Channels.peer(ledger, byName.replace("localhost", "127.0.0.1"))))
+        .as("a node at an address that its certificate lacks")
+        .isEqualTo(Status.Code.UNAVAILABLE);
     assertThat(head(Channels.client(authority(), ledger.token(), null)))
         .as("no TLS")
         .isEqualTo(Status.Code.UNAVAILABLE);

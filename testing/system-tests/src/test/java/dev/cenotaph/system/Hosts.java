@@ -113,6 +113,17 @@ final class Hosts implements AutoCloseable {
 
   /** Copies a host's bundle into place, and starts its nodes. */
   void install(int host) throws IOException {
+    copyBundle(host);
+    run(0, home(host), "up");
+  }
+
+  /** Runs init on the last topology. */
+  String initAgain(int exitCode, String... options) throws IOException {
+    Stream<String> init = Stream.of("init", "--topology", root.resolve("topology.json").toString());
+    return run(exitCode, office(), Stream.concat(init, Stream.of(options)).toArray(String[]::new));
+  }
+
+  void copyBundle(int host) throws IOException {
     Path bundle = office().resolve("hosts").resolve(ADDRESSES.get(host));
     try (Stream<Path> files = Files.walk(bundle)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -121,7 +132,6 @@ final class Hosts implements AutoCloseable {
         Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
       }
     }
-    run(0, home(host), "up");
   }
 
   /** Runs the command as a process, and returns all that it printed. */

@@ -1,11 +1,18 @@
 package dev.cenotaph.launcher;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
+import dev.cenotaph.protocol.config.LiveTls;
 import dev.cenotaph.protocol.config.Tls;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -17,6 +24,7 @@ import java.time.Instant;
 import java.util.Date;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -24,12 +32,15 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.PKCS8Generator;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
@@ -37,7 +48,9 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 
-/** A cluster's own certificate authority, as PEM text. Every key is ECDSA on P-256. */
+/**
+ * A cluster's certificate authority, as PEM text. Every key that is made here is ECDSA on P-256.
+ */
 record CertificateAuthority(String certificatePem, String keyPem) {
   /** So early that a machine which boots with a reset clock can still connect. */
   private static final Instant VALID_FROM = Instant.EPOCH;
@@ -46,13 +59,13 @@ record CertificateAuthority(String certificatePem, String keyPem) {
   private static final Duration NODE_LIFE = Duration.ofDays(10 * 365);
   private static final int SERIAL_BITS = 127;
 
-  static CertificateAuthority create(String clusterId) throws IOException {
+  static CertificateAuthority create(String name) throws IOException {
     try {
       KeyPair keys = newKeys();
       // The space keeps this name apart from any node's.
-      X500Name name = new X500Name("CN=Cenotaph " + clusterId);
+      X500Name subject = new X500Name("CN=Cenotaph " + name);
       X509v3CertificateBuilder certificate =
-          draft(name, name, keys, CA_LIFE)
+          draft(subject, subject, keys, Instant.now().plus(CA_LIFE))
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       return new CertificateAuthority(sign(certificate, keys.getPrivate()), privatePem(keys));
@@ -61,15 +74,55 @@ record CertificateAuthority(String certificatePem, String keyPem) {
     }
   }
 
-  /** A new key, certified to serve at an address and to call other nodes under the node's name. */
-  Tls certify(String node, String address) throws IOException {
+  /**
+   * A company's own CA for this cluster, as a rule an intermediate one. Throws {@link
+   * IllegalArgumentException} if it cannot issue certificates.
+   */
+  static CertificateAuthority read(Path certificateFile, Path keyFile) throws IOException {
+    checkArgument(
+        Files.isReadable(certificateFile) && Files.isReadable(keyFile),
+        "Cannot read %s and %s",
+        certificateFile,
+        keyFile);
+    Object key = parse(Files.readString(keyFile, ISO_8859_1));
+    PrivateKeyInfo info =
+        key instanceof PEMKeyPair pair
+            ? pair.getPrivateKeyInfo()
+            : key instanceof PrivateKeyInfo plain ? plain : null;
+    if (info == null) {
+      throw new IllegalArgumentException(
+          keyFile + " must begin with a PEM key that has no password");
+    }
+    if (!(parse(Files.readString(certificateFile, ISO_8859_1))
+        instanceof X509CertificateHolder own)) {
+      throw new IllegalArgumentException(certificateFile + " must begin with a PEM certificate");
+    }
+    BasicConstraints limits = BasicConstraints.fromExtensions(own.getExtensions());
+    checkArgument(limits != null && limits.isCA(), "%s is no CA's certificate", certificateFile);
+    checkArgument(own.isValidOn(Date.from(Instant.now())), "%s is not valid now", certificateFile);
+    var ca = new CertificateAuthority(pem(own), pem(new PKCS8Generator(info, null)));
+    checkArgument(
+        ca.works(), "%s is not the RSA or elliptic-curve key of %s", keyFile, certificateFile);
+    return ca;
+  }
+
+  /**
+   * A new key, certified to serve at an address and to call other nodes under the node's name.
+   *
+   * @param trustedPem every CA that the node is to trust
+   */
+  Tls certify(String node, String address, String trustedPem) throws IOException {
     try {
       X509CertificateHolder own = (X509CertificateHolder) parse(certificatePem);
       KeyPair keys = newKeys();
       int kind = InetAddresses.isInetAddress(address) ? GeneralName.iPAddress : GeneralName.dNSName;
       KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       X509v3CertificateBuilder certificate =
-          draft(own.getSubject(), new X500Name("CN=" + node), keys, NODE_LIFE)
+          draft(
+                  own.getSubject(),
+                  new X500Name("CN=" + node),
+                  keys,
+                  Comparators.min(Instant.now().plus(NODE_LIFE), own.getNotAfter().toInstant()))
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
@@ -77,13 +130,12 @@ record CertificateAuthority(String certificatePem, String keyPem) {
                   Extension.subjectAlternativeName,
                   false,
                   new GeneralNames(new GeneralName(kind, address)))
-              .addExtension(
-                  Extension.authorityKeyIdentifier,
-                  false,
-                  new JcaX509ExtensionUtils()
-                      .createAuthorityKeyIdentifier(own.getSubjectPublicKeyInfo()));
+              .addExtension(Extension.authorityKeyIdentifier, false, keyIdOf(own));
       PrivateKey signer = new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parse(keyPem));
-      return new Tls(certificatePem, sign(certificate, signer), privatePem(keys));
+      // With an intermediate CA in the chain, a browser that trusts the company's root trusts the
+      // node.
+      String issuers = own.getSubject().equals(own.getIssuer()) ? "" : certificatePem;
+      return new Tls(trustedPem, sign(certificate, signer) + issuers, privatePem(keys));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot certify " + node + ": " + e.getMessage(), e);
     }
@@ -94,7 +146,8 @@ record CertificateAuthority(String certificatePem, String keyPem) {
     try {
       X509CertificateHolder own = (X509CertificateHolder) parse(certificatePem);
       X509CertificateHolder trial =
-          (X509CertificateHolder) parse(certify("trial", "localhost").certificatePem());
+          (X509CertificateHolder)
+              parse(certify("trial", "localhost", certificatePem).certificatePem());
       return trial.isSignatureValid(new JcaContentVerifierProviderBuilder().build(own));
     } catch (IOException
         | GeneralSecurityException
@@ -106,6 +159,15 @@ record CertificateAuthority(String certificatePem, String keyPem) {
     }
   }
 
+  /** Another tool may have derived the CA's key id in another way. */
+  private static AuthorityKeyIdentifier keyIdOf(X509CertificateHolder ca)
+      throws GeneralSecurityException {
+    SubjectKeyIdentifier stated = SubjectKeyIdentifier.fromExtensions(ca.getExtensions());
+    return stated == null
+        ? new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(ca.getSubjectPublicKeyInfo())
+        : new AuthorityKeyIdentifier(stated.getKeyIdentifier());
+  }
+
   private static KeyPair newKeys() throws GeneralSecurityException {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec("secp256r1"));
@@ -113,13 +175,13 @@ record CertificateAuthority(String certificatePem, String keyPem) {
   }
 
   private static X509v3CertificateBuilder draft(
-      X500Name issuer, X500Name subject, KeyPair keys, Duration life)
+      X500Name issuer, X500Name subject, KeyPair keys, Instant end)
       throws GeneralSecurityException, IOException {
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(SERIAL_BITS, new SecureRandom()),
             Date.from(VALID_FROM),
-            Date.from(Instant.now().plus(life)),
+            Date.from(end),
             subject,
             keys.getPublic())
         .addExtension(
@@ -130,7 +192,8 @@ record CertificateAuthority(String certificatePem, String keyPem) {
 
   private static String sign(X509v3CertificateBuilder certificate, PrivateKey key)
       throws OperatorCreationException, IOException {
-    return pem(certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+    return pem(
+        certificate.build(new JcaContentSignerBuilder(LiveTls.signatureFor(key)).build(key)));
   }
 
   private static String privatePem(KeyPair keys) throws IOException {

@@ -50,6 +50,10 @@ public final class Deployment {
    * @param newKeys whether to shut out every certificate and node token issued so far
    */
   public Deployment(Path dir, Path topologyFile, boolean newKeys) throws IOException {
+    this(dir, topologyFile, newKeys, CaChange.NONE);
+  }
+
+  public Deployment(Path dir, Path topologyFile, boolean newKeys, CaChange ca) throws IOException {
     checkArgument(!Files.isRegularFile(dir), "%s is a file, not a folder", dir);
     this.dir = dir.toAbsolutePath().normalize();
     ClusterFile earlier = Layout.exists(dir) ? Layout.readClusterFile(dir) : null;
@@ -71,7 +75,7 @@ public final class Deployment {
     map = placement.after(before);
     checkLeases();
     tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
-    keys = keys(newKeys ? null : kept, earlier == null ? Secrets.token() : keptSealKey(kept));
+    keys = keys(newKeys ? null : kept, earlier == null ? Secrets.token() : keptSealKey(kept), ca);
   }
 
   /** Null if the file is missing or damaged, and is to be replaced. */
@@ -146,17 +150,25 @@ public final class Deployment {
     return Stream.concat(issued.stream(), added).toList();
   }
 
-  private KeysFile keys(@Nullable KeysFile earlier, @Nullable String sealKey) throws IOException {
+  private KeysFile keys(@Nullable KeysFile earlier, @Nullable String sealKey, CaChange change)
+      throws IOException {
     Map<String, String> known = earlier == null ? Map.of() : earlier.nodeTokens();
     Map<String, String> nodeTokens = new LinkedHashMap<>();
     map.nodes()
         .forEach(
             n -> nodeTokens.put(n.identity(), known.getOrDefault(n.identity(), Secrets.token())));
-    return new KeysFile(
-        KeysFile.FORMAT,
-        earlier == null ? CertificateAuthority.create(map.id()) : earlier.ca(),
-        nodeTokens,
-        sealKey);
+    if (earlier == null) {
+      return new KeysFile(KeysFile.FORMAT, change.first(map.id()), null, null, nodeTokens, sealKey);
+    }
+    return change.after(
+        new KeysFile(
+            KeysFile.FORMAT,
+            earlier.ca(),
+            earlier.nextCa(),
+            earlier.formerCaPem(),
+            nodeTokens,
+            sealKey),
+        map.id());
   }
 
   public List<StoreSpec> stores() {
@@ -223,7 +235,7 @@ public final class Deployment {
         host.listensOn(),
         Objects.requireNonNull(keys.nodeTokens().get(node.identity())),
         grantsOf(node, grants),
-        keys.ca().certify(node.identity(), host.address()),
+        keys.ca().certify(node.identity(), host.address(), keys.trustedPem()),
         node.store() == null ? null : host.foldersOf(node.name()),
         node.store() == null ? WebhooksFile.read(dir) : List.of(),
         node.store() == null || node.hub() ? null : relays.of(host, node.name()),
@@ -232,6 +244,6 @@ public final class Deployment {
 
   private ClusterFile clusterFile(ClusterFile.Tokens given) {
     return new ClusterFile(
-        ClusterFile.FORMAT, map.id(), map.stores(), map.nodes(), given, keys.ca().certificatePem());
+        ClusterFile.FORMAT, map.id(), map.stores(), map.nodes(), given, keys.trustedPem());
   }
 }

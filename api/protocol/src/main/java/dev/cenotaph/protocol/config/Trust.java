@@ -1,16 +1,18 @@
 package dev.cenotaph.protocol.config;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.grpc.util.CertificateUtils;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
+import java.security.cert.Certificate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Makes HTTPS calls trust the cluster's own certificate authority, and no other. */
+/** Makes HTTPS calls trust the cluster's own certificate authorities, and no other. */
 public final class Trust {
   private Trust() {}
 
@@ -18,10 +20,12 @@ public final class Trust {
     try {
       KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
-      anchors.setCertificateEntry(
-          "cluster",
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(caPem.getBytes(US_ASCII))));
+      for (Certificate ca :
+          CertificateUtils.getX509Certificates(
+              new ByteArrayInputStream(caPem.getBytes(US_ASCII)))) {
+        anchors.setCertificateEntry("cluster-" + anchors.size(), ca);
+      }
+      checkArgument(anchors.size() > 0, "ca_pem in cluster.json has no certificate");
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(anchors);
       SSLContext tls = SSLContext.getInstance("TLS");

@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.rpc;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.cenotaph.protocol.config.LiveTls;
 import dev.cenotaph.protocol.config.Tls;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
@@ -14,25 +15,25 @@ import javax.net.ssl.SSLException;
 /** One party's TLS settings, for each kind of port. They differ in that gRPC negotiates HTTP/2. */
 record TlsContexts(SslContext frames, SslContext grpc) {
   static TlsContexts ofApp(String caPem) {
-    return build(caller(caPem));
+    return build(caller().trustManager(pem(caPem)));
   }
 
   static TlsContexts ofPeer(Tls own) {
-    return build(caller(own.caPem()).keyManager(pem(own.certificatePem()), pem(own.keyPem())));
+    LiveTls live = LiveTls.of(own);
+    return build(caller().trustManager(live.trust()).keyManager(live.keys()));
   }
 
   /** Apps present no certificate. {@link Callers} demands one with a node's token. */
   static TlsContexts ofServer(Tls own) {
+    LiveTls live = LiveTls.of(own);
     return build(
-        SslContextBuilder.forServer(pem(own.certificatePem()), pem(own.keyPem()))
-            .trustManager(pem(own.caPem()))
+        SslContextBuilder.forServer(live.keys())
+            .trustManager(live.trust())
             .clientAuth(ClientAuth.OPTIONAL));
   }
 
-  private static SslContextBuilder caller(String caPem) {
-    return SslContextBuilder.forClient()
-        .trustManager(pem(caPem))
-        .endpointIdentificationAlgorithm("HTTPS");
+  private static SslContextBuilder caller() {
+    return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
   }
 
   private static TlsContexts build(SslContextBuilder settings) {

@@ -1,18 +1,15 @@
 package dev.cenotaph.authority.replication;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.protocol.capacity.Capacity;
+import dev.cenotaph.protocol.config.LiveTls;
 import dev.cenotaph.protocol.config.Tls;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.util.List;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -23,7 +20,6 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
-import org.apache.ratis.thirdparty.io.grpc.util.CertificateUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
@@ -58,7 +54,8 @@ final class RatisSettings {
                 .intercept(portGuard));
     Tls tls = memberConfig.config().tls();
     if (tls != null) {
-      GrpcConfigKeys.TLS.setConf(parameters, mutual(tls));
+      LiveTls live = LiveTls.of(tls);
+      GrpcConfigKeys.TLS.setConf(parameters, new GrpcTlsConfig(live.keys(), live.trust(), true));
     }
     return parameters;
   }
@@ -109,21 +106,5 @@ final class RatisSettings {
     // The retry cache would hold every answer, and is useless here because no request is sent twice
     // under one id.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.valueOf(1, SECONDS));
-  }
-
-  private static GrpcTlsConfig mutual(Tls tls) throws IOException {
-    try {
-      return new GrpcTlsConfig(
-          CertificateUtils.getPrivateKey(pem(tls.keyPem())),
-          CertificateUtils.getX509Certificates(pem(tls.certificatePem()))[0],
-          List.of(CertificateUtils.getX509Certificates(pem(tls.caPem()))),
-          true);
-    } catch (GeneralSecurityException e) {
-      throw new IOException("Cannot read the TLS material", e);
-    }
-  }
-
-  private static InputStream pem(String text) {
-    return new ByteArrayInputStream(text.getBytes(US_ASCII));
   }
 }

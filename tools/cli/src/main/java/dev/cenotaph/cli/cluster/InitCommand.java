@@ -1,12 +1,18 @@
 package dev.cenotaph.cli.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Enums;
 import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.launcher.CaChange;
 import dev.cenotaph.launcher.Deployment;
 import dev.cenotaph.launcher.Deployment.Bundle;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,9 +41,36 @@ public final class InitCommand extends ClusterCommand {
               + " Every host and every client then needs the new files.")
   boolean newKeys;
 
+  @Option(
+      names = "--ca-step",
+      paramLabel = "STEP",
+      description =
+          "Change the certificate authority while the cluster serves: trust, then switch, then finish. Copy the bundles to every host after each.")
+  @Nullable String caStep;
+
+  @ArgGroup(exclusive = false)
+  @Nullable OwnCaOptions ownCa;
+
+  static final class OwnCaOptions {
+    @Option(
+        names = "--ca-cert",
+        required = true,
+        paramLabel = "FILE",
+        description =
+            "Your own CA for this cluster alone, as PEM, in place of one that init makes.")
+    Path certificate;
+
+    @Option(
+        names = "--ca-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "That CA's key, as PEM. It is kept in keys.json.")
+    Path key;
+  }
+
   @Override
   protected void run() throws IOException {
-    Deployment deployment = new Deployment(dir, topologyFile, newKeys);
+    Deployment deployment = new Deployment(dir, topologyFile, newKeys, caChange());
     for (Bundle bundle : deployment.write()) {
       print(
           bundle,
@@ -55,10 +88,35 @@ public final class InitCommand extends ClusterCommand {
               "Before you copy the bundles, run \"cenotaph store copies %s 3 --dir %s\".%n",
               store, dir);
     }
+    CaChange.Step step = caChange().step();
+    if (step != null) {
+      remarks().println(after(step));
+      return;
+    }
     remarks()
         .printf(
             "Then run \"cenotaph up --dir DIR\" on each host.%n"
                 + "Operators need cluster.json. Keep keys.json safe, and off the hosts.%n");
+  }
+
+  private CaChange caChange() {
+    CaChange.Step step = null;
+    if (caStep != null) {
+      step = Enums.getIfPresent(CaChange.Step.class, caStep.toUpperCase(Locale.ROOT)).orNull();
+      checkArgument(step != null, "--ca-step is trust, switch or finish, not %s", caStep);
+    }
+    return new CaChange(
+        step, ownCa == null ? null : new CaChange.OwnCa(ownCa.certificate, ownCa.key));
+  }
+
+  private static String after(CaChange.Step step) {
+    return "Running nodes take up their new files by themselves. "
+        + switch (step) {
+          case TRUST ->
+              "Also give every client the new cluster.json or app.json. Once all have them, run \"--ca-step switch\".";
+          case SWITCH -> "Once all have, run \"--ca-step finish\".";
+          case FINISH -> "Clients should get the new cluster.json or app.json too.";
+        };
   }
 
   private void describeCopies(Deployment deployment) {
