@@ -79,12 +79,7 @@ record CertificateAuthority(String certificatePem, String keyPem) {
    * IllegalArgumentException} if it cannot issue certificates.
    */
   static CertificateAuthority read(Path certificateFile, Path keyFile) throws IOException {
-    checkArgument(
-        Files.isReadable(certificateFile) && Files.isReadable(keyFile),
-        "Cannot read %s and %s",
-        certificateFile,
-        keyFile);
-    Object key = parse(Files.readString(keyFile, ISO_8859_1));
+    Object key = firstIn(keyFile);
     PrivateKeyInfo info =
         key instanceof PEMKeyPair pair
             ? pair.getPrivateKeyInfo()
@@ -93,8 +88,7 @@ record CertificateAuthority(String certificatePem, String keyPem) {
       throw new IllegalArgumentException(
           keyFile + " must begin with a PEM key that has no password");
     }
-    if (!(parse(Files.readString(certificateFile, ISO_8859_1))
-        instanceof X509CertificateHolder own)) {
+    if (!(firstIn(certificateFile) instanceof X509CertificateHolder own)) {
       throw new IllegalArgumentException(certificateFile + " must begin with a PEM certificate");
     }
     BasicConstraints limits = BasicConstraints.fromExtensions(own.getExtensions());
@@ -206,6 +200,14 @@ record CertificateAuthority(String certificatePem, String keyPem) {
       writer.writeObject(item);
     }
     return text.toString();
+  }
+
+  private static Object firstIn(Path pemFile) {
+    try {
+      return parse(Files.readString(pemFile, ISO_8859_1));
+    } catch (IOException | IllegalStateException e) {
+      throw new IllegalArgumentException("Cannot read " + pemFile + " as PEM: " + e, e);
+    }
   }
 
   private static Object parse(String pem) throws IOException {

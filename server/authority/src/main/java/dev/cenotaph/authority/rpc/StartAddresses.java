@@ -42,8 +42,13 @@ final class StartAddresses {
         tls
             || Stream.of(address.getRpc(), address.getFrames(), http.getRawAuthority())
                 .filter(port -> !port.isEmpty())
-                .allMatch(port -> NodeConfig.isLoopback(HostAndPort.fromString(port).getHost())),
+                .allMatch(port -> isLocal(HostAndPort.fromString(port).getHost())),
         "Without TLS every node is on loopback, and %s is not",
         node);
+  }
+
+  /** The bench gives its nodes this one name, which always means loopback, to cut their links. */
+  private static boolean isLocal(String host) {
+    return host.equals("localhost") || NodeConfig.isLoopback(host);
   }
 }
