@@ -1,25 +1,25 @@
 package dev.cenotaph.system;
 
 import static dev.cenotaph.system.TestCluster.soon;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import dev.cenotaph.cli.Cenotaph;
 import dev.cenotaph.launcher.Topology;
-import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.Bank;
-import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.TestServer;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A cluster whose stores are real PostgreSQL servers, each with the bank attached and an agent. */
 final class PostgresStage implements AutoCloseable {
@@ -71,7 +71,8 @@ final class PostgresStage implements AutoCloseable {
   /** Attaches again, with a file that vouches for this object. */
   void accept(String object) throws IOException {
     PostgresConfig was = PostgresConfig.read(file(BANK));
-    attach(BANK, new PostgresConfig(was.url(), was.tables(), was.impersonal(), List.of(object), true));
+    attach(
+        BANK, new PostgresConfig(was.url(), was.tables(), was.impersonal(), List.of(object), true));
     awaitOpen();
   }
 
@@ -101,7 +102,9 @@ final class PostgresStage implements AutoCloseable {
   }
 
   private String forEachStore(String json) {
-    return servers.keySet().stream().map(store -> json.replace("STORE", store)).collect(joining(", "));
+    return servers.keySet().stream()
+        .map(store -> json.replace("STORE", store))
+        .collect(joining(", "));
   }
 
   private void killAgent(String store) {
@@ -118,20 +121,21 @@ final class PostgresStage implements AutoCloseable {
   }
 
   private void startAgent(String store) throws IOException {
-    Process agent = new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:TieredStopAtLevel=1",
-            "-Xmx256m",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Cenotaph.class.getName(),
-            "postgres",
-            "agent",
-            file(store).toString(),
-            cluster.layout.folder(store + "-0").config().toString())
-        .redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve("agent.log").toFile()))
-        .start();
+    Process agent =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Cenotaph.class.getName(),
+                "postgres",
+                "agent",
+                file(store).toString(),
+                cluster.layout.folder(store + "-0").config().toString())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(dir.resolve("agent.log").toFile()))
+            .start();
     agents.put(store, agent);
   }
 

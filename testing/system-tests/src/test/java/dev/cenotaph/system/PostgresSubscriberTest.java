@@ -24,7 +24,10 @@ class PostgresSubscriberTest {
       publisher.sql("ALTER TABLE notes REPLICA IDENTITY FULL");
       copy.subscribeTo(publisher, "TABLES IN SCHEMA public, TABLE cenotaph.swept");
       stage.accept("p");
-      soon().until(() -> copy.sql("SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'").isEmpty());
+      soon()
+          .until(
+              () ->
+                  copy.sql("SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'").isEmpty());
       copy.sql("ALTER SUBSCRIPTION s DISABLE");
       soon().until(() -> copy.sql("SELECT pid FROM pg_stat_subscription WHERE pid > 0").isEmpty());
       publisher.sql(Bank.customer("cy", 3));
@@ -35,12 +38,20 @@ class PostgresSubscriberTest {
         assertThat(TestServer.sql(app, "SELECT customer FROM accounts")).containsExactly("bo");
       }
       for (String id : erasures) {
-        soon().until(() -> cluster.erasure(id).at("/stores/copy/last_error").asText().contains("subscription s"));
+        soon()
+            .until(
+                () ->
+                    cluster
+                        .erasure(id)
+                        .at("/stores/copy/last_error")
+                        .asText()
+                        .contains("subscription s"));
         assertThat(cluster.erasure(id).get("state").asText()).isEqualTo("partial");
       }
       copy.sql("ALTER SUBSCRIPTION s ENABLE");
       erasures.forEach(cluster::awaitComplete);
-      assertThat(copy.sql("SELECT customer FROM payments UNION SELECT customer FROM notes")).containsExactly("bo");
+      assertThat(copy.sql("SELECT customer FROM payments UNION SELECT customer FROM notes"))
+          .containsExactly("bo");
     }
   }
 }

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.client.PostgresFence;
-import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.Bank;
+import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import java.nio.file.Path;
 import java.sql.Connection;
