@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.attach;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toMap;
 
+import dev.cenotaph.participant.BackupCatalog.Entry;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Unclassified;
@@ -72,6 +73,22 @@ record Change(
 
   boolean accepts(PersonalTable table) {
     return config.accept().contains(table.name);
+  }
+
+  /** Whether each attached table is still there, with the same names and types as its rule has. */
+  boolean keepsEveryTable(Sql sql) throws SQLException {
+    return format == 0
+        || (earlier.equals(Schema.entries(sql)) && earlier.stream().allMatch(this::isKept));
+  }
+
+  private boolean isKept(Schema.Entry was) {
+    return schema.tables.stream()
+        .anyMatch(
+            table ->
+                table.oid == was.oid()
+                    && table.name.equals(was.rule().listed().name())
+                    && Stream.concat(table.judgedColumns().stream(), schema.joinedColumns(table).stream())
+                        .noneMatch(was.rule()::retyped));
   }
 
   /** The attached tables that lose a link, or gain an owning one. */

@@ -6,7 +6,6 @@ import com.google.common.collect.Sets;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.fence.SharedScripts;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
@@ -86,13 +85,7 @@ final class Planner {
     if (steps.size() > eventTriggers(change.schema()).size()) {
       steps.add(outlastSnapshots());
     }
-    Step enforce =
-        Step.locked(
-            "Putting the rules in force",
-            change.lockedTables(sql),
-            (earlier.isEmpty() ? "" : SharedScripts.functions() + Switch.TAKE_IN)
-                + Switch.script(sql, change));
-    return new Plan(steps, withProofs(enforce, change.schema()), List.of(), true);
+    return new Plan(steps, withProofs(Switch.steps(sql, change), change.schema()), List.of(), true);
   }
 
   /** A table that the older release did not have is attached afterwards. */
@@ -148,13 +141,13 @@ final class Planner {
                     }));
     return new Plan(
         steps,
-        withProofs(replace, schema),
+        withProofs(List.of(replace), schema),
         upgrade.notes(sql),
         known.size() == config.tables().size());
   }
 
-  private List<Step> withProofs(Step enforce, Schema schema) throws SQLException {
-    return Stream.concat(Stream.of(enforce), Preparation.validations(sql, schema).stream())
+  private List<Step> withProofs(List<Step> enforce, Schema schema) throws SQLException {
+    return Stream.concat(enforce.stream(), Preparation.validations(sql, schema).stream())
         .toList();
   }
 

@@ -107,18 +107,31 @@ final class Preparation {
     }
     steps.addAll(NewIndex.steps(sql, indexes));
     if (needsTriggers) {
-      steps.add(
-          Step.locked(
-              "Stamping new writes to " + table.name,
-              Stream.concat(
-                      table.joins().stream().map(link -> link.target().name), Stream.of(table.name))
-                  .toList(),
-              Preparing.note(table, missing) + fence.stamping() + SharedScripts.privileges()));
+      steps.addAll(triggers());
     }
     if (fills) {
       steps.add(backFill.step());
     }
     steps.addAll(anonymizeFurther());
+    return steps;
+  }
+
+  /** A row's parents are followed before it has a stamp that their change could outdate. */
+  private List<Step> triggers() {
+    List<Step> steps = new ArrayList<>();
+    for (Link.Join link : table.joins()) {
+      String target = link.target().name;
+      steps.add(
+          Step.locked(
+              "Following the owners of " + target + " for " + table.name,
+              List.of(target),
+              Preparing.note(table, missing) + fence.following(link) + SharedScripts.privileges()));
+    }
+    steps.add(
+        Step.locked(
+            "Stamping new writes to " + table.name,
+            List.of(table.name),
+            Preparing.note(table, missing) + fence.stamping() + SharedScripts.privileges()));
     return steps;
   }
 

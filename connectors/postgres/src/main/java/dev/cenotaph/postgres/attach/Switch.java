@@ -14,11 +14,18 @@ import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
 import dev.cenotaph.postgres.online.NewIndex;
+import dev.cenotaph.postgres.online.Session;
+import dev.cenotaph.postgres.online.Step;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
-/** The SQL that puts the rules in force, for a transaction that has every table locked. */
+/**
+ * Puts the rules in force. Over a whole fence, or none, it goes table by table, so that it never
+ * needs two locks that apps take in opposite orders. Otherwise one transaction locks every table.
+ */
 final class Switch {
   /** For a fence that stands. No agent may have seen the fault that the attach mends. */
   static final String TAKE_IN =
@@ -46,6 +53,17 @@ final class Switch {
   /** Nothing says which generation the rows of such a table are of. */
   private static final String GAINED_COLUMNS =
       "EXISTS (SELECT FROM cenotaph.preparing, unnest(added) name WHERE relation = %s::regclass AND name <> 'cenotaph_anonymized')";
+
+  /** A table has lost part of its fence, or has one and is not attached. */
+  private static final String NEEDS_REPAIR =
+      """
+      SELECT EXISTS (TABLE cenotaph_private.damaged) OR EXISTS (SELECT FROM pg_policy WHERE polname = 'cenotaph_seal'
+        OR polname = 'cenotaph_fence' AND polrelid NOT IN (SELECT relation FROM cenotaph.member))""";
+
+  private static final String UNWATCHED =
+      """
+      SELECT relation::text, format('DROP TRIGGER IF EXISTS zzz_cen_sweep ON %1$s;' || sweep_script, relation)
+      FROM cenotaph_private.unwatched WHERE NOT relispartition""";
 
   private Switch() {}
 
@@ -76,6 +94,52 @@ final class Switch {
         + SharedScripts.privileges();
   }
 
+  static List<Step> steps(Sql sql, Change change) throws SQLException {
+    String functions = change.earlier().isEmpty() ? "" : SharedScripts.functions() + TAKE_IN;
+    if (!change.keepsEveryTable(sql) || (change.format() > 0 && sql.holds(NEEDS_REPAIR))) {
+      return List.of(
+          Step.locked(
+              "Putting the rules in force, with every table locked",
+              change.lockedTables(sql),
+              functions + script(sql, change)));
+    }
+    List<Step> steps = new ArrayList<>();
+    if (!functions.isEmpty()) {
+      steps.add(Step.locked("Renewing Cenotaph's own functions", List.of(), functions + SharedScripts.privileges()));
+    }
+    for (PersonalTable table : change.schema().tables) {
+      steps.add(
+          Step.locked(
+              "Putting the rule of " + table.name + " in force",
+              List.of(table.name),
+              tidy(change, table)
+                  + takeInRows(change, table)
+                  + new FenceScript(change.schema(), table).enforceAlone()
+                  + "DELETE FROM cenotaph.preparing WHERE relation = %s::regclass;\n".formatted(Quote.text(table.name))
+                  + SharedScripts.privileges()));
+    }
+    steps.add(new Step("Watching the tables whose triggers a sweep would run", "", Switch::watch));
+    steps.add(
+        Step.locked(
+            "Recording the file",
+            List.of(),
+            declarations(change)
+                + "SELECT cenotaph.pad(), cenotaph_private.mend();\n"
+                + Descriptions.noteAttached(change.config())
+                + FINISH));
+    return steps;
+  }
+
+  /** Otherwise the fence's own upkeep would lock all those tables at once. */
+  private static void watch(Session session) throws IOException {
+    for (Map.Entry<String, String> table :
+        session.transaction(
+            sql -> sql.list(UNWATCHED, row -> Map.entry(row.getString(1), row.getString(2))))) {
+      session.locked(List.of(table.getKey()), Session.script(table.getValue()));
+    }
+  }
+
+  /** For a transaction that has every table locked. */
   static String script(Sql sql, Change change) throws SQLException {
     Schema schema = change.schema();
     StringBuilder script = new StringBuilder();

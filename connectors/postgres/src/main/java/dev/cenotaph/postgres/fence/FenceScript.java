@@ -32,14 +32,14 @@ public final class FenceScript {
       ${trigger_script},
       ${sweep_script});
       """;
-  private static final String GUARD_ALL =
+  private static final String GUARD =
       """
-      SELECT cenotaph_private.guard(relation, id) FROM cenotaph.member;
-      UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id);
-      DELETE FROM cenotaph.judged;
-      INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member;
+      SELECT cenotaph_private.guard(relation, id) FROM cenotaph.member WHERE ${chosen};
+      UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id) WHERE ${chosen};
+      DELETE FROM cenotaph.judged WHERE (SELECT ${chosen} FROM (SELECT attached) own (id));
+      INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member WHERE ${chosen};
       UPDATE cenotaph.state SET last_table_id = greatest(last_table_id, (SELECT max(id) FROM cenotaph.attached));
-      SELECT cenotaph.pad(), cenotaph_private.find_undated(), cenotaph_private.mend();
+      SELECT cenotaph_private.find_undated();
       """;
 
   /**
@@ -63,19 +63,32 @@ public final class FenceScript {
 
   /** Fences every table. No table may have a rule in {@code cenotaph.attached}, or a policy. */
   public static String enforce(Schema schema) {
-    StringBuilder script = new StringBuilder("CREATE SCHEMA IF NOT EXISTS cenotaph_rules;\n");
-    for (PersonalTable table : schema.tables) {
-      FenceScript fence = new FenceScript(schema, table);
-      script
-          .append("-- " + table.name.replaceAll("\\R", " ") + "\n")
-          .append(schema.linksTo(table).isEmpty() ? "" : Followers.view(schema, table))
-          .append(fence.stampingFunctions())
-          .append(Upkeep.functions(schema, table))
-          .append(SharedRowGuard.function(schema, table))
-          .append(KeptRowGuard.function(schema, table))
-          .append(fence.attached());
-    }
-    return script + GUARD_ALL;
+    return "CREATE SCHEMA IF NOT EXISTS cenotaph_rules;\n"
+        + Quote.join(schema.tables, "", table -> new FenceScript(schema, table).rule())
+        + Template.of(GUARD).with("chosen", "true").sql()
+        + "SELECT cenotaph.pad(), cenotaph_private.mend();\n";
+  }
+
+  /**
+   * Fences this table, in place of any rule that it has, and locks no other. Its parents must be
+   * fenced, and the links of its children must be {@link #following followed}.
+   */
+  public String enforceAlone() {
+    return Template.read("fence/table/take-off.sql").with("id", table.id).sql()
+        + rule()
+        + Template.of(GUARD).with("chosen", "id = " + table.id).sql();
+  }
+
+  private String rule() {
+    return "-- "
+        + table.name.replaceAll("\\R", " ")
+        + "\n"
+        + (schema.linksTo(table).isEmpty() ? "" : Followers.view(schema, table))
+        + stampingFunctions()
+        + Upkeep.functions(schema, table)
+        + SharedRowGuard.function(schema, table)
+        + KeptRowGuard.function(schema, table)
+        + attached();
   }
 
   /**
@@ -158,26 +171,21 @@ public final class FenceScript {
     return checks;
   }
 
-  /**
-   * Has every write stamped and judged from here on, and hides nothing. The tables that it joins
-   * must have their stamps. It locks those too, and may be repeated.
-   */
-  public String stamping() {
-    StringBuilder script = new StringBuilder("CREATE SCHEMA IF NOT EXISTS cenotaph_rules;\n");
-    table.joins().stream()
-        .map(Link.Join::target)
-        .distinct()
-        .forEach(target -> script.append(Followers.view(schema, target)));
-    script.append(stampingFunctions()).append(create(table, stampingTriggers()));
-    table
-        .joins()
-        .forEach(
-            link -> script.append(create(link.target(), Followers.targetTriggers(schema, link))));
-    return script + dropDefaults();
-  }
-
   private String stampingFunctions() {
     return new WriteJudge(schema, table).functions() + Followers.functions(table);
+  }
+
+  /** Has a change of owners in the link's target handed on. It locks only that table. */
+  public String following(Link.Join link) {
+    return Followers.view(schema, link.target()) + Followers.functions(table) + create(link.target(), Followers.targetTriggers(schema, link));
+  }
+
+  /**
+   * Has every write stamped and judged from here on, and hides nothing. The tables that it joins
+   * must have their stamps, and be followed. It locks only this table, and may be repeated.
+   */
+  public String stamping() {
+    return stampingFunctions() + create(table, stampingTriggers()) + dropDefaults();
   }
 
   private Map<String, String> stampingTriggers() {

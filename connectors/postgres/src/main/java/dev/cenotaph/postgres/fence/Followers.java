@@ -28,15 +28,22 @@ final class Followers {
     if (target.anonymizes()) {
       columns.add(Rule.ANONYMIZED);
     }
-    return Template.of(
+    String block = Template.of(
             """
-            DROP VIEW IF EXISTS ${view};
-            CREATE VIEW ${view} WITH (security_invoker) AS SELECT ${columns} FROM ${table};
-            """)
+            BEGIN
+              -- Writers lock the view and its table in either order, so it is replaced only if it must be.
+              IF (SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute WHERE attrelid = to_regclass('${view}'))
+                  IS DISTINCT FROM ARRAY[${names}] THEN
+                DROP VIEW IF EXISTS ${view};
+                CREATE VIEW ${view} WITH (security_invoker) AS SELECT ${columns} FROM ${table};
+              END IF;
+            END""")
+        .with("names", Quote.list(columns, column -> Quote.text(column.name())))
         .with("view", target.object("rows"))
         .with("columns", Quote.list(columns, Column::sql))
         .with("table", target.name)
         .sql();
+    return "DO " + Quote.body(block) + ";\n";
   }
 
   /** The functions for the table's joins. */

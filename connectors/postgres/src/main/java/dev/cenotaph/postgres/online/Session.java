@@ -178,7 +178,7 @@ public final class Session implements Closeable {
         return;
       } catch (IOException e) {
         String busy = busyTable(e);
-        boolean waitedInFull = busy.equals(order.get(0));
+        boolean waitedInFull = order.indexOf(busy) == 0;
         if (!busy.isEmpty()) {
           order.remove(busy);
           order.add(0, busy);

@@ -23,7 +23,7 @@ public record Step(String title, String sql, Action action) {
   public static Step locked(String title, List<String> tables, String script) {
     return new Step(
         title,
-        "LOCK " + String.join(", ", tables) + ";\n" + script,
+        (tables.isEmpty() ? "" : "LOCK " + String.join(", ", tables) + ";\n") + script,
         session -> session.locked(tables, Session.script(script)));
   }
 

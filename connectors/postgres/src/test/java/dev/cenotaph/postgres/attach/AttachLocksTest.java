@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.attach;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.postgres.AttachedBank;
@@ -87,6 +88,19 @@ class AttachLocksTest extends AttachedBank {
     attach.get(1, MINUTES);
   }
 
+  @Test
+  void aPlainAttachHoldsOneTableAtATime() throws Exception {
+    server.sql("CREATE TABLE cards (name text)");
+    config =
+        listing(
+            """
+            {"name": "public.cards", "via": {"table": "public.accounts", "on": {"name": "name"}}}""");
+
+    assertThat(new Attachment(config).plan().lines().filter(line -> line.startsWith("LOCK ")))
+        .contains("LOCK public.cards;", "LOCK public.accounts;")
+        .noneMatch(line -> line.contains(","));
+  }
+
   /** Each read ends only once attach has waited for it, so chance leaves no gap. */
   @Test
   void itGetsTwoTablesThatAreEachAlwaysBeingRead() throws Exception {
@@ -94,7 +108,7 @@ class AttachLocksTest extends AttachedBank {
     List<Future<?>> readers = List.of(readUntilWaitedFor("accounts"), readUntilWaitedFor("notes"));
 
     try {
-      new Attachment(config).attach();
+      new Attachment(config).attachAfter("");
     } finally {
       busy = false;
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Apps write while tables are attached, and an attach that is cut short can be run again. */
@@ -67,7 +68,7 @@ class OnlineAttachTest extends AttachedBank {
     }
 
     try {
-      new Attachment(config, line -> busy &= !(first && line.contains("in force"))).attach();
+      new Attachment(config, line -> busy &= !(first && line.contains("Recording"))).attach();
     } finally {
       busy = false;
     }
@@ -112,11 +113,11 @@ class OnlineAttachTest extends AttachedBank {
     assertThat(faultDetails()).isEmpty();
   }
 
-  @Test
-  void anUnfinishedAttachStopsSweepsAndIsTakenBackForAnotherFile() throws Exception {
-    createShop(false);
-    Crashes.before("in force", config);
-    assertThat(faultDetails()).anyMatch(fault -> fault.startsWith("public.lines"));
+  @ParameterizedTest
+  @CsvSource({"true, accounts", "true, remarks", "false, accounts", "false, remarks"})
+  void anUnfinishedAttachIsTakenBackForAnotherFile(boolean first, String table) throws Exception {
+    createShop(first);
+    Crashes.before("public." + table + " in force", config);
 
     config =
         listing(
@@ -124,9 +125,22 @@ class OnlineAttachTest extends AttachedBank {
         {"name": "public.remarks", "via": {"table": "public.orders", "on": {"line": "id"}}}""");
     server.sql("DELETE FROM remarks WHERE id > 1");
     new Attachment(config).attach();
+    open();
 
     assertThat(server.sql("SELECT cenotaph_owner FROM remarks")).containsExactly("{1:c1}");
     assertThat(faultDetails()).isEmpty();
+  }
+
+  /** A sweep by the earlier rule would leave the new column filled in. */
+  @Test
+  void sweepsWaitWhileAnAttachedTableIsBeingChanged() throws Exception {
+    String notes = "{\"name\": \"public.notes\", \"subject\": \"customer\", \"anonymize\": [%s]}";
+    add("", notes.formatted(""));
+    config = listing(notes.formatted("\"body\""));
+
+    Crashes.before("in force", config);
+
+    assertThat(faultDetails()).singleElement().asString().startsWith("public.notes is being attached");
   }
 
   @Test
