@@ -3,7 +3,6 @@ package dev.cenotaph.postgres.attach;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toMap;
 
-import dev.cenotaph.participant.BackupCatalog.Entry;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Unclassified;
@@ -87,7 +86,8 @@ record Change(
             table ->
                 table.oid == was.oid()
                     && table.name.equals(was.rule().listed().name())
-                    && Stream.concat(table.judgedColumns().stream(), schema.joinedColumns(table).stream())
+                    && Stream.concat(
+                            table.judgedColumns().stream(), schema.joinedColumns(table).stream())
                         .noneMatch(was.rule()::retyped));
   }
 

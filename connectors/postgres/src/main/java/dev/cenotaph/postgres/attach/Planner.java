@@ -147,8 +147,7 @@ final class Planner {
   }
 
   private List<Step> withProofs(List<Step> enforce, Schema schema) throws SQLException {
-    return Stream.concat(enforce.stream(), Preparation.validations(sql, schema).stream())
-        .toList();
+    return Stream.concat(enforce.stream(), Preparation.validations(sql, schema).stream()).toList();
   }
 
   private Plan undo(Change change, String script) throws SQLException {

@@ -105,7 +105,13 @@ final class Switch {
     }
     List<Step> steps = new ArrayList<>();
     if (!functions.isEmpty()) {
-      steps.add(Step.locked("Renewing Cenotaph's own functions", List.of(), functions + SharedScripts.privileges()));
+      steps.add(
+          Step.locked(
+              "Renewing Cenotaph's own functions",
+              List.of(),
+              functions
+                  + StoredIds.unescapeFences(sql, change.schema())
+                  + SharedScripts.privileges()));
     }
     for (PersonalTable table : change.schema().tables) {
       steps.add(
@@ -115,7 +121,8 @@ final class Switch {
               tidy(change, table)
                   + takeInRows(change, table)
                   + new FenceScript(change.schema(), table).enforceAlone()
-                  + "DELETE FROM cenotaph.preparing WHERE relation = %s::regclass;\n".formatted(Quote.text(table.name))
+                  + "DELETE FROM cenotaph.preparing WHERE relation = %s::regclass;\n"
+                      .formatted(Quote.text(table.name))
                   + SharedScripts.privileges()));
     }
     steps.add(new Step("Watching the tables whose triggers a sweep would run", "", Switch::watch));

@@ -177,7 +177,9 @@ public final class FenceScript {
 
   /** Has a change of owners in the link's target handed on. It locks only that table. */
   public String following(Link.Join link) {
-    return Followers.view(schema, link.target()) + Followers.functions(table) + create(link.target(), Followers.targetTriggers(schema, link));
+    return Followers.view(schema, link.target())
+        + Followers.functions(table)
+        + create(link.target(), Followers.targetTriggers(schema, link));
   }
 
   /**

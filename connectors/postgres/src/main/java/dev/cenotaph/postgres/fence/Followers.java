@@ -28,8 +28,9 @@ final class Followers {
     if (target.anonymizes()) {
       columns.add(Rule.ANONYMIZED);
     }
-    String block = Template.of(
-            """
+    String block =
+        Template.of(
+                """
             BEGIN
               -- Writers lock the view and its table in either order, so it is replaced only if it must be.
               IF (SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute WHERE attrelid = to_regclass('${view}'))
@@ -38,11 +39,11 @@ final class Followers {
                 CREATE VIEW ${view} WITH (security_invoker) AS SELECT ${columns} FROM ${table};
               END IF;
             END""")
-        .with("names", Quote.list(columns, column -> Quote.text(column.name())))
-        .with("view", target.object("rows"))
-        .with("columns", Quote.list(columns, Column::sql))
-        .with("table", target.name)
-        .sql();
+            .with("names", Quote.list(columns, column -> Quote.text(column.name())))
+            .with("view", target.object("rows"))
+            .with("columns", Quote.list(columns, Column::sql))
+            .with("table", target.name)
+            .sql();
     return "DO " + Quote.body(block) + ";\n";
   }
 

@@ -3,7 +3,8 @@
 
 CREATE OR REPLACE FUNCTION cenotaph_private.attaching() RETURNS boolean STABLE LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM cenotaph.state s WHERE s.attaching);
+  -- An old snapshot still sees the flag, and the sequence shows it that an agent has come since.
+  RETURN pg_sequence_last_value('cenotaph.installed_by') IS NULL AND EXISTS (SELECT FROM cenotaph.state s WHERE s.attaching);
 END $$;
 
 -- Whether the fences here can be trusted.

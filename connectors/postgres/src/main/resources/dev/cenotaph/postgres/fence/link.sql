@@ -279,7 +279,10 @@ DECLARE
   note jsonb := current_setting('cenotaph.withheld');
   met jsonb := (note -> 'owners') || (SELECT coalesce(jsonb_object_agg(owner, true), '{"?": true}') FROM unnest(owners) owner);
 BEGIN
-  IF (SELECT count(*) FROM jsonb_object_keys(met)) > 32 OR note ->> 'table' <> attached::text
+  -- A first attach fences one table after another, and no subject has a fence until it has finished.
+  IF cenotaph_private.attaching() THEN
+    RETURN true;
+  ELSIF (SELECT count(*) FROM jsonb_object_keys(met)) > 32 OR note ->> 'table' <> attached::text
       OR note ->> 'callers' <> regexp_replace(context, '^.*', '', 'n') THEN
     PERFORM cenotaph_private.cannot_judge();
   END IF;

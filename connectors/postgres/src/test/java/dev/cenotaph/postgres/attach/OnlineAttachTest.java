@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.postgres.AttachedBank;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,7 +142,10 @@ class OnlineAttachTest extends AttachedBank {
 
     Crashes.before("in force", config);
 
-    assertThat(faultDetails()).singleElement().asString().startsWith("public.notes is being attached");
+    assertThat(faultDetails())
+        .singleElement()
+        .asString()
+        .startsWith("public.notes is being attached");
   }
 
   @Test
@@ -169,6 +174,32 @@ class OnlineAttachTest extends AttachedBank {
     new Attachment(config).attach();
 
     assertThat(server.sql("SELECT sum(edits) FROM lines")).containsExactly("0");
+  }
+
+  @Test
+  void appsWorkUntilTheLastStepOfAFirstAttachAndNoSnapshotStaysOpenPastIt() throws Exception {
+    createShop(true);
+    Crashes.before("Recording the file", config);
+    assertThat(sql(app, "UPDATE lines SET edits = 1 WHERE id = 1 RETURNING id"))
+        .containsExactly("1");
+    assertThat(sql(app, "SELECT who FROM orders WHERE id = 1")).containsExactly("c1");
+    AtomicBoolean begun = new AtomicBoolean();
+
+    new Attachment(config, line -> beginBefore("Recording the file", line, begun)).attach();
+    open();
+    fence("c1", 2);
+
+    assertThat(begun).isTrue();
+    assertThat(sql(app, "SELECT who FROM orders WHERE id IN (1, 2)")).containsExactly("c2");
+    store.engine().revoke();
+    assertFails("CE002", app, "SELECT who FROM orders WHERE id = 2");
+  }
+
+  private void beginBefore(String title, String line, AtomicBoolean begun) {
+    if (line.contains(title)) {
+      begun.set(
+          catchThrowable(() -> sql(app, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")) == null);
+    }
   }
 
   /** Such a snapshot would take an erased subject's rows for nobody's. */
@@ -232,11 +263,12 @@ class OnlineAttachTest extends AttachedBank {
   private static String statement(Random random, int id) {
     int order = 1 + random.nextInt(500);
     int line = 1 + random.nextInt(8000);
-    return switch (random.nextInt(5)) {
+    return switch (random.nextInt(6)) {
       case 0 -> "UPDATE orders SET who = 'c" + random.nextInt(7) + "' WHERE id = " + order;
       case 1 -> "UPDATE lines SET order_id = " + order + " WHERE id = " + line;
       case 2 -> "UPDATE lines SET edits = edits + 1 WHERE id = " + line;
       case 3 -> "INSERT INTO lines VALUES (" + id + ", " + order + ")";
+      case 4 -> "SELECT 1 / count(*) FROM lines WHERE id = " + line;
       default -> "INSERT INTO remarks VALUES (" + id + ", " + line + ")";
     };
   }
