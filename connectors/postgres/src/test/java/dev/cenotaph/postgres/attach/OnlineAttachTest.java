@@ -190,9 +190,7 @@ class OnlineAttachTest extends AttachedBank {
     fence("c1", 2);
 
     assertThat(begun).isTrue();
-    assertThat(sql(app, "SELECT who FROM orders WHERE id IN (1, 2)")).containsExactly("c2");
-    store.engine().revoke();
-    assertFails("CE002", app, "SELECT who FROM orders WHERE id = 2");
+    assertFails("40001", app, "SELECT who FROM orders WHERE id = 1");
   }
 
   private void beginBefore(String title, String line, AtomicBoolean begun) {

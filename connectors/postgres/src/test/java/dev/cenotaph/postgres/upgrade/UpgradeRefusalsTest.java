@@ -2,10 +2,15 @@ package dev.cenotaph.postgres.upgrade;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.TestServer;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.model.PostgresConfig;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +123,35 @@ class UpgradeRefusalsTest extends OldShop {
             .formatted(table, column));
 
     assertRefused("public." + table, "renamed");
+  }
+
+  /** The publisher is a bank of this release's, with the shop's table of orders. */
+  @Test
+  void aSubscriberIsCopiedAnew() throws Exception {
+    AttachedBank publisher = new AttachedBank() {};
+    try (TestServer other = TestServer.start()) {
+      publisher.start(other, Files.createTempDirectory(folder, "publisher"));
+      publisher.add(
+          "CREATE TABLE checks (id int PRIMARY KEY, person text); INSERT INTO checks VALUES (9, 'bo')",
+          "{\"name\": \"public.checks\", \"subject\": \"person\"}");
+      load(3);
+      server.subscribeTo(other, "TABLE checks");
+      assertRefused("public.checks", "subscribe again");
+
+      server.sql("DROP SUBSCRIPTION s");
+      upgrade();
+      other.sql("DROP PUBLICATION p");
+      server.sql("TRUNCATE checks");
+      server.subscribeTo(other, "TABLE checks, cenotaph.swept");
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> sql(app, "SELECT id FROM checks").contains("9"));
+    } finally {
+      server.sql("ALTER SUBSCRIPTION s DISABLE; ALTER SUBSCRIPTION s SET (slot_name = NONE)");
+      server.sql("DROP SUBSCRIPTION s");
+      publisher.disconnect();
+    }
   }
 
   @Test
