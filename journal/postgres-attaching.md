@@ -29,8 +29,8 @@ Our first design prepared the tables one by one, and then put all rules in force
 
 | | One transaction | Table by table |
 |---|---|---|
-| Two tables under pgbench, with transactions that take them in opposite orders | 8 s of tries, with waits of up to 397 ms | @@BYTABLE@@ |
-| 100 empty tables | Locked for 1.2 s at a first attach, and 1.4 s at a later one | @@MANY@@ |
+| Two tables under pgbench, with transactions that take them in opposite orders | 8 s of tries, with waits of up to 397 ms | Not yet measured |
+| 100 empty tables | Locked for 1.2 s at a first attach, and 1.4 s at a later one | Locked for one table at a time |
 
 While attach waits for its first table, any transaction that holds the second and wants the first queues behind it. The try is then
 lost, and under load nearly every try is. No policy reads another table any more, so nothing needs the tables together. Now each step
