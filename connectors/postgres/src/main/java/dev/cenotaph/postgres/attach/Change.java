@@ -74,6 +74,23 @@ record Change(
     return config.accept().contains(table.name);
   }
 
+  /** Whether each attached table is still there, with the same names and types as its rule has. */
+  boolean keepsEveryTable(Sql sql) throws SQLException {
+    return format == 0
+        || (earlier.equals(Schema.entries(sql)) && earlier.stream().allMatch(this::isKept));
+  }
+
+  private boolean isKept(Schema.Entry was) {
+    return schema.tables.stream()
+        .anyMatch(
+            table ->
+                table.oid == was.oid()
+                    && table.name.equals(was.rule().listed().name())
+                    && Stream.concat(
+                            table.judgedColumns().stream(), schema.joinedColumns(table).stream())
+                        .noneMatch(was.rule()::retyped));
+  }
+
   /** The attached tables that lose a link, or gain an owning one. */
   List<PersonalTable> relinked() {
     return schema.tables.stream().filter(this::isRelinked).toList();

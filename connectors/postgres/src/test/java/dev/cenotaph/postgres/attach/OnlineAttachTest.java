@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.postgres.AttachedBank;
@@ -15,8 +16,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Apps write while tables are attached, and an attach that is cut short can be run again. */
@@ -67,7 +70,7 @@ class OnlineAttachTest extends AttachedBank {
     }
 
     try {
-      new Attachment(config, line -> busy &= !(first && line.contains("in force"))).attach();
+      new Attachment(config, line -> busy &= !(first && line.contains("Recording"))).attach();
     } finally {
       busy = false;
     }
@@ -112,11 +115,11 @@ class OnlineAttachTest extends AttachedBank {
     assertThat(faultDetails()).isEmpty();
   }
 
-  @Test
-  void anUnfinishedAttachStopsSweepsAndIsTakenBackForAnotherFile() throws Exception {
-    createShop(false);
-    Crashes.before("in force", config);
-    assertThat(faultDetails()).anyMatch(fault -> fault.startsWith("public.lines"));
+  @ParameterizedTest
+  @CsvSource({"true, accounts", "true, remarks", "false, accounts", "false, remarks"})
+  void anUnfinishedAttachIsTakenBackForAnotherFile(boolean first, String table) throws Exception {
+    createShop(first);
+    Crashes.before("public." + table + " in force", config);
 
     config =
         listing(
@@ -124,9 +127,25 @@ class OnlineAttachTest extends AttachedBank {
         {"name": "public.remarks", "via": {"table": "public.orders", "on": {"line": "id"}}}""");
     server.sql("DELETE FROM remarks WHERE id > 1");
     new Attachment(config).attach();
+    open();
 
     assertThat(server.sql("SELECT cenotaph_owner FROM remarks")).containsExactly("{1:c1}");
     assertThat(faultDetails()).isEmpty();
+  }
+
+  /** A sweep by the earlier rule would leave the new column filled in. */
+  @Test
+  void sweepsWaitWhileAnAttachedTableIsBeingChanged() throws Exception {
+    String notes = "{\"name\": \"public.notes\", \"subject\": \"customer\", \"anonymize\": [%s]}";
+    add("", notes.formatted(""));
+    config = listing(notes.formatted("\"body\""));
+
+    Crashes.before("in force", config);
+
+    assertThat(faultDetails())
+        .singleElement()
+        .asString()
+        .startsWith("public.notes is being attached");
   }
 
   @Test
@@ -155,6 +174,30 @@ class OnlineAttachTest extends AttachedBank {
     new Attachment(config).attach();
 
     assertThat(server.sql("SELECT sum(edits) FROM lines")).containsExactly("0");
+  }
+
+  @Test
+  void appsWorkUntilTheLastStepOfAFirstAttachAndNoSnapshotStaysOpenPastIt() throws Exception {
+    createShop(true);
+    Crashes.before("Recording the file", config);
+    assertThat(sql(app, "UPDATE lines SET edits = 1 WHERE id = 1 RETURNING id"))
+        .containsExactly("1");
+    assertThat(sql(app, "SELECT who FROM orders WHERE id = 1")).containsExactly("c1");
+    AtomicBoolean begun = new AtomicBoolean();
+
+    new Attachment(config, line -> beginBefore("Recording the file", line, begun)).attach();
+    open();
+    fence("c1", 2);
+
+    assertThat(begun).isTrue();
+    assertFails("40001", app, "SELECT who FROM orders WHERE id = 1");
+  }
+
+  private void beginBefore(String title, String line, AtomicBoolean begun) {
+    if (line.contains(title)) {
+      begun.set(
+          catchThrowable(() -> sql(app, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")) == null);
+    }
   }
 
   /** Such a snapshot would take an erased subject's rows for nobody's. */
@@ -218,11 +261,12 @@ class OnlineAttachTest extends AttachedBank {
   private static String statement(Random random, int id) {
     int order = 1 + random.nextInt(500);
     int line = 1 + random.nextInt(8000);
-    return switch (random.nextInt(5)) {
+    return switch (random.nextInt(6)) {
       case 0 -> "UPDATE orders SET who = 'c" + random.nextInt(7) + "' WHERE id = " + order;
       case 1 -> "UPDATE lines SET order_id = " + order + " WHERE id = " + line;
       case 2 -> "UPDATE lines SET edits = edits + 1 WHERE id = " + line;
       case 3 -> "INSERT INTO lines VALUES (" + id + ", " + order + ")";
+      case 4 -> "SELECT 1 / count(*) FROM lines WHERE id = " + line;
       default -> "INSERT INTO remarks VALUES (" + id + ", " + line + ")";
     };
   }
