@@ -1858,7 +1858,8 @@ components:
         format: {type: integer}
         cluster: {type: string}
         longest_leases_ms: {type: object, additionalProperties: {type: integer}, description: "By store, for those that have ever claimed a lease"}
-        authority_recovered: {type: boolean, description: "If so, a disk that joined in records which were lost is listed only if a node of its store remembered it"}
+        authority_recovered: {type: boolean}
+        stores_with_unlisted_disks: {type: array, items: {type: string}, description: "A recovery may have forgotten a disk of these stores, so written_off_disks may be incomplete"}
         erasure_id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: integer}

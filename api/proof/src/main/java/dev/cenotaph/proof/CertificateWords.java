@@ -62,7 +62,15 @@ public record CertificateWords(JsonNode certificate) {
     certificate
         .path("longest_leases_ms")
         .forEachEntry((store, leaseMs) -> cautions.add(lease(store, leaseMs)));
-    if (certificate.path("authority_recovered").asBoolean()) {
+    for (JsonNode store : certificate.path("stores_with_unlisted_disks")) {
+      cautions.add(
+          say(
+              "A recovery of the authority may have forgotten a disk of %s. If so, that disk is not named here, and may hold the subject's data.",
+              store));
+    }
+    // Certificates of 0.3.0 and earlier do not say which stores are affected.
+    if (certificate.path("authority_recovered").asBoolean()
+        && !certificate.has("stores_with_unlisted_disks")) {
       cautions.add(
           "The authority has been recovered. A disk that joined and left in records which were lost then may be missing here.");
     }

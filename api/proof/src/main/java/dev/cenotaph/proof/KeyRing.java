@@ -107,6 +107,16 @@ public final class KeyRing {
         .substring(0, DIGEST_DIGITS);
   }
 
+  /** The keys in the X.509 encoding, in the order given. */
+  public List<byte[]> encoded() {
+    return byId.values().stream().map(PublicKey::getEncoded).toList();
+  }
+
+  /** The digests of the documents that are listed with a key. */
+  public List<String> issuedBy(String keyId) {
+    return List.copyOf(issued.get(keyId));
+  }
+
   /** One block for each key, in the order given. */
   public String toPem() {
     StringBuilder pem = new StringBuilder();

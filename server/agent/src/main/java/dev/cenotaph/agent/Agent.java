@@ -219,7 +219,6 @@ public final class Agent {
     standingBy = true;
     try {
       while (!takeover.due(beat, silence(follower), System.nanoTime())) {
-        fences.keepStamp(follower, /* standingBy= */ true);
         rest(POLL);
         beat = store.lastBeat();
       }
@@ -255,7 +254,6 @@ public final class Agent {
     try {
       long idlePolls = BRISK_POLLS;
       while (opened.participant().condition() != Condition.SUPERSEDED) {
-        fences.keepStamp(opened.participant(), /* standingBy= */ false);
         opened.store().check();
         if (opened.shipRefusals()) {
           idlePolls = 0;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
 import java.io.ByteArrayInputStream;
@@ -65,6 +66,49 @@ class AuthorityBackupTest extends RecoveryFixture {
     has(event, "state_from", "backup");
     has(event, "fences_recovered", "3");
     assertThat(event.get("gap").asText()).contains("any event that no surviving disk");
+  }
+
+  @Test
+  void afterATotalLossNoIdIsGivenTwiceAndTheOldKeyFileKeepsItsKeys() throws IOException {
+    String backup = backup();
+    cluster.operate("POST", "/v1/public-key/rotate", Map.of()).expect(200);
+    String lost = cluster.erase("ann");
+    cluster.awaitComplete(lost);
+    String certificate = cluster.look("/v1/erasures/" + lost + "/certificate").expect(200).body();
+    cluster.operate("POST", "/v1/public-key/rotate", Map.of()).expect(200);
+    Path keys = Files.writeString(dir.resolve("old.pem"), cluster.look("/v1/public-key").body());
+    wipeAuthority();
+    for (String store : List.of(LEDGER, COPY)) {
+      cluster.wipe(store);
+      FileTrees.delete(cluster.layout.folder(store).log());
+      FileTrees.delete(cluster.layout.folder(store).auditSpool());
+      cluster.node(store).start();
+      awaitListening(store);
+    }
+
+    run(0, "restore", "authority-0", "--from", backup, "--keys", keys.toString());
+    run(0, "hold", "confirm");
+    soon()
+        .until(
+            () ->
+                cluster
+                        .send(LEDGER, cluster.tokens.operator(), "POST", "/v1/accept-loss", "{}")
+                        .status()
+                    == 200);
+    String id = cluster.erase("bo");
+
+    assertThat(id).isNotEqualTo(lost);
+    cluster.look("/v1/erasures/" + lost).expect(404);
+    has(cluster.awaitComplete(id), "subject", "bo");
+    has(cluster.look("/v1/erasures?ids=" + id).items().get(0), "id", id);
+    has(cluster.audit("bo", "erasure_requested").get(0), "erasure_id", id);
+    assertThat(Hosts.command(Map.of(), 0, dir, "erase", "cy", "--yes", "--wait"))
+        .contains(Long.toString(Long.parseLong(id) + 1));
+    JsonNode later = cluster.look("/v1/erasures/" + id + "/certificate").expect(200).json();
+    has(later, "erasure_id", id);
+    assertThat(later.get("stores_with_unlisted_disks")).hasSize(2);
+    KeyRing now = KeyRing.fromPem(cluster.look("/v1/public-key").body());
+    has(now.verify(certificate.getBytes(UTF_8), DocumentType.CERTIFICATE), "subject", "ann");
   }
 
   @Test

@@ -53,6 +53,8 @@ class AuthorityRecoveryTest extends RecoveryFixture {
             null,
             new TreeSet<>(List.of(COPY)),
             new TreeSet<>(),
+            new TreeSet<>(),
+            null,
             Ruling.NONE);
     try (var recovery = new AuthorityRecovery(cluster.layout.config("authority-0"), order)) {
       recovery.prepare();

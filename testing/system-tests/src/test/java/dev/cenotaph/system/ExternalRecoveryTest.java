@@ -4,6 +4,7 @@ import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import dev.cenotaph.cli.Cenotaph;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
@@ -41,7 +42,10 @@ class ExternalRecoveryTest {
         agent.awaitReady();
         eraseAndReopen(cluster);
         redis.close();
-        recoverFromNothing(cluster, () -> {});
+        loseAuthority(cluster, () -> {});
+        assertThat(recover(4)).contains("--unread cache-0");
+        assertThat(recover(0, "--unread", CACHE)).contains("store was not read");
+        cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
         assertGenerations(cluster);
 
         redis.crash();
@@ -130,7 +134,7 @@ class ExternalRecoveryTest {
   }
 
   @Test
-  void postgresGivesItsFencesBackUnderTheirOldIds() throws Exception {
+  void postgresGivesItsFencesBackUnderNewIds() throws Exception {
     try (PostgresStage stage = new PostgresStage(dir)) {
       TestCluster cluster = stage.cluster;
       eraseAndReopen(cluster);
@@ -140,7 +144,9 @@ class ExternalRecoveryTest {
 
       assertGenerations(cluster);
       stage.awaitOpen();
-      assertThat(cluster.awaitComplete("2").get("subject").asText()).isEqualTo("bo");
+      cluster.look("/v1/erasures/2").expect(404);
+      cluster.awaitComplete(
+          cluster.look("/v1/erasures?subject=bo").items().get(0).get("id").asText());
     }
   }
 
@@ -166,9 +172,10 @@ class ExternalRecoveryTest {
     cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
   }
 
-  private String recover(int exitCode) throws IOException {
-    return Hosts.command(
-        Map.of(), exitCode, dir.resolve("cluster"), "recover", "authority-0", "--yes");
+  private String recover(int exitCode, String... more) throws IOException {
+    String[] command =
+        ObjectArrays.concat(new String[] {"recover", "authority-0", "--yes"}, more, String.class);
+    return Hosts.command(Map.of(), exitCode, dir.resolve("cluster"), command);
   }
 
   /** The agent is started once the authority is gone, so that it can fetch nothing. */

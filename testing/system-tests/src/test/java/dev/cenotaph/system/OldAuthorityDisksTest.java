@@ -80,7 +80,9 @@ class OldAuthorityDisksTest extends RecoveryFixture {
         .contains("authority-0", LEDGER, COPY, "disagree from entry 2");
     run(0, "restore", "authority-0", "--from", backup, "--overrule", String.join(",", AUTHORITY));
     has(cluster.awaitComplete("2"), "subject", "ann");
-    has(cluster.awaitComplete("3"), "subject", "bo");
+    cluster.look("/v1/erasures/3").expect(404);
+    cluster.awaitComplete(
+        cluster.look("/v1/erasures?subject=bo").items().get(0).get("id").asText());
     assertErased("ann", "bo", "cy");
     has(recoveries().get(0), "overruled", String.join(",", AUTHORITY));
   }

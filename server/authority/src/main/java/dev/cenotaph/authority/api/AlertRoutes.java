@@ -63,7 +63,7 @@ final class AlertRoutes {
     return new AlertView(
         Long.toString(alert.getNumber()),
         "sweep_failing",
-        Long.toString(alert.getErasureId()),
+        view.ids().textAt(alert.getErasureId()),
         alert.getSubject(),
         alert.getStore(),
         alert.getNode(),

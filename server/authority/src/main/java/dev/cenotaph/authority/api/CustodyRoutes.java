@@ -90,7 +90,11 @@ final class CustodyRoutes {
     Requester caller = Calls.caller(context);
     Calls.await(audit.record(Action.of("purge_requested", caller.name()).store(store)));
     long through = Calls.await(custodian.purge(store, caller));
-    Bodies.write(context.status(202), new PurgeAsked(Long.toString(through)));
+    Bodies.write(context.status(202), new PurgeAsked(idAt(through)));
+  }
+
+  private String idAt(long position) {
+    return Calls.await(custodian.read(view -> view.ids().textAt(position)));
   }
 
   private void purges(Context context) {
@@ -122,7 +126,6 @@ final class CustodyRoutes {
             .flatMap(store -> WrittenOffView.of(store.getWrittenOffDisksList()).stream())
             .toList();
     Bodies.write(
-        context,
-        new RecheckView(subject, Long.toString(answers.erasureId()), clean, stores, uncounted));
+        context, new RecheckView(subject, idAt(answers.erasureId()), clean, stores, uncounted));
   }
 }

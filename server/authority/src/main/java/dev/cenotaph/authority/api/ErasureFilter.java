@@ -91,7 +91,7 @@ record ErasureFilter(
     }
     Positions positions = catalog.mayDateFrom(Positions.range(1, through), sinceMs, untilMs);
     positions = subject.isEmpty() ? positions : positions.intersect(catalog.of(subject));
-    positions = ids == null ? positions : positions.intersect(ids);
+    positions = ids == null ? positions : positions.intersect(catalog.ids().positionsOf(ids));
     if (state == State.COMPLETE) {
       return positions.minus(catalog.unconfirmed().byStores());
     }

@@ -174,7 +174,7 @@ final class ErasureListing {
     long dueAtMs = RequestTerms.dueAtMs(entry.intent());
     Erasure erasure = catalog.summary(entry);
     return new Item(
-        Long.toString(entry.id()),
+        catalog.ids().textAt(entry.id()),
         entry.subject(),
         entry.generation(),
         State.of(erasure),

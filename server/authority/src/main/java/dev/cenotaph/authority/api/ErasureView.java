@@ -98,7 +98,7 @@ record ErasureView(
       return Optional.empty();
     }
     if (!id.startsWith("h")) {
-      return find(view, Long.parseLong(id));
+      return find(view, view.ids().positionOf(Long.parseLong(id)));
     }
     HoldBook book = view.controls().holds();
     return book.request(HoldBook.requestNumber(id))
@@ -123,11 +123,11 @@ record ErasureView(
     return catalog.settledAtMs(entry) > RequestTerms.dueAtMs(entry.intent());
   }
 
-  private static Optional<ErasureView> find(View view, long id) {
-    return view.erasure(id)
+  private static Optional<ErasureView> find(View view, long position) {
+    return view.erasure(position)
         .map(
             erasure ->
-                of(erasure, view.catalog(), view.catalog().entries(Positions.of(id)).get(0)));
+                of(erasure, view.catalog(), view.catalog().entries(Positions.of(position)).get(0)));
   }
 
   private static ErasureView of(Erasure erasure, Catalog catalog, Entry entry) {
@@ -136,7 +136,7 @@ record ErasureView(
     erasure.getStoresMap().forEach((name, progress) -> stores.put(name, progress(progress)));
     State state = State.of(erasure);
     return new ErasureView(
-        Long.toString(erasure.getId()),
+        catalog.ids().textAt(entry.id()),
         erasure.getSubject(),
         erasure.getGeneration(),
         state,

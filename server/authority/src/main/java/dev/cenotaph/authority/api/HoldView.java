@@ -19,11 +19,16 @@ record HoldView(
     @Nullable String startedErasureId) {
 
   static HoldView of(View view, Hold hold) {
-    view.show(hold.getStartedErasure());
-    return of(hold);
+    long started = view.show(hold.getStartedErasure());
+    return of(hold, started == 0 ? null : view.ids().textAt(started));
   }
 
+  /** For a hold that is in force. */
   static HoldView of(Hold hold) {
+    return of(hold, null);
+  }
+
+  private static HoldView of(Hold hold, @Nullable String startedErasureId) {
     return new HoldView(
         Long.toString(hold.getNumber()),
         hold.getSubject(),
@@ -34,6 +39,6 @@ record HoldView(
         Calls.time(hold.getExpiresAtMs()),
         Strings.emptyToNull(hold.getEndedBy()),
         Calls.time(hold.getEndedAtMs()),
-        hold.getStartedErasure() == 0 ? null : Long.toString(hold.getStartedErasure()));
+        startedErasureId);
   }
 }

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
 import dev.cenotaph.authority.state.View;
@@ -37,7 +38,7 @@ record PurgeView(String store, String through, State state, String node, @Nullab
       Directives asked = view.directives(store.nodes().get(0).name());
       if (store.retired() == null && asked.getPurgeRequests() > 0) {
         store.counted().stream()
-            .map(node -> of(store.name(), node, asked))
+            .map(node -> of(store.name(), node, asked, view.ids()))
             .max(Comparator.comparing(PurgeView::state))
             .ifPresent(stores::add);
       }
@@ -45,7 +46,7 @@ record PurgeView(String store, String through, State state, String node, @Nullab
     return stores;
   }
 
-  private static PurgeView of(String store, NodeStatus node, Directives asked) {
+  private static PurgeView of(String store, NodeStatus node, Directives asked, ErasureIds ids) {
     PurgeStatus status = node.custody().getPurgeStatus();
     State state;
     if (status.getRequest() != asked.getPurgeRequests()) {
@@ -57,7 +58,7 @@ record PurgeView(String store, String through, State state, String node, @Nullab
     }
     return new PurgeView(
         store,
-        Long.toString(asked.getPurgeThrough()),
+        ids.textAt(asked.getPurgeThrough()),
         state,
         node.name(),
         state == State.FAILING ? status.getError() : null);

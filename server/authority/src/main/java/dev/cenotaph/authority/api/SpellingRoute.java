@@ -28,9 +28,11 @@ record SpellingRoute(Authority authority) {
         "\"store\" must be a store's name");
     checkArgument(request.storedAs != null, "\"stored_as\" must be the id as the store has it");
     String reason = Fields.reason(request.reason);
+    long id = Calls.erasure(authority, context).getId();
+    long position = authority.controls().ids().positionOf(id);
     Declaration declaration =
         Declaration.newBuilder()
-            .setErasureId(Calls.erasure(authority, context).getId())
+            .setErasureId(position)
             .setStore(request.store)
             .setStoredAs(request.storedAs)
             .setReason(reason)

@@ -1,10 +1,12 @@
 package dev.cenotaph.authority.audit;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.v1.Acknowledgement;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.audit.v1.StoredAction;
+import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,27 +53,44 @@ public record AuditMerge(AuditState into, AuditState from) {
   /** Their public halves alone, so a new key must follow. */
   public void keys() {
     for (SigningKey key : from.notes().keys()) {
-      List<SigningKey> known = into.notes().keys();
-      if (known.stream().noneMatch(own -> own.getPublicKey().equals(key.getPublicKey()))) {
-        Note.Builder note = Note.newBuilder();
-        Action action = Action.of("key_recovered", "recovery").with("key_id", Notes.idOf(key));
-        note.getKeyBuilder()
-            .setAction(action.message())
-            .setReplacesAtMs(action.message().getAtMs())
-            .setKey(key.toBuilder().clearPrivateKey().setNumber(known.size() + 1L));
-        into.apply(AuditCommands.encode(note.build()));
-      }
+      addKey(into, key);
       signedBy(Notes.idOf(key));
     }
+  }
+
+  /** The same from a key file, which may list keys that no disk or backup has. */
+  public static void keys(AuditState into, KeyRing file) {
+    for (byte[] key : Lists.reverse(file.encoded())) {
+      addKey(into, SigningKey.newBuilder().setPublicKey(ByteString.copyFrom(key)).build());
+      String keyId = KeyRing.idOf(key);
+      Lists.partition(file.issuedBy(keyId), PAGE).forEach(page -> addSigned(into, keyId, page));
+    }
+  }
+
+  private static void addKey(AuditState into, SigningKey key) {
+    List<SigningKey> known = into.notes().keys();
+    if (known.stream().noneMatch(own -> own.getPublicKey().equals(key.getPublicKey()))) {
+      Note.Builder note = Note.newBuilder();
+      Action action = Action.of("key_recovered", "recovery").with("key_id", Notes.idOf(key));
+      note.getKeyBuilder()
+          .setAction(action.message())
+          .setReplacesAtMs(action.message().getAtMs())
+          .setKey(key.toBuilder().clearPrivateKey().setNumber(known.size() + 1L));
+      into.apply(AuditCommands.encode(note.build()));
+    }
+  }
+
+  private static void addSigned(AuditState into, String keyId, List<String> digests) {
+    Note.Builder note = Note.newBuilder();
+    note.getSignedBuilder().setKeyId(keyId).addAllDigests(digests).setEvenIfReplaced(true);
+    into.apply(AuditCommands.encode(note.build()));
   }
 
   private void signedBy(String keyId) {
     SignedRecords records = from.notes().signed();
     List<String> page = records.digests(keyId, "", PAGE);
     for (; !page.isEmpty(); page = records.digests(keyId, page.get(page.size() - 1), PAGE)) {
-      Note.Builder note = Note.newBuilder();
-      note.getSignedBuilder().setKeyId(keyId).addAllDigests(page).setEvenIfReplaced(true);
-      into.apply(AuditCommands.encode(note.build()));
+      addSigned(into, keyId, page);
     }
   }
 

@@ -56,7 +56,7 @@ public final class LapseAlarms {
     return Action.of("lapse", lapse.getNode())
         .subject(view.fences(lapse.getErasureId() - 1, 1).get(0).getSubject())
         .store(lapse.getStore())
-        .with("erasure_id", lapse.getErasureId())
+        .with("erasure_id", view.ids().idAt(lapse.getErasureId()))
         .with("found_by", lapse.getFinder().name().toLowerCase(Locale.ROOT))
         .at(lapse.getFoundAtMs())
         .once(lapse.getNumber() + "/" + lapse.getFoundAtMs());

@@ -71,7 +71,7 @@ record AuditSearch(AuditTrail trail) implements Handler {
 
   /** Whether an action at or after a position says that it started the erasure. */
   private static boolean startedBy(Notes notes, long from, Entry erasure) {
-    String id = Long.toString(erasure.position());
+    String id = String.valueOf(erasure.json().get("erasure_id"));
     return notes.actions(erasure.subject(), from - 1, Limits.PAGE_ROWS).values().stream()
         .anyMatch(action -> id.equals(action.getDetailsMap().get("started_erasure_id")));
   }

@@ -7,6 +7,7 @@ import dev.cenotaph.authority.api.StoreLeases;
 import dev.cenotaph.authority.api.WrittenOffView;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -31,7 +32,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
    * @param state partial while any rows are retained, and otherwise complete
    * @param writtenOffDisks those that had not purged the erasure, of whose data nothing is known
    * @param longestLeasesMs of the stores that have ever trusted a clock
-   * @param authorityRecovered a disk that came and went in commands which were lost may be missing
+   * @param storesWithUnlistedDisks those of which a recovery may have forgotten a written-off disk
    * @param nothingFound no store that confirmed held a row
    */
   record Statement(
@@ -54,7 +55,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       List<RetainedView> retained,
       List<WrittenOffView> writtenOffDisks,
       Map<String, Integer> longestLeasesMs,
-      boolean authorityRecovered) {}
+      boolean authorityRecovered,
+      List<String> storesWithUnlistedDisks) {}
 
   record Reopened(@Nullable String at, String by) {}
 
@@ -63,13 +65,15 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       throw partial(erasure.getPendingStoresList())
           .with("pending_nodes", erasure.getPendingNodesList());
     }
-    // The node that answered may have had a slow clock.
-    long acknowledgedAtMs =
-        Math.max(acknowledgements.atMs(erasure.getId()), erasure.getRequestedAtMs());
     Authority authority = trail.authority();
+    long position = authority.controls().ids().positionOf(erasure.getId());
+    SavedControls controls =
+        Calls.await(authority.controls().read(view -> view.controls().saved()));
+    // The node that answered may have had a slow clock.
+    long acknowledgedAtMs = Math.max(acknowledgements.atMs(position), erasure.getRequestedAtMs());
     Map<String, Aftermath> since =
         Maps.uniqueIndex(
-            Calls.await(authority.custodian().aftermath(erasure.getId())), Aftermath::getStore);
+            Calls.await(authority.custodian().aftermath(position)), Aftermath::getStore);
     Map<String, StoreEvidence> stores = new TreeMap<>();
     List<String> unconfirmed = new ArrayList<>();
     List<RetainedView> retained = new ArrayList<>();
@@ -119,8 +123,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         retained,
         writtenOff,
         Calls.await(authority.controls().read(StoreLeases::longestMs)),
-        Calls.await(
-            authority.controls().read(view -> view.controls().saved().getRecoveredIn() != 0)));
+        controls.getRecoveredIn() != 0,
+        controls.getStoresWithUnlistedDisksList());
   }
 
   private RefusedWrites refusedWrites(Erasure erasure) {

@@ -37,8 +37,7 @@ public record Entry(long position, long atMs, Map<String, @Nullable Object> json
         start(act.position(), type, act.subject(), act.atMs())
             .with("generation", act.generation())
             .with("by", act.by());
-    return (erasure ? entry.with("erasure_id", Long.toString(act.position())) : entry)
-        .in(Log.FENCES);
+    return (erasure ? entry.with("erasure_id", Long.toString(act.id())) : entry).in(Log.FENCES);
   }
 
   public static Entry of(AuditEvent event) {

@@ -2,11 +2,13 @@ package dev.cenotaph.authority.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import dev.cenotaph.authority.audit.AuditMerge;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
@@ -16,8 +18,10 @@ import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.http.NodeLock;
+import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -45,7 +49,7 @@ public final class AuthorityRecovery implements Closeable {
    * How far a recovery advances terms, indexes and revisions. It is more than any lost node can be
    * ahead of the survivors.
    */
-  private static final long LEAP = 1L << 40;
+  static final long LEAP = 1L << 40;
 
   /**
    * The numbers also rise with the clock, by one LEAP every 12 days, so that a recovery outranks an
@@ -62,12 +66,16 @@ public final class AuthorityRecovery implements Closeable {
    * @param token the operator's own
    * @param lost nodes of either kind that are gone for good
    * @param overruled nodes, or "backup", whose fence logs are not to be followed
+   * @param unread agents whose server is down, and is not to be waited for
+   * @param keys a key file from before the loss, whose keys are to stay listed
    */
   public record Order(
       String token,
       @Nullable Path backup,
       SortedSet<String> lost,
       SortedSet<String> overruled,
+      SortedSet<String> unread,
+      @Nullable KeyRing keys,
       Ruling ruling) {}
 
   private record Prepared(
@@ -84,7 +92,7 @@ public final class AuthorityRecovery implements Closeable {
     checkArgument(!order.lost.contains(config.name()), "%s cannot be lost", config.name());
     this.config = config;
     this.order = order;
-    peers = new RecoveryPeers(config, order.lost, order.overruled);
+    peers = new RecoveryPeers(config, order.lost, order.overruled, order.unread);
   }
 
   /** Runs every check, and builds the new state aside. */
@@ -125,7 +133,13 @@ public final class AuthorityRecovery implements Closeable {
         new SurvivingHosting(config.cluster().hubs().size(), rebuild.standing(), survey.stores());
     registerForgotten(state, hosting.withNodesOfTheirOwn(stores), by);
     hosting.registerForgotten(state, by);
-    Chain longest = rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by);
+    Set<String> external =
+        config.cluster().stores().stream()
+            .filter(store -> store.kind() == StoreKind.EXTERNAL)
+            .map(StoreSpec::name)
+            .collect(toSet());
+    Chain longest =
+        rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), external, by);
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
     Image audit = rebuild.mergeAuditTrails();
@@ -140,6 +154,9 @@ public final class AuthorityRecovery implements Closeable {
             backupTakenAtMs,
             ImmutableList.copyOf(Iterables.concat(peers.notesOn(survey), rebuild.notes())));
     audit.record(report.toAction(by, order));
+    if (order.keys != null) {
+      AuditMerge.keys(audit.trail(), order.keys);
+    }
     audit.replaceKey(by);
     prepared = new Prepared(survey, state, audit, new LogPosition(number, number));
     return report;

@@ -165,6 +165,17 @@ record Histories(
         .anyMatch(f -> SubjectCalls.of(recovered.view(), f.getSubject()).last() > recovered.era());
   }
 
+  /**
+   * Whether there may have been a recovery that an image knows nothing of. If so, the fences that
+   * it lacks had ids which it cannot know.
+   */
+  boolean showsEraAfter(Image image) {
+    long highestMark = witnessed.stream().mapToLong(Mark::getNumber).max().orElse(0);
+    return highestMark == 0
+        || highestMark >= image.era() + AuthorityRecovery.LEAP
+        || images.stream().anyMatch(other -> other.era() > image.era());
+  }
+
   boolean allMarked() {
     return witnessed.stream().filter(mark -> mark.getNumber() != 0).count() >= stores.size();
   }

@@ -238,7 +238,7 @@ final class HoldMerge {
         HeldRequest.newBuilder()
             .setSubject(subject)
             .setBy(asked.getBy())
-            .setAtMs(asked.getAtMs())
+            .setAtMs(asked.getRequestedAtMs() == 0 ? asked.getAtMs() : asked.getRequestedAtMs())
             .setTicket(asked.getTicket())
             .setDueAtMs(RequestTerms.dueAtMs(asked))
             .build();

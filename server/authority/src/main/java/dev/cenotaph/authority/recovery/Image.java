@@ -15,6 +15,7 @@ import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.FenceMachine;
+import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Answer;
@@ -305,9 +306,17 @@ final class Image implements Chain, Closeable {
     return view().fences(after, limit);
   }
 
+  /** Each has the time of its held request, whose number means nothing in another history. */
   @Override
   public List<Intent> intents(long after, int count) {
-    return view().intents(after, count);
+    HoldBook book = view().controls().holds();
+    return view().intents(after, count).stream()
+        .map(
+            intent ->
+                book.request(intent.getRequest())
+                    .map(held -> intent.toBuilder().setRequestedAtMs(held.getAtMs()).build())
+                    .orElse(intent))
+        .toList();
   }
 
   @Override

@@ -4,8 +4,10 @@ import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Fences;
+import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Requester;
 import dev.cenotaph.authority.state.v1.Salvage;
@@ -121,6 +123,27 @@ final class Merge {
     return deferred;
   }
 
+  /**
+   * A fence that only the stores had may carry out a held request, which says who asked and when.
+   */
+  static void nameFromRequests(Image image) {
+    HoldBook book = image.view().controls().holds();
+    for (long number : book.numbers().allRequests().stream().toArray()) {
+      HeldRequest request = book.request(number).orElseThrow();
+      if (request.getErasureId() != 0) {
+        long before = request.getErasureId() - 1;
+        Intent asked =
+            image.intents(before, 1).get(0).toBuilder()
+                .setBy(request.getBy())
+                .setRequestedAtMs(request.getAtMs())
+                .setTicket(request.getTicket())
+                .setDueAtMs(request.getDueAtMs())
+                .build();
+        name(image, before, List.of(asked));
+      }
+    }
+  }
+
   /** Erases a live subject. */
   static void erase(Image image, String subject, Intent asked) {
     append(image, List.of(fence(subject, image.view().subject(subject).getGeneration() + 1)));
@@ -167,7 +190,7 @@ final class Merge {
       notes.add(
           String.format(
               Locale.ROOT,
-              "Only %s's store had %d of the fences. Their ids may have changed.",
+              "Only %s's store had %d of the fences. They have new ids.",
               store.name(),
               fences.size()));
     }

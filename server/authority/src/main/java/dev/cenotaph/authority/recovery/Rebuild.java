@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.audit.v1.Checkpoint;
+import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Makes one state of all the sources. It starts from the latest disk or backup, and adds each
@@ -118,7 +120,7 @@ final class Rebuild {
   }
 
   /** Merges the fences and holds, begins the new era, and gives the longest fence log. */
-  Chain merge(Recover.Builder recover, String by) {
+  Chain merge(Recover.Builder recover, Set<String> externalStores, String by) {
     List<Chain> copies =
         ImmutableList.copyOf(Iterables.concat(List.of(state), withTails(), histories.stores()));
     Chain longest = Merge.longest(copies.stream().filter(this::followed).distinct().toList());
@@ -129,6 +131,7 @@ final class Rebuild {
     RecoveryRefusedException.throwIfAny(holds.disputes(followed, delivered));
 
     LateReopenings late = new LateReopenings(state, histories);
+    recover.addAllIdLeaps(ids(followed, longest, recover.getRevision()).leaps());
     Merge.extend(state, longest);
     Iterables.concat(followed, cutShort).forEach(image -> Merge.takeRequesters(state, image));
     late.fromLogs(histories.stores());
@@ -153,14 +156,30 @@ final class Rebuild {
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
     SurvivingOrders orders = new SurvivingOrders(state, forks, histories.stores(), notes);
     recover.addAllKnownDisks(orders.disks());
+    if (recover.getBehind()) {
+      recover.addAllStoresWithUnlistedDisks(orders.storesWithUnlistedDisks(externalStores));
+    }
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
     holds.salvage();
     deferred.keySet().removeAll(spared.keySet());
     deferred.forEach(holds::defer);
     Maps.filterKeys(spared, subject -> !state.view().subject(subject).getErased())
         .forEach(holds::spare);
+    Merge.nameFromRequests(state);
     orders.repeat();
     return longest;
+  }
+
+  /** The ids of the followed log as far as some source knows them, and new ones from there on. */
+  private ErasureIds ids(List<Image> followed, Chain longest, long era) {
+    long end = state.length();
+    Image known =
+        Stream.concat(Stream.of(state), followed.stream())
+            .filter(image -> image.view().ids().idAt(end) == state.view().ids().idAt(end))
+            .max(comparing(Image::length))
+            .orElseThrow();
+    long kept = histories.showsEraAfter(known) ? known.length() : longest.length();
+    return known.view().ids().leapingAfter(kept, era);
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.cenotaph.authority.recovery;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.authority.recovery.wire.AdmitRequest;
@@ -59,15 +57,10 @@ final class RecoveryPeers implements Closeable {
   private final UnreadStores unread;
   private final Map<String, ManagedChannel> channels = new HashMap<>();
 
-  RecoveryPeers(NodeConfig config, Set<String> lost, Set<String> overruled) {
+  RecoveryPeers(NodeConfig config, Set<String> lost, Set<String> overruled, Set<String> excused) {
     this.config = config;
     this.lost = lost;
-    Set<String> shortOfAnAgent =
-        config.cluster().nodes().stream()
-            .filter(node -> lost.contains(node.name()))
-            .map(NodeSpec::identity)
-            .collect(toSet());
-    unread = new UnreadStores(overruled, shortOfAnAgent, StoreCopy::takeCharge);
+    unread = new UnreadStores(overruled, excused, StoreCopy::takeCharge);
   }
 
   /** What the operator should know of the stores that the survey did not read. */

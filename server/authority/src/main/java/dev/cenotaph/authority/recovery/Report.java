@@ -56,6 +56,7 @@ public record Report(
             "backup_taken_at", backupTakenAtMs == null ? "" : Instant.ofEpochMilli(backupTakenAtMs))
         .with("lost", String.join(",", order.lost()))
         .with("overruled", String.join(",", order.overruled()))
+        .with("unread", String.join(",", order.unread()))
         .with("gap", GAP)
         .with("controls", CONTROLS)
         .with("notes", notes.stream().limit(NOTES_AUDITED).collect(joining(" ")));

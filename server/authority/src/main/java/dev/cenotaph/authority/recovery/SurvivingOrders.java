@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -63,6 +64,21 @@ record SurvivingOrders(
               .toList());
     }
     return disks;
+  }
+
+  /**
+   * The stores of which no node has kept its list of disks, or whose list is full and may have
+   * dropped one. An external store has no such disks.
+   */
+  List<String> storesWithUnlistedDisks(Set<String> external) {
+    return state.view().storesInService().stream()
+        .filter(store -> !external.contains(store))
+        .filter(
+            store -> {
+              int listed = heardBy(store).mapToInt(Directives::getDisksCount).max().orElse(0);
+              return listed == 0 || listed >= KnownDisks.MOST;
+            })
+        .toList();
   }
 
   private Stream<Directives> heardBy(String store) {

@@ -16,11 +16,11 @@ import java.util.stream.Stream;
  * charge can read its store, and a standby does not take over by itself while the authority is
  * down.
  *
- * @param shortOfAnAgent the nodes of which an agent is gone for good
+ * @param excused agents whose own fences are to stand in for a server that is down, on the
+ *     operator's word
  * @param takeCharge asks a standby to take over
  */
-record UnreadStores(
-    Set<String> overruled, Set<String> shortOfAnAgent, Consumer<StoreCopy> takeCharge) {
+record UnreadStores(Set<String> overruled, Set<String> excused, Consumer<StoreCopy> takeCharge) {
   /** A line for each. They go once an agent has read the store, so the caller should ask again. */
   List<String> problems(List<StoreCopy> copies) {
     return unread(copies).flatMap(agents -> problem(agents).stream()).toList();
@@ -31,7 +31,7 @@ record UnreadStores(
     return unread(copies)
         .map(
             agents ->
-                "%s's store is down, so its agents' fences stand in for it. If an agent's volume was put back from a snapshot, start the store and recover again: until then, subjects whom only it has erased are live."
+                "%s's store was not read, so its agents' fences stand in for it. If the store is diverged when it returns, recover again: until then, subjects whom only it has erased are live."
                     .formatted(nodeOf(agents.get(0))))
         .toList();
   }
@@ -52,24 +52,15 @@ record UnreadStores(
     return agent.status().getReading() == Reading.READ || overruled.contains(agent.name());
   }
 
-  /**
-   * An agent installs only what its own log has. So a store that is down need not be read, if each
-   * of its agents shows the log that it last had.
-   */
-  private boolean standsIn(StoreCopy agent) {
-    return agent.status().getReading() == Reading.STAMPED
-        && agent.length() > 0
-        && !shortOfAnAgent.contains(nodeOf(agent));
-  }
-
   private Optional<String> problem(List<StoreCopy> agents) {
     Optional<StoreCopy> open =
         agents.stream().filter(agent -> agent.status().getReading() == Reading.PENDING).findFirst();
     open.ifPresent(takeCharge);
-    return open.or(() -> agents.stream().filter(agent -> !standsIn(agent)).findFirst())
-        .map(
-            agent ->
-                "%s has not read its store, which may have fences that no other source has; have the store and its first agent running and try again, or give them up with --overrule %1$s"
-                    .formatted(agent.name()));
+    if (open.isEmpty() && agents.stream().anyMatch(agent -> excused.contains(agent.name()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s has not read its store, which may have fences that no other source has; have the store and its first agent running and try again, or go on without them with --unread %1$s"
+            .formatted(open.orElse(agents.get(0)).name()));
   }
 }

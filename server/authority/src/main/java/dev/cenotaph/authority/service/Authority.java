@@ -57,7 +57,10 @@ public interface Authority {
   /** The number of entries in the fence log. */
   CompletableFuture<Long> position();
 
-  /** Tells a listener, which must not block, the highest erasure of each call acknowledged here. */
+  /**
+   * Tells a listener, which must not block, the highest erasure of each call acknowledged here,
+   * with its position in place of its id.
+   */
   void watchAcknowledgements(Consumer<EraseResult> listener);
 
   /** Hands a listener, which must not block, each call to erase as it is submitted. */

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.service;
 
 import com.google.common.base.Strings;
+import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -162,6 +163,11 @@ public final class Controls {
   /** Like {@link #read}, but it also answers from disks that are or may be old. Only for status. */
   public <T> CompletableFuture<T> readUnchecked(Function<View, T> reader) {
     return access.readUnchecked(reader);
+  }
+
+  /** They change only in a recovery, so this node's own state will do. */
+  public ErasureIds ids() {
+    return replica.read(View::ids).orElseThrow(UnavailableException::loadingSnapshot);
   }
 
   /** False after a start of the whole authority, until the store nodes have vouched for it. */

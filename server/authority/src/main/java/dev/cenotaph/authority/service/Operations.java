@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.StoreStatus;
@@ -85,6 +86,7 @@ final class Operations implements Authority {
                 : CompletableFuture.completedFuture(results));
   }
 
+  /** Tells the listeners of positions, and gives the results with ids in their place. */
   private List<EraseResult> announce(List<EraseResult> results) {
     results.stream()
         .filter(result -> result.getErasureId() > 0)
@@ -92,7 +94,10 @@ final class Operations implements Authority {
             Comparator.comparingLong(EraseResult::getErasureId)
                 .thenComparing(EraseResult::getCreated))
         .ifPresent(highest -> listeners.forEach(listener -> listener.accept(highest)));
-    return results;
+    ErasureIds ids = controls.ids();
+    return results.stream()
+        .map(result -> result.toBuilder().setErasureId(ids.idAt(result.getErasureId())).build())
+        .toList();
   }
 
   @Override
@@ -140,7 +145,10 @@ final class Operations implements Authority {
 
   @Override
   public CompletableFuture<Optional<Erasure>> erasure(long id) {
-    return access.read(view -> view.erasure(id));
+    return access.read(
+        view ->
+            view.erasure(view.ids().positionOf(id))
+                .map(found -> found.toBuilder().setId(id).build()));
   }
 
   @Override
@@ -158,8 +166,16 @@ final class Operations implements Authority {
     checkArgument(
         ids.stream().allMatch(id -> id > 0 && id < Long.MAX_VALUE),
         "An erasure's id is a positive number");
-    return waits.await(
-        Positions.of(Longs.toArray(ids)), orRetained, Comparators.min(wait, LONGEST_WAIT));
+    Positions asked = Positions.of(Longs.toArray(ids));
+    return access
+        .checkCurrent()
+        .thenApply(current -> controls.ids())
+        .thenCompose(
+            known ->
+                waits
+                    .await(
+                        known.positionsOf(asked), orRetained, Comparators.min(wait, LONGEST_WAIT))
+                    .thenApply(complete -> complete.stream().map(known::idAt).toList()));
   }
 
   @Override

@@ -3,10 +3,10 @@ package dev.cenotaph.authority.state;
 /**
  * One entry of the fence log with its record of intent.
  *
- * @param position an erasure's id
+ * @param id what callers know it by; see {@link ErasureIds}
  * @param generation the subject's new generation: even for an erasure, odd for a reopening
  */
-public record Act(long position, String subject, long generation, String by, long atMs) {
+public record Act(long position, long id, String subject, long generation, String by, long atMs) {
   /** The author of whatever a recovery found without its record of intent. */
   public static final String UNKNOWN_AUTHOR = "(unknown: recovered)";
 }

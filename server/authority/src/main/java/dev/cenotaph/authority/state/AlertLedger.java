@@ -107,7 +107,7 @@ final class AlertLedger {
     open.removeIf(over);
   }
 
-  private static Event.Builder event(String type, Alert alert, long atMs) {
+  private Event.Builder event(String type, Alert alert, long atMs) {
     Event.Builder event =
         Events.of(type, Intent.newBuilder().setBy(alert.getNode()).setAtMs(atMs).build())
             .setSubject(alert.getSubject())
@@ -121,6 +121,6 @@ final class AlertLedger {
             .putDetails("fault_name", alert.getFault().getName())
         : event
             .putDetails("alert_type", "sweep_failing")
-            .putDetails("erasure_id", Long.toString(alert.getErasureId()));
+            .putDetails("erasure_id", events.erasureId(alert.getErasureId()));
   }
 }

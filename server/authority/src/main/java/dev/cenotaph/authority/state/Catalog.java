@@ -174,8 +174,15 @@ public final class Catalog {
         .toList();
   }
 
+  public ErasureIds ids() {
+    return controls.ids();
+  }
+
   /** A request that was held is older than its tombstone. */
   public long requestedAtMs(Entry entry) {
+    if (entry.intent.getRequestedAtMs() != 0) {
+      return entry.intent.getRequestedAtMs();
+    }
     return controls
         .holds()
         .request(entry.intent.getRequest())

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -71,6 +72,8 @@ final class ControlLedger {
   private final Map<String, NodeAddress> addresses;
   private final Map<Long, Long> lastTerms;
   private List<RegistryLine> registryLines;
+  private final Set<String> unlistedDisks;
+  private ErasureIds ids;
   private Electors electors;
   private long audited;
   private long reopenings;
@@ -85,7 +88,9 @@ final class ControlLedger {
   ControlLedger(SavedControls saved, Table table, Host host) {
     this.host = host;
     records = new ControlRecords(table);
-    events = new Events(records, saved.getEvents());
+    ids = new ErasureIds(saved.getIdLeapsList());
+    unlistedDisks = new TreeSet<>(saved.getStoresWithUnlistedDisksList());
+    events = new Events(records, saved.getEvents(), () -> ids);
     holds = new HoldLedger(saved.getHolds(), records, events, host.log, host.append);
     levels = new LevelLedger(saved.getLevel(), events);
     tokens = new TokenLedger(saved.getTokenList(), events);
@@ -147,6 +152,8 @@ final class ControlLedger {
               .putAllLastTerms(lastTerms)
               .setElectors(electors)
               .setLevel(levels.saved())
+              .addAllIdLeaps(ids.leaps())
+              .addAllStoresWithUnlistedDisks(unlistedDisks)
               .addAllRegistryLines(registryLines)
               .setMark(mark)
               .setSealKey(seals.key())
@@ -238,6 +245,10 @@ final class ControlLedger {
     recoveredWithKey = seals.exist();
     mark = Mark.newBuilder().setNumber(revision).build();
     electors = Electors.getDefaultInstance();
+    if (recover.getIdLeapsCount() > 0) {
+      ids = new ErasureIds(recover.getIdLeapsList());
+    }
+    unlistedDisks.addAll(recover.getStoresWithUnlistedDisksList());
     tokens.leap(revision);
     holds.recovered(revision);
     view = null;

@@ -58,6 +58,10 @@ public final class ControlView {
     return saved.getLevel().getLevel() == 0 ? Levels.NEWEST : saved.getLevel().getLevel();
   }
 
+  public ErasureIds ids() {
+    return new ErasureIds(saved.getIdLeapsList());
+  }
+
   public Seals seals() {
     return new Seals(saved.getSealKey());
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Intent;
+import java.util.function.Supplier;
 
 /**
  * Numbers and saves what the controls do. An event is part of the command that it describes, so
@@ -9,9 +10,11 @@ import dev.cenotaph.authority.state.v1.Intent;
  */
 final class Events {
   private final ControlRecords records;
+  private final Supplier<ErasureIds> ids;
   private long count;
 
-  Events(ControlRecords records, long count) {
+  Events(ControlRecords records, long count, Supplier<ErasureIds> ids) {
+    this.ids = ids;
     this.records = records;
     this.count = count;
   }
@@ -24,6 +27,11 @@ final class Events {
   long add(Event.Builder event) {
     records.put(event.setNumber(++count).build());
     return count;
+  }
+
+  /** The id by which an event names the erasure at a position. */
+  String erasureId(long position) {
+    return ids.get().textAt(position);
   }
 
   long count() {

@@ -315,7 +315,7 @@ final class HoldLedger {
     if (number != null && !isHeld(subject)) {
       start(records.request(number), intent.getAtMs());
       ended.setStartedErasure(log.position());
-      event.putDetails("started_erasure_id", Long.toString(log.position()));
+      event.putDetails("started_erasure_id", events.erasureId(log.position()));
     }
     records.put(ended.build());
     events.add(event);

@@ -324,6 +324,6 @@ final class InspectionLedger {
     return Events.of(type, intent)
         .setSubject(log.get(position).getSubject())
         .setStore(store)
-        .putDetails("erasure_id", Long.toString(position));
+        .putDetails("erasure_id", events.erasureId(position));
   }
 }

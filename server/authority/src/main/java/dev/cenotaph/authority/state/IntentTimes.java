@@ -52,7 +52,8 @@ final class IntentTimes {
   private Range<Long> read(long number) {
     List<Intent> stretch = intents.apply((number - 1) * STRETCH + 1, STRETCH);
     Range<Long> times = Range.encloseAll(Lists.transform(stretch, Intent::getAtMs));
-    return stretch.stream().anyMatch(intent -> intent.getRequest() != 0)
+    return stretch.stream()
+            .anyMatch(intent -> intent.getRequest() != 0 || intent.getRequestedAtMs() != 0)
         ? Range.closed(Long.MIN_VALUE, times.upperEndpoint())
         : times;
   }

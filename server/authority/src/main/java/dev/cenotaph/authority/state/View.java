@@ -124,6 +124,10 @@ public final class View {
     return controls;
   }
 
+  public ErasureIds ids() {
+    return controls.ids();
+  }
+
   public ShardBook shards() {
     return shards;
   }
@@ -187,6 +191,7 @@ public final class View {
     return Longs.asList(positions(subject)).stream().map(at -> act(at, log.get(at))).toList();
   }
 
+  /** By its position, which it also gives as its id. */
   public Optional<Erasure> erasure(long id) {
     Catalog catalog = catalog();
     return id < 1 || id > position()
@@ -436,9 +441,14 @@ public final class View {
     return act(position, fence, completion.records().intent(position));
   }
 
-  private static Act act(long position, Fence fence, Intent intent) {
+  private Act act(long position, Fence fence, Intent intent) {
     return new Act(
-        position, fence.getSubject(), fence.getGeneration(), intent.getBy(), intent.getAtMs());
+        position,
+        ids().idAt(position),
+        fence.getSubject(),
+        fence.getGeneration(),
+        intent.getBy(),
+        intent.getAtMs());
   }
 
   private StoreStatus status(Registration store) {

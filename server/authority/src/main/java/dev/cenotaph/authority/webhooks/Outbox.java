@@ -98,12 +98,12 @@ final class Outbox {
     Positions unsorted = passOverEarlier();
     Positions fences =
         share.apply(Feed.ACKNOWLEDGED).choose(owed(Feed.ACKNOWLEDGED).minus(unsorted));
-    offer(Feed.ACKNOWLEDGED, fences, catalog.entries(fences).stream().map(Outbox::acknowledged));
+    offer(Feed.ACKNOWLEDGED, fences, catalog.entries(fences).stream().map(this::acknowledged));
     long nextTurn = offerCompleted(told, turn, share.apply(Feed.COMPLETED));
     if (owed(Feed.REVERSALS).isEmpty()) {
       reversals.next(view, done).ifPresent(passed::setReversal);
     } else if (!due.apply(Feed.REVERSALS).isEmpty()) {
-      messages.add(Reversals.message(done.getReversal()));
+      messages.add(Reversals.message(done.getReversal(), view.ids()));
     }
     return new Round(List.copyOf(messages), passed.build(), nextTurn);
   }
@@ -202,7 +202,7 @@ final class Outbox {
    * The completions' own feed tells of this one, unless it has already told that it is retained.
    */
   private Stream<Message> completedByTime(Event event) {
-    long id = Long.parseLong(event.getDetailsOrThrow("erasure_id"));
+    long id = view.ids().positionOf(Long.parseLong(event.getDetailsOrThrow("erasure_id")));
     Entry entry = catalog.entries(Positions.of(id)).get(0);
     if (!isNews(event)
         || !catalog.isComplete(entry)
@@ -225,13 +225,13 @@ final class Outbox {
         "erasure.lapsed",
         lapse.getFoundAtMs(),
         Map.of(
-            "erasure_id", Long.toString(lapse.getErasureId()),
+            "erasure_id", view.ids().textAt(lapse.getErasureId()),
             "subject", view.fences(lapse.getErasureId() - 1, 1).get(0).getSubject(),
             "store", lapse.getStore(),
             "rows", lapse.getRows()));
   }
 
-  private static Message acknowledged(Entry entry) {
+  private Message acknowledged(Entry entry) {
     Message.Key key = new Message.Key(Feed.ACKNOWLEDGED, entry.id());
     return new Message(key, "erasure.acknowledged", entry.intent().getAtMs(), data(entry));
   }
@@ -270,9 +270,9 @@ final class Outbox {
         data);
   }
 
-  private static Map<String, Object> data(Entry entry) {
+  private Map<String, Object> data(Entry entry) {
     Map<String, Object> data = new HashMap<>();
-    data.put("erasure_id", Long.toString(entry.id()));
+    data.put("erasure_id", view.ids().textAt(entry.id()));
     data.put("subject", entry.subject());
     data.put("generation", entry.generation());
     if (!entry.intent().getTicket().isEmpty()) {

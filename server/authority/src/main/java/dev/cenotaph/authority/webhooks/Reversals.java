@@ -2,6 +2,7 @@ package dev.cenotaph.authority.webhooks;
 
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
+import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Reversal;
@@ -27,7 +28,7 @@ final class Reversals {
   /** Where the next search goes on. Searches take turns over a longer backlog. */
   private volatile long after;
 
-  static Message message(Reversal reversal) {
+  static Message message(Reversal reversal, ErasureIds ids) {
     return new Message(
         new Message.Key(Feed.REVERSALS, reversal.getNumber()),
         reversal.getToPartial() ? "erasures.partial_again" : "erasures.complete_again",
@@ -36,7 +37,7 @@ final class Reversals {
             "sequence",
             reversal.getEra() + reversal.getAtMs() / SEQUENCE_TICK_MS,
             "erasure_ids",
-            Positions.from(reversal.getErasures()).stream().mapToObj(Long::toString).toList()));
+            Positions.from(reversal.getErasures()).stream().mapToObj(ids::textAt).toList()));
   }
 
   /** The reversal that follows the last, which the endpoint has accepted. */

@@ -46,7 +46,7 @@ class ErasureRoutesTest extends ApiTest {
     assertThat(column(batch.json().get("items"), "id")).containsExactly("1", "2", "1", "3", "4");
     ApiFixture.STORES.forEach(store -> api.confirm(store, 2));
     api.post("/v1/subjects/a/reopen", "");
-    api.post("/v1/erasures", "{'subject': 'a'}");
+    api.post("/v1/erasures", "{'subject': 'a', 'expected_generation': 3}");
 
     assertThat(column(api.items("/v1/erasures?limit=2"), "id"))
         .containsExactly("6", "4", "3", "2", "1");

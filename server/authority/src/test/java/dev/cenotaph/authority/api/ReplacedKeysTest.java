@@ -11,7 +11,6 @@ import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.audit.SignedRecords;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
@@ -95,7 +94,7 @@ class ReplacedKeysTest extends ApiTest {
   }
 
   @Test
-  void norIsOneWhoseKeyARecoveryLost() throws Exception {
+  void oneWhoseKeyARecoveryLostNeedsTheOldKeyFile() throws Exception {
     ObjectNode body = certificate.deepCopy();
     JsonNode issuedInLostHistory =
         Signer.generate().sign(DocumentType.CERTIFICATE, body.without("signature"));
@@ -105,8 +104,6 @@ class ReplacedKeysTest extends ApiTest {
     Throwable objection = catchThrowable(() -> verify(issuedInLostHistory, keys));
 
     assertThat(objection).hasMessageContaining("use the key file from before");
-    KnownBug.expectedToFail(
-        "known-28", () -> assertThat(objection).isInstanceOf(UnconfirmedException.class));
   }
 
   @Test

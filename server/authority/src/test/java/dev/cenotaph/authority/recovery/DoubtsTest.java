@@ -176,7 +176,9 @@ class DoubtsTest {
     Result erased = found.disk("a", leader).ruling(true).recover();
 
     assertThat(holds(spared).activeOn("bo")).containsAll(now.holds().activeOn("bo"));
-    assertThat(erased.state().view().acts(0, 9)).isEqualTo(leader.view().acts(0, 9));
+    assertThat(erased.state().view().acts(0, 9))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("id")
+        .isEqualTo(leader.view().acts(0, 9));
     assertThat(holds(erased).activeOn("bo")).isEmpty();
     assertThat(holds(erased).request(1).orElseThrow().getErasureId()).isEqualTo(2);
   }

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.recovery;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.View;
@@ -33,6 +32,7 @@ class ForgottenDisksTest {
       List<Long> named = namedDisks(recovered.view());
 
       assertThat(named).containsExactly(101L, 102L);
+      assertThat(withUnlistedDisks(recovered)).isEmpty();
     }
   }
 
@@ -68,15 +68,14 @@ class ForgottenDisksTest {
   }
 
   @Test
-  void oneThatNoNodeOfItsStoreRemembersIsNamed() throws IOException {
+  void aStoreWhoseNodesRememberNoneIsSaidToHaveUnlistedDisks() throws IOException {
     try (Timeline now = new Timeline(dir);
         Survivors found = new Survivors(dir)) {
       Image recovered =
           found.backup(backUpAndChangeDisks(now)).store("notes-0", now).recover().state();
       recovered.apply(startOn(103, recovered.view()));
-      List<Long> named = namedDisks(recovered.view());
-
-      expectedToFail("known-7", () -> assertThat(named).contains(102L));
+      assertThat(namedDisks(recovered.view())).doesNotContain(102L);
+      assertThat(withUnlistedDisks(recovered)).containsExactly("ledger");
     }
   }
 
@@ -96,6 +95,10 @@ class ForgottenDisksTest {
                 .setBootId(disk)
                 .setDiskId(disk)
                 .setReplaces(view.stores().get(0).nodes().get(0).incarnation()));
+  }
+
+  private static List<String> withUnlistedDisks(Image state) {
+    return state.view().controls().saved().getStoresWithUnlistedDisksList();
   }
 
   private static List<Long> namedDisks(View view) {

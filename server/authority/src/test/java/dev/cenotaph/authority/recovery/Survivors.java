@@ -82,7 +82,7 @@ final class Survivors implements AutoCloseable {
             ruling,
             this::empty);
     era += 1L << 40;
-    rebuild.merge(Recover.newBuilder().setRevision(era), "olga");
+    rebuild.merge(Recover.newBuilder().setRevision(era), Set.of(), "olga");
     return new Result(rebuild.state(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
   }
 

@@ -3,7 +3,6 @@ package dev.cenotaph.authority.recovery;
 import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.OUT_OF_REACH;
 import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.PENDING;
 import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.READ;
-import static dev.cenotaph.protocol.v1.FenceCopyReply.Reading.STAMPED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.protocol.v1.FenceCopyReply;
@@ -17,9 +16,9 @@ import org.junit.jupiter.api.Test;
 class UnreadStoresTest {
   private final List<String> asked = new ArrayList<>();
   private final Set<String> overruled = new HashSet<>();
-  private final Set<String> shortOfAnAgent = new HashSet<>();
+  private final Set<String> excused = new HashSet<>();
   private final UnreadStores unread =
-      new UnreadStores(overruled, shortOfAnAgent, agent -> asked.add(agent.name()));
+      new UnreadStores(overruled, excused, agent -> asked.add(agent.name()));
 
   @Test
   void oneOfTwoStandbysIsAskedToTakeOverAndTheRecoveryWaits() {
@@ -34,41 +33,35 @@ class UnreadStoresTest {
   }
 
   @Test
-  void aStoreThatIsDownIsNeededIfAnAgentHasNoFences() {
-    assertThat(problems(agent("first", STAMPED, 5))).isEmpty();
-    assertThat(problems(agent("first", STAMPED, 0), agent("second", STAMPED, 5)))
+  void aStoreThatIsDownIsNeededHoweverCurrentItsAgentsLook() {
+    assertThat(problems(agent("first", OUT_OF_REACH, 5), agent("second", OUT_OF_REACH, 5)))
         .singleElement()
         .asString()
-        .contains("--overrule first");
-
-    overruled.add("first");
-
-    assertThat(problems(agent("first", OUT_OF_REACH, 0))).isEmpty();
+        .contains("--unread first");
   }
 
   @Test
-  void orIfItsFencesMayBeOlderThanTheStores() {
-    List<String> problems = problems(agent("first", OUT_OF_REACH, 1));
-
-    assertThat(problems).isNotEmpty();
-    assertThat(problems(agent("first", STAMPED, 5), agent("second", OUT_OF_REACH, 1))).isNotEmpty();
+  void unlessTheOperatorExcusesOrOverrulesIt() {
+    excused.add("first");
+    assertThat(problems(agent("first", OUT_OF_REACH, 5), agent("second", OUT_OF_REACH, 5)))
+        .isEmpty();
+    overruled.add("third");
+    assertThat(problems(agent("third", OUT_OF_REACH, 0))).isEmpty();
   }
 
   @Test
-  void orIfTheOtherAgentIsLost() {
-    shortOfAnAgent.add("cache-0");
-
-    assertThat(problems(agent("second", STAMPED, 5))).isNotEmpty();
-    assertThat(problems(agent("second", READ, 5))).isEmpty();
+  void aStoreThatIsUpIsReadEvenIfItWasExcused() {
+    excused.add("first");
+    assertThat(problems(agent("first", PENDING, 5))).hasSize(1);
   }
 
   @Test
   void aStoreThatWasNotReadIsNamedInTheNotes() {
     assertThat(unread.notes(List.of(agent("first", READ, 5)))).isEmpty();
-    assertThat(unread.notes(List.of(agent("first", STAMPED, 5))))
+    assertThat(unread.notes(List.of(agent("first", OUT_OF_REACH, 5))))
         .singleElement()
         .asString()
-        .startsWith("cache-0's store is down");
+        .startsWith("cache-0's store was not read");
   }
 
   private List<String> problems(StoreCopy... agents) {

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.webhooks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.v1.Change;
@@ -13,6 +14,7 @@ import dev.cenotaph.core.Positions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +58,6 @@ class ReversalsTest {
   }
 
   private static long sequence(Reversal reversal) {
-    return (Long) Reversals.message(reversal).data().get("sequence");
+    return (Long) Reversals.message(reversal, new ErasureIds(List.of())).data().get("sequence");
   }
 }

@@ -6,8 +6,10 @@ import dev.cenotaph.authority.recovery.Report;
 import dev.cenotaph.authority.recovery.Ruling;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.launcher.LocalCluster;
+import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,6 +51,8 @@ public class RecoverCommand extends NodeCommand {
             backup,
             options.lost,
             options.overruled,
+            options.unread,
+            options.keys == null ? null : KeyRing.fromPem(Files.readString(options.keys)),
             new Ruling(options.spared, options.eraseDoubtful));
     try (AuthorityRecovery recovery = new AuthorityRecovery(config, order)) {
       Report report = recovery.prepare();

@@ -1,7 +1,9 @@
 package dev.cenotaph.cli.cluster;
 
+import java.nio.file.Path;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What an operator may tell a recovery or a restore of the authority. */
@@ -20,6 +22,21 @@ final class RecoveryOptions {
       description =
           "A node, or \"backup\", whose fence log disagrees and is not to be followed. Subjects that only it erased are erased anew, unless they are held. This is audited.")
   SortedSet<String> overruled = new TreeSet<>();
+
+  @Option(
+      names = "--unread",
+      split = ",",
+      paramLabel = "AGENT",
+      description =
+          "An agent whose server is down and cannot be started. Subjects that only the server has erased are live until you recover again. This is audited.")
+  SortedSet<String> unread = new TreeSet<>();
+
+  @Option(
+      names = "--keys",
+      paramLabel = "FILE",
+      description =
+          "The newest public key file from before the loss. Its keys stay listed, so that what they signed can still be checked.")
+  @Nullable Path keys;
 
   @Option(
       names = "--spare",
