@@ -4,11 +4,15 @@ import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.system.TestCluster.Answer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Authority nodes that die, freeze, or come back with an old disk. */
@@ -60,6 +64,40 @@ class AuthorityFaultsTest extends SharedCluster {
       }
       cluster.awaitComplete(cluster.erase(subject));
     }
+  }
+
+  @Test
+  void aMemberThatCannotSaveItsTermStops() throws IOException {
+    String leader = soon().until(this::leader, Optional::isPresent).orElseThrow();
+    String victim = MEMBERS.get(leader.equals(MEMBERS.get(0)) ? 1 : 0);
+    Path data = cluster.node(victim).folder().data();
+    Path draft;
+    try (Stream<Path> files = Files.walk(data.resolve("raft/fence/log"), 3)) {
+      Path saved = files.filter(file -> file.endsWith("raft-meta")).findFirst().orElseThrow();
+      // Ratis writes this file first, which even root cannot do if it is a folder.
+      draft = Files.createDirectory(saved.resolveSibling("raft-meta.tmp"));
+    }
+    Files.createFile(draft.resolve("in the way"));
+    try {
+      cluster.node(leader).kill();
+
+      soon().until(() -> !cluster.node(victim).isRunning());
+    } finally {
+      cluster.node(victim).kill();
+      FileTrees.delete(draft);
+      cluster.processes.up();
+    }
+  }
+
+  private Optional<String> leader() {
+    return MEMBERS.stream()
+        .filter(
+            name ->
+                cluster
+                    .send(name, cluster.tokens.operator(), "GET", "/v1/cluster", "")
+                    .body()
+                    .contains("\"leader\":\"" + name))
+        .findFirst();
   }
 
   /** Members 1 and 2 are a majority that has never heard of the tombstone. */

@@ -1,20 +1,33 @@
 package dev.cenotaph.authority.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 
 /**
  * Syncs the folder of Ratis's log segments and its term-and-vote file. Ratis syncs those files but
  * never their names, so a power cut could take a new segment, or a vote, with it.
  */
 final class LogFolder {
+  private static final Duration POLL = Duration.ofMillis(5);
+  private static final Duration LONGEST_GAP = Duration.ofMillis(500);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private final Path folder;
   private volatile List<Path> syncedNames = List.of();
-  private volatile long syncedTerm;
+  private long syncedTerm;
+  private long lookedAtNanos = System.nanoTime();
+  private long waitedNanos;
 
   LogFolder(Path folder) {
     this.folder = folder;
@@ -37,11 +50,49 @@ final class LogFolder {
     }
   }
 
-  /** To be called before telling a leader that this member is in the given term. */
+  /** To be called before telling anyone that this member is in a term. */
   void syncTerm(long term) {
-    if (term > syncedTerm) {
-      sync();
-      syncedTerm = term;
+    while (!trySyncTerm(term)) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
     }
+  }
+
+  /**
+   * Returns whether a term is on the disk, and halts if it stays away. Ratis changes its term
+   * before it saves it. If the save fails, it carries on with the term in memory alone
+   * (RATIS-2645), and after a restart the member could vote or follow in an earlier one. Only time
+   * tells that from a save in progress.
+   */
+  synchronized boolean trySyncTerm(long term) {
+    if (term <= syncedTerm) {
+      return true;
+    }
+    try {
+      long saved = savedTerm();
+      if (saved < term) {
+        long now = System.nanoTime();
+        // A pause of the whole process does not count as waiting.
+        waitedNanos += Math.min(now - lookedAtNanos, LONGEST_GAP.toNanos());
+        lookedAtNanos = now;
+        if (waitedNanos > PATIENCE.toNanos()) {
+          throw new IOException("The file still has term " + saved);
+        }
+        return false;
+      }
+    } catch (IOException e) {
+      Fatal.halt("Cannot save Raft term " + term + " in " + folder, e);
+    }
+    sync();
+    waitedNanos = 0;
+    syncedTerm = term;
+    return true;
+  }
+
+  private long savedTerm() throws IOException {
+    Properties saved = new Properties();
+    try (Reader reader = Files.newBufferedReader(folder.resolve("raft-meta"), UTF_8)) {
+      saved.load(reader);
+    }
+    return Long.parseLong(saved.getProperty("term", "0"));
   }
 }

@@ -194,6 +194,7 @@ final class Member implements Group, AutoCloseable {
     if (!running.alive()) {
       throw new IOException("Ratis closed its server or its log");
     }
+    running.syncTerm();
     peers.redial();
     startup.step();
     submissions.retry();

@@ -154,6 +154,7 @@ final class RaftPortGuard implements ServerInterceptor {
     @SuppressWarnings("unchecked")
     public void sendMessage(R reply) {
       if (reply instanceof RequestVoteReplyProto vote) {
+        logFolder.syncTerm(vote.getTerm());
         logFolder.sync();
         // A candidate ignores a voter that shows an empty log. The gate makes that needless, and
         // it would leave one surviving disk unable to win.

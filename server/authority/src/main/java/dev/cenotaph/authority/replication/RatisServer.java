@@ -44,11 +44,14 @@ final class RatisServer implements AutoCloseable {
   private final RaftServer.Division division;
   private final RaftGroupId groupId;
   private final RatisMachine machine;
+  private final LogFolder logFolder;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong callIds = new AtomicLong();
 
-  private RatisServer(RaftServer server, RaftGroupId groupId, RatisMachine machine)
+  private RatisServer(
+      RaftServer server, RaftGroupId groupId, RatisMachine machine, LogFolder logFolder)
       throws IOException {
+    this.logFolder = logFolder;
     this.server = server;
     this.groupId = groupId;
     this.machine = machine;
@@ -85,7 +88,7 @@ final class RatisServer implements AutoCloseable {
     server.start();
     // Ratis makes the folder anew when it formats it.
     DurableFiles.sync(segments.resolve(".."));
-    RatisServer started = new RatisServer(server, groupId, machine);
+    RatisServer started = new RatisServer(server, groupId, machine, logFolder);
     server.leaderElectionManagement(
         LeaderElectionManagementRequest.newPause(started.clientId, server.getId(), groupId, 0));
     // A recovered snapshot is of a term that the member has never been in.
@@ -231,6 +234,11 @@ final class RatisServer implements AutoCloseable {
     SnapshotInfo snapshot = machine.getLatestSnapshot();
     long index = division.getRaftLog().getFlushIndex();
     return new LogPosition(term(), snapshot == null ? index : Math.max(index, snapshot.getIndex()));
+  }
+
+  /** Halts if the member has entered a term that it could not save, as a candidate may have. */
+  void syncTerm() {
+    logFolder.trySyncTerm(term());
   }
 
   /** After most failures Ratis closes its server or its log, and leaves the process running. */
