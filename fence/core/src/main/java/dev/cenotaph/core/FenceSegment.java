@@ -112,7 +112,7 @@ final class FenceSegment {
     file.truncate(tail.bytes);
   }
 
-  /** Seals a full segment, unless it was loaded with a seal that fits. */
+  /** SealKey a full segment, unless it was loaded with a seal that fits. */
   void seal(Disk disk, String name) {
     if (!sealed) {
       FenceSeal.write(disk, name, links, checksum);

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
@@ -24,7 +26,7 @@ import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.storage.Folders;
 import dev.cenotaph.authority.upgrade.LevelsService;
 import dev.cenotaph.authority.upgrade.UpgradeRoutes;
@@ -63,6 +65,10 @@ public final class AuthorityServer implements AutoCloseable {
 
   private void open(Node node) throws IOException {
     NodeConfig config = node.config();
+    checkArgument(
+        config.sealKey() != null,
+        "%s's node.json has no \"seal_key\". Run \"cenotaph init\" again on the deployment's folder, and copy the new bundles to the hosts",
+        config.name());
     Path data = Folders.dataOf(config);
     FenceMachine fences = own(new FenceMachine(data.resolve("state"), config.cluster().id()));
     AuditMachine refusals = own(new AuditMachine(data.resolve("audit")));
@@ -73,7 +79,7 @@ public final class AuthorityServer implements AutoCloseable {
     AuthorityNode logic =
         new AuthorityNode(
             config.cluster(),
-            Seals.founding(config),
+            SealKey.configured(config),
             replica,
             List.copyOf(peers.values()),
             new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));

@@ -75,7 +75,11 @@ public final class Deployment {
     map = placement.after(before);
     checkLeases();
     tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
-    keys = keys(newKeys ? null : kept, earlier == null ? Secrets.token() : keptSealKey(kept), ca);
+    keys =
+        keys(
+            newKeys ? null : kept,
+            Objects.requireNonNullElseGet(keptSealKey(kept), Secrets::token),
+            ca);
   }
 
   /** Null if the file is missing or damaged, and is to be replaced. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param ca signs the nodes' certificates
  * @param nextCa is trusted already, and is to sign them next
  * @param formerCaPem signed them before, and is still trusted
- * @param sealKey null unless the cluster has had it from its start
+ * @param sealKey null in an older file of a cluster from before 0.3.0
  */
 record KeysFile(
     int format,

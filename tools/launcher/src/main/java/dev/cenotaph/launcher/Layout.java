@@ -143,6 +143,28 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
     return NodeConfig.read(folder(node).config());
   }
 
+  /**
+   * Gives a seal key to the authority of a one-machine cluster that 0.2.0 or earlier created. A
+   * deployment gets its key from {@code init}.
+   */
+  synchronized void addSealKey(String starting) throws IOException {
+    if (spec(starting).store() != null || isBundle(dir) || config(starting).sealKey() != null) {
+      return;
+    }
+    List<NodeConfig> members =
+        cluster.map().authority().stream().map(member -> config(member.name())).toList();
+    String key =
+        members.stream()
+            .flatMap(member -> Stream.ofNullable(member.sealKey()))
+            .findFirst()
+            .orElseGet(Secrets::token);
+    for (NodeConfig member : members) {
+      if (member.sealKey() == null) {
+        Secrets.write(folder(member.name()).config(), member.withSealKey(key));
+      }
+    }
+  }
+
   public Topology topology() {
     Set<String> standbys =
         cluster.nodes().stream()

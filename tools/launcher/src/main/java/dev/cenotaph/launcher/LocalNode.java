@@ -80,6 +80,7 @@ public final class LocalNode {
       if (isRunning()) {
         return false;
       }
+      layout.addSealKey(name);
       clearTemporaryFiles();
       if (folder.output().toFile().length() > MAX_OUTPUT_BYTES) {
         DurableFiles.rename(folder.output(), Path.of(folder.output() + ".1"));
@@ -114,6 +115,7 @@ public final class LocalNode {
       List<String> words = new ArrayList<>(List.of("env"));
       environment().forEach((variable, value) -> words.add(variable + "=" + value));
       words.addAll(Jvm.foregroundCommand(layout, name));
+      layout.addSealKey(name);
       clearTemporaryFiles();
       writePid(pid);
       return words;

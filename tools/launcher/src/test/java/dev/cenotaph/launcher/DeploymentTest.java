@@ -123,7 +123,7 @@ class DeploymentTest {
     Files.delete(KeysFile.in(dir));
     FileTrees.delete(dir.resolve("hosts"));
     init(TOPOLOGY, true);
-    assertThat(config("a.example", "authority-0").sealKey()).isNull();
+    assertThat(config("a.example", "authority-0").sealKey()).isNotNull().isNotEqualTo(key);
   }
 
   @ParameterizedTest

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param folders null on an authority node, which keeps everything in its data folder
  * @param webhooks the only addresses outside the cluster that an authority node calls
  * @param relay the store node through which this one sends its barriers, if any
- * @param sealKey on an authority node, the key of every seal that the cluster has ever made. It is
- *     null if an earlier release created the cluster.
+ * @param sealKey on an authority node, the key of its seals. Only a cluster that 0.2.0 or earlier
+ *     created lacks it, until its upgrade.
  */
 public record NodeConfig(
     int format,
@@ -82,6 +82,11 @@ public record NodeConfig(
       List<Webhook> webhooks,
       @Nullable String relay) {
     this(format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, null);
+  }
+
+  public NodeConfig withSealKey(String key) {
+    return new NodeConfig(
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, key);
   }
 
   public NodeConfig withWebhooks(List<Webhook> others) {

@@ -152,7 +152,8 @@ public final class AuthorityRecovery implements Closeable {
             state.length() - recovered,
             recovered,
             backupTakenAtMs,
-            ImmutableList.copyOf(Iterables.concat(peers.notesOn(survey), rebuild.notes())));
+            ImmutableList.copyOf(
+                Iterables.concat(peers.notesOn(survey), survivingTokens.notes(), rebuild.notes())));
     audit.record(report.toAction(by, order));
     if (order.keys != null) {
       AuditMerge.keys(audit.trail(), order.keys);

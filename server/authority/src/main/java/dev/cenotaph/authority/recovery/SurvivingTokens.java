@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 import static java.util.function.BinaryOperator.maxBy;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Salvage;
@@ -33,8 +31,9 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
- * The merge of all surviving copies of the token list. A store's copy can only revoke: a token that
- * no disk, backup or configuration has is not brought back, since any store could have made it up.
+ * The merge of all surviving copies of the token list. A store's copy can only revoke, with a seal:
+ * a token that no disk, backup or configuration has is not brought back, since any store could have
+ * made it up.
  */
 final class SurvivingTokens {
   private final NodeConfig config;
@@ -47,6 +46,9 @@ final class SurvivingTokens {
   private final List<Token> heard;
   private final Set<String> revoked;
 
+  /** By token, a store node that says it is revoked, and shows no seal for that. */
+  private final Map<String, String> unsealed = new HashMap<>();
+
   /** {@code images} has the latest first. */
   SurvivingTokens(NodeConfig config, List<Image> images, List<StoreCopy> stores) {
     this.config = config;
@@ -57,38 +59,35 @@ final class SurvivingTokens {
     heard.addAll(SavedTokens.load(config).tokenList().getTokensList());
     revoked = new HashSet<>();
     heard.stream().filter(t -> t.getRevokedIn() != 0).forEach(t -> revoked.add(t.getSha256()));
-    revoked.addAll(believedRevocations(stores));
-    stores.forEach(store -> heard.addAll(store.status().getTokenList().getTokensList()));
-  }
-
-  /** A revocation that a state with a key lacks came later, and so has a seal. */
-  private Set<String> believedRevocations(List<StoreCopy> copies) {
-    Seals founding = Seals.founding(config);
-    List<Seals> keys =
+    List<SealKey> keys =
         Stream.concat(
-                Stream.of(founding), images.stream().map(image -> image.view().controls().seals()))
-            .filter(Seals::exist)
+                Stream.of(SealKey.configured(config)),
+                images.stream().map(image -> image.view().controls().sealKey()))
             .toList();
-    Set<String> stores = new HashSet<>();
-    SetMultimap<String, String> claimants = HashMultimap.create();
-    Set<String> believed = new HashSet<>();
-    for (StoreCopy copy : copies) {
-      String store = StoreSpec.storeOfNode(copy.name());
-      stores.add(store);
-      for (Token token : copy.status().getTokenList().getTokensList()) {
-        if (token.getRevokedIn() != 0) {
-          claimants.put(token.getSha256(), store);
-          if (keys.isEmpty() || keys.stream().anyMatch(key -> key.revoked(token))) {
-            believed.add(token.getSha256());
-          }
+    for (StoreCopy store : stores) {
+      for (Token token : store.status().getTokenList().getTokensList()) {
+        if (keys.stream().anyMatch(key -> key.revoked(token))) {
+          revoked.add(token.getSha256());
+        } else if (token.getRevokedIn() != 0) {
+          unsealed.putIfAbsent(token.getSha256(), store.name());
         }
       }
     }
-    claimants.keySet().stream()
-        .filter(token -> !founding.exist())
-        .filter(token -> Seals.outvoted(claimants.get(token).size(), stores.size()))
-        .forEach(believed::add);
-    return believed;
+    stores.forEach(store -> heard.addAll(store.status().getTokenList().getTokensList()));
+  }
+
+  /** A line for each token that works again, though a store node says that it was revoked. */
+  List<String> notes() {
+    return Stream.concat(configured.stream(), issued.stream())
+        .filter(
+            token ->
+                unsealed.containsKey(token.getSha256()) && !revoked.contains(token.getSha256()))
+        .map(
+            token ->
+                "%s says that the token %s was revoked, but cannot prove it. THE TOKEN WORKS: revoke it if that is true."
+                    .formatted(unsealed.get(token.getSha256()), token.getName()))
+        .distinct()
+        .toList();
   }
 
   /** The nodes of the stores that joined the running cluster, each of which brought a token. */
@@ -114,9 +113,9 @@ final class SurvivingTokens {
 
   /** Adds what the state lacks, and revokes again, so that no revoked token works even briefly. */
   void mergeInto(Image state) {
-    Seals founding = Seals.founding(config);
-    if (founding.exist() && !state.view().controls().seals().exist()) {
-      state.apply(founding.adoption());
+    SealKey configuredKey = SealKey.configured(config);
+    if (configuredKey.exists() && !state.view().controls().sealKey().equals(configuredKey)) {
+      state.apply(configuredKey.adoption());
     }
     Salvage.Builder found =
         Salvage.newBuilder().addAllTokens(lacking(tokenList(state).getTokensList()));

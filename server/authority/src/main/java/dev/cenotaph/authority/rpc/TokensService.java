@@ -2,7 +2,7 @@ package dev.cenotaph.authority.rpc;
 
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
@@ -58,7 +58,7 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
   private final Loop loop;
   private final Controls controls;
   private final List<Token> configured;
-  private final Seals founding;
+
   private final Set<Watcher> watchers = ConcurrentHashMap.newKeySet();
   private final Map<String, Token> toRestore = new HashMap<>();
   private boolean restoring;
@@ -66,7 +66,7 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
   public TokensService(Node node, Loop loop, StateSource state, Controls controls) {
     this.loop = loop;
     this.controls = controls;
-    founding = Seals.founding(node.config());
+
     configured = node.config().grants().stream().map(Grant::toMessage).toList();
     AtomicLong version = new AtomicLong();
     state.watch(
@@ -118,12 +118,12 @@ public final class TokensService extends TokensGrpc.TokensImplBase {
     if (!watcher.revoked.isEmpty() && state.getRecoveredIn() != 0) {
       // A node's reported revocations are trusted only after a recovery, and only for a token that
       // exists.
-      Seals seals = new Seals(state.getSealKey());
-      boolean sealed = founding.exist() || state.getRecoveredWithKey();
+      SealKey sealKey = new SealKey(state.getSealKey());
+
       Set<String> lost =
           watcher.revoked.stream()
               .filter(token -> token.getRevokedIn() < state.getRecoveredIn())
-              .filter(token -> !sealed || seals.revoked(token) || founding.revoked(token))
+              .filter(sealKey::revoked)
               .map(Token::getSha256)
               .collect(Collectors.toSet());
       Grants.merge(configured, tokenList).stream()

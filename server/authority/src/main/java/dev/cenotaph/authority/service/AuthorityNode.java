@@ -1,7 +1,7 @@
 package dev.cenotaph.authority.service;
 
 import dev.cenotaph.authority.rpc.v1.Sightings;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
 import java.util.List;
@@ -27,16 +27,16 @@ public final class AuthorityNode {
 
   /** {@code peers} are all the other authority nodes. */
   public AuthorityNode(
-      ClusterMap cluster, Seals founding, Replica replica, List<Peer> peers, Loops loops) {
+      ClusterMap cluster, SealKey configuredKey, Replica replica, List<Peer> peers, Loops loops) {
     Leases leases = new Leases(loops.changes);
     disclosure = new Disclosure(loops.changes, replica, peers, leases);
     Proposer proposer =
         new Proposer(loops.changes, replica.group(), disclosure.applied::await, replica.level());
-    Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster, founding);
+    Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster, configuredKey);
     presence = new Presence(loops.changes);
     RollbackCheck check = new RollbackCheck(loops.changes, replica, peers);
     barriers = new Barriers(loops.changes, replica, check, leases, presence, disclosure::refresh);
-    witnesses = new Witnesses(loops.changes, replica, check, presence, cluster.id(), founding);
+    witnesses = new Witnesses(loops.changes, replica, check, presence, cluster.id());
     access =
         new Access(
             loops.reads, replica, proposer::propose, disclosure, check, witnesses, bootstrap);

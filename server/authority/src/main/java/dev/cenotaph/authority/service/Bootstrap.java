@@ -3,7 +3,7 @@ package dev.cenotaph.authority.service;
 import static java.util.stream.Collectors.toMap;
 
 import dev.cenotaph.authority.state.Placement;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -36,11 +36,11 @@ final class Bootstrap {
   private final Proposer proposer;
   private final List<StoreSpec> configured;
   private final int hubs;
-  private final Seals founding;
+  private final SealKey configuredKey;
   private volatile @Nullable String obstacle = "This authority node is still starting";
 
-  Bootstrap(Loop loop, Replica replica, Proposer proposer, ClusterMap cluster, Seals founding) {
-    this.founding = founding;
+  Bootstrap(Loop loop, Replica replica, Proposer proposer, ClusterMap cluster, SealKey configuredKey) {
+    this.configuredKey = configuredKey;
     this.loop = loop;
     this.replica = replica;
     this.proposer = proposer;
@@ -95,8 +95,8 @@ final class Bootstrap {
           proposer.propose(
               Change.newBuilder().setRegister(Placement.ofHubs(hubs)).setBy(REQUESTER).build()));
     }
-    if (founding.exist() && !replica.read(view -> view.controls().seals().exist()).orElse(false)) {
-      missing.add(proposer.propose(founding.adoption().build()));
+    if (!replica.read(view -> view.controls().sealKey().equals(configuredKey)).orElse(false)) {
+      missing.add(proposer.propose(configuredKey.adoption().build()));
     }
     if (missing.isEmpty()) {
       obstacle = null;

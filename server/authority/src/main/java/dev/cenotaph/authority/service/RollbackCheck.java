@@ -56,6 +56,9 @@ final class RollbackCheck {
   /** The copies that have called since then with no mark. */
   private final Set<CopyId> blank = new HashSet<>();
 
+  /** The copies whose last mark this history lacks. */
+  private final Set<CopyId> contradicting = new HashSet<>();
+
   private final Runnable countSoon;
   private boolean contactDue;
   private volatile boolean cleared;
@@ -140,9 +143,17 @@ final class RollbackCheck {
 
   /** The copy's mark is in this history, and it said so after this process started. */
   void heard(CopyId copy, Mark mark) {
+    contradicting.remove(copy);
     if (!cleared && (mark.getNumber() == 0 ? blank : agreeing).add(copy)) {
       countSoon.run();
     }
+  }
+
+  /** This history lacks the copy's mark. Returns whether that is news. */
+  boolean contradicted(CopyId copy) {
+    agreeing.remove(copy);
+    blank.remove(copy);
+    return contradicting.add(copy);
   }
 
   private Outcome confirmed(Outcome outcome) {
@@ -174,7 +185,9 @@ final class RollbackCheck {
     if (started.isEmpty()) {
       // The cluster is new, or its disks were wiped and the nodes that are up will expose that.
       boolean anyCalled = !agreeing.isEmpty() || !blank.isEmpty();
-      return contactDue && (anyCalled || view.storesInService().isEmpty());
+      return contactDue
+          && contradicting.isEmpty()
+          && (anyCalled || view.storesInService().isEmpty());
     }
     Set<String> electors = view.electors();
     Set<String> silent = new HashSet<>();

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
 import dev.cenotaph.authority.state.CopyId;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the store nodes remember this history, and judges what they remember. Each command has a
  * {@link Mark}, and each node keeps the newest that it has been given. A mark that the history
- * lacks proves that the authority's disks were put back, unless {@link Credence} finds it made up.
+ * lacks proves that the authority's disks were put back, if it has the {@linkplain SealKey seal}.
+ * One without may be made up. It only closes its own copy, which then vouches for nothing.
  *
  * <p>An erasure, or any other change by an operator, is acknowledged once half of the store nodes
  * have synced its mark. If fewer are up, those that are up will do, and the others get the mark
@@ -66,7 +67,7 @@ public final class Witnesses {
   private final Loop loop;
   private final Replica replica;
   private final RollbackCheck check;
-  private final Credence credence;
+
   private final Electorate electorate;
   private final Presence presence;
   private final String clusterId;
@@ -78,19 +79,13 @@ public final class Witnesses {
   private long contactDueAt;
   private boolean pacing;
 
-  Witnesses(
-      Loop loop,
-      Replica replica,
-      RollbackCheck check,
-      Presence presence,
-      String clusterId,
-      Seals founding) {
+  Witnesses(Loop loop, Replica replica, RollbackCheck check, Presence presence, String clusterId) {
     this.presence = presence;
     this.loop = loop;
     this.replica = replica;
     this.check = check;
     this.clusterId = clusterId;
-    credence = new Credence(loop, replica, founding);
+
     electorate = new Electorate(loop, replica, this::byHalf, this::holds, this::awaitOnLoop);
     challenge = (Long.rotateLeft(loop.epochMillis(), 32) ^ loop.nanos()) | 1;
     hurrySoon = Replica.coalesced(loop, this::hurry);
@@ -187,7 +182,7 @@ public final class Witnesses {
     node.silentAt = loop.nanos() + SILENCE.toNanos();
     if (request.getChallenge() == challenge) {
       check.heard(CopyId.of(request), call.shown);
-      credence.agrees(CopyId.of(request), ready);
+
       loop.schedule(POLL, () -> answer(call));
     } else {
       answer(call);
@@ -200,14 +195,13 @@ public final class Witnesses {
   private CompletableFuture<AttestReply> forgotten(Attestation request, Access ready) {
     nodes.remove(request.getNode());
     AttestReply reply = oldDisks();
-    boolean news =
-        replica
-            .read(
-                view ->
-                    view.controls().holds().rollback().isEmpty()
-                        && credence.believes(CopyId.of(request), request.getMark(), view))
-            .orElse(false);
-    if (!news) {
+    boolean news = check.contradicted(CopyId.of(request));
+    if (!replica.read(view -> view.controls().sealKey().issued(request.getMark())).orElse(false)) {
+      if (news) {
+        LOG.error(
+            "{} shows a mark that this authority lacks, and that has no true seal. Either the authority's disks are from before its last upgrade, or the node's token is in other hands",
+            request.getNode());
+      }
       return CompletableFuture.completedFuture(reply);
     }
     LOG.error(
@@ -238,7 +232,7 @@ public final class Witnesses {
     return replica
         .read(view -> view)
         .filter(view -> check.objection(view).isEmpty())
-        .map(view -> view.controls().seals().sealed(view.controls().saved().getMark()));
+        .map(view -> view.controls().sealKey().sealed(view.controls().saved().getMark()));
   }
 
   private CompletableFuture<Void> awaitOnLoop(long mark) {

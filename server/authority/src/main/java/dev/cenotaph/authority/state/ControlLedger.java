@@ -4,6 +4,7 @@ import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Electors;
+import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Recover;
@@ -79,8 +80,7 @@ final class ControlLedger {
   private long reopenings;
   private long recoveredIn;
   private Mark mark;
-  private Seals seals;
-  private boolean recoveredWithKey;
+  private SealKey sealKey;
 
   /** The cached view, or null after a change. A change that writes an event need not clear it. */
   private @Nullable ControlView view;
@@ -105,8 +105,7 @@ final class ControlLedger {
     reopenings = saved.getReopenings();
     recoveredIn = saved.getRecoveredIn();
     mark = saved.getMark();
-    seals = new Seals(saved.getSealKey());
-    recoveredWithKey = saved.getRecoveredWithKey();
+    sealKey = new SealKey(saved.getSealKey());
   }
 
   HoldLedger holds() {
@@ -156,8 +155,7 @@ final class ControlLedger {
               .addAllStoresWithUnlistedDisks(unlistedDisks)
               .addAllRegistryLines(registryLines)
               .setMark(mark)
-              .setSealKey(seals.key())
-              .setRecoveredWithKey(recoveredWithKey)
+              .setSealKey(sealKey.key())
               .build();
       view = new ControlView(records, holds.book(), rest);
     }
@@ -242,7 +240,7 @@ final class ControlLedger {
     long revision = recover.getRevision();
     lastTerms.put(recoveredIn, recover.getLastTerm());
     recoveredIn = revision;
-    recoveredWithKey = seals.exist();
+
     mark = Mark.newBuilder().setNumber(revision).build();
     electors = Electors.getDefaultInstance();
     if (recover.getIdLeapsCount() > 0) {
@@ -298,7 +296,7 @@ final class ControlLedger {
         yield Outcome.newBuilder();
       }
       case CREATE_TOKEN -> tokens.create(control.getCreateToken(), intent, revision);
-      case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision, seals);
+      case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision, sealKey);
       case SWEEPS ->
           new SweepOrders(host.orders, events, host.log)
               .apply(control.getSweeps(), registry, intent);
@@ -310,8 +308,13 @@ final class ControlLedger {
           levels.raise(
               control.getRaiseLevel(), registry, () -> host.before.get().startedNodes(), intent);
       case ENROL -> {
-        seals = seals.exist() ? seals : new Seals(control.getEnrol().getSealKey());
-        records.stamp(ControlView.ENROLLED + control.getEnrol().getCopy(), 1);
+        Enrolment offered = control.getEnrol();
+        if (offered.getReplaces() || !sealKey.exists()) {
+          sealKey = new SealKey(offered.getSealKey());
+        }
+        if (offered.getReplaces()) {
+          tokens.sealRevocations(sealKey, host.revise);
+        }
         yield Outcome.newBuilder();
       }
       case ELECTORS -> {

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The holds, tokens, alerts, events and deliveries of one {@link View}. */
 public final class ControlView {
-  static final String ENROLLED = "enrolled ";
+
   static final String LEASES_ENDED = "leases ended ";
 
   private final ControlRecords records;
@@ -62,13 +62,8 @@ public final class ControlView {
     return new ErasureIds(saved.getIdLeapsList());
   }
 
-  public Seals seals() {
-    return new Seals(saved.getSealKey());
-  }
-
-  /** Whether any true mark of this copy's that the history lacks must have a seal. */
-  public boolean enrolled(CopyId copy) {
-    return seals().exist() && records.stampOf(ENROLLED + copy.name()) != 0;
+  public SealKey sealKey() {
+    return new SealKey(saved.getSealKey());
   }
 
   /** Whether a store was retired, and a leader has since seen its leases run out. */

@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.v1.Token;
 import dev.cenotaph.protocol.v1.TokenList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -70,7 +71,7 @@ final class TokenLedger {
   }
 
   /** Revoking a token again changes nothing. */
-  Outcome.Builder revoke(TokenChange change, Intent intent, long revision, Seals seals) {
+  Outcome.Builder revoke(TokenChange change, Intent intent, long revision, SealKey sealKey) {
     List<Token> live = known(change).filter(token -> token.getRevokedIn() == 0).toList();
     Token named = change.getToken();
     Token token =
@@ -91,12 +92,23 @@ final class TokenLedger {
             .setRevokedBy(intent.getBy())
             .setRevokedAtMs(intent.getAtMs())
             .setRevokedIn(revision)
-            .setRevocationSeal(seals.ofRevoking(token));
+            .setRevocationSeal(sealKey.ofRevoking(token));
     int index = tokenList.getTokensList().indexOf(token);
     TokenList.Builder next = tokenList.toBuilder().setVersion(revision);
     tokenList = (index < 0 ? next.addTokens(revoked) : next.setTokens(index, revoked)).build();
     events.add(event("token_revoked", token, intent));
     return Outcome.newBuilder();
+  }
+
+  /** Seals every revocation anew. The list gets a new version, so that the nodes fetch it. */
+  void sealRevocations(SealKey key, LongSupplier revise) {
+    TokenList.Builder next = tokenList.toBuilder();
+    next.getTokensBuilderList().stream()
+        .filter(token -> token.getRevokedIn() != 0)
+        .forEach(token -> token.setRevocationSeal(key.ofRevoking(token.build())));
+    if (!next.build().equals(tokenList)) {
+      tokenList = next.setVersion(revise.getAsLong()).build();
+    }
   }
 
   /** After a recovery, raises the list's version above any that nodes may hold. */

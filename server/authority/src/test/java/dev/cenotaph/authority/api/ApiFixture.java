@@ -9,7 +9,7 @@ import dev.cenotaph.authority.proof.ProofApi;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
@@ -88,7 +88,7 @@ final class ApiFixture implements AutoCloseable {
     authority =
         new AuthorityNode(
             node.config().cluster(),
-            Seals.NONE,
+            SealKey.NONE,
             new Replica(fenceGroup, fences),
             List.of(),
             new AuthorityNode.Loops(loop, loop));

@@ -2,14 +2,12 @@ package dev.cenotaph.authority.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.authority.state.v1.TokenChange;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
@@ -79,10 +77,17 @@ class SurvivingTokensTest {
   @Test
   void anOperatorsTokenCountsIfADiskOrTheBackupHasItAndNobodyRevokedIt() throws IOException {
     create("dpo");
-    Token revoked = FIRST.toMessage().toBuilder().setRevokedIn(9).build();
+    history.control(new SealKey(MacKey.newSecret()).adoption().getControlBuilder());
+    List<Image> images = found.backup(history).images;
+    history.control(
+        Control.newBuilder()
+            .setRevokeToken(
+                TokenChange.newBuilder()
+                    .setToken(FIRST.toMessage())
+                    .addConfigured(FIRST.toMessage())));
+    Token revoked = history.view().controls().saved().getTokenList().getTokens(1);
     SurvivingTokens tokens =
-        new SurvivingTokens(
-            config, found.backup(history).images, storeWith(revoked, operator("made-up")));
+        new SurvivingTokens(config, images, storeWith(revoked, operator("made-up")));
 
     assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
     for (String secret : List.of("first's", "made-up's", "notes'")) {
@@ -152,7 +157,7 @@ class SurvivingTokensTest {
             "secret");
     List.of("dpo", "leaver", "third").forEach(this::create);
     List<Image> images = found.backup(history).images;
-    history.control(Seals.founding(founded).adoption().getControlBuilder());
+    history.control(SealKey.configured(founded).adoption().getControlBuilder());
     history.control(
         Control.newBuilder().setRevokeToken(TokenChange.newBuilder().setToken(operator("leaver"))));
     Token real = history.view().controls().saved().getTokenList().getTokens(1);
@@ -163,13 +168,13 @@ class SurvivingTokensTest {
 
     assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
     assertThat(images.get(0).view().controls().saved().getTokenList().getTokensList())
-        .filteredOn(Seals.founding(founded)::revoked)
+        .filteredOn(SealKey.configured(founded)::revoked)
         .map(Token::getName)
         .containsExactly("leaver");
   }
 
   @Test
-  void aRecoveryThatFoundNoKeyBelievesNoRevocationThatOneStoreMadeUp() throws IOException {
+  void aRevocationWithNoSealIsOnlyReported() throws IOException {
     create("dpo");
     Token madeUp = operator("dpo").toBuilder().setRevokedIn(9).build();
     StoreCopy silent =
@@ -178,10 +183,8 @@ class SurvivingTokensTest {
     SurvivingTokens tokens =
         new SurvivingTokens(
             config, found.backup(history).images, List.of(storeWith(madeUp).get(0), silent));
-    Throwable refusal = catchThrowable(() -> tokens.operator("dpo's"));
-
-    KnownBug.expectedToFail("known-25", () -> assertThat(refusal).isNull());
-    assertThat(refusal).hasMessageContaining("operator's token");
+    assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
+    assertThat(tokens.notes()).singleElement().asString().contains("ledger-0", "dpo");
   }
 
   private void create(String name) {

@@ -3,7 +3,7 @@ package dev.cenotaph.authority.service;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.state.FenceMachine;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -36,7 +36,7 @@ final class MemoryCluster implements AutoCloseable {
   }
 
   /** As in the configuration of the nodes that start from now on. */
-  Seals founding = Seals.NONE;
+  SealKey configuredKey = new SealKey(ByteString.copyFromUtf8("key"));
 
   /**
    * Commits a command, as a submit or as a late duplicate of one, and gives the leader's answer.
@@ -100,7 +100,8 @@ final class MemoryCluster implements AutoCloseable {
               .<Peer>map(other -> other)
               .toList();
       node =
-          new AuthorityNode(map, founding, replica(), peers, new AuthorityNode.Loops(loop, loop));
+          new AuthorityNode(
+              map, configuredKey, replica(), peers, new AuthorityNode.Loops(loop, loop));
     }
 
     Replica replica() {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
-import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -15,6 +15,8 @@ import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.Token;
+import dev.cenotaph.protocol.v1.TokenList;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +30,6 @@ class WitnessesTest extends AuthorityFixture {
   private static final List<String> NODES = List.of("ledger-0", "ledger-1", "search-0");
   private static final Mark NONE = Mark.getDefaultInstance();
   private static final Mark MADE_UP = Mark.newBuilder().setNumber(1000).setId(7).build();
-  private static final Seals FOUNDING = new Seals(MacKey.newSecret());
 
   @Test
   void aHoldAndAnErasureWaitForHalfOfTheStoreNodes() {
@@ -140,7 +141,10 @@ class WitnessesTest extends AuthorityFixture {
   void aMarkFromAnotherHistoryStopsErasuresOnEveryMemberAndCannotBeConfirmedAway() {
     Mark mine = greet("ledger-0", NONE).getNewest();
 
-    assertThat(greet("ledger-0", mine.toBuilder().setId(2).build()).getForgotten()).isTrue();
+    assertThat(
+            greet("ledger-0", cluster.configuredKey.sealed(mine.toBuilder().setId(2).build()))
+                .getForgotten())
+        .isTrue();
 
     Control.Builder confirm = Control.newBuilder().setConfirmHolds(true);
     for (CompletableFuture<?> refused :
@@ -192,14 +196,34 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
-  void norInAClusterThatAnEarlierReleaseCreated() {
+  void emptyDisksServeNobodyWhileANodeShowsAMarkWithNoSeal(@TempDir Path folder) {
+    startEmpty(folder);
+    loop.pass(Duration.ofMillis(100));
     greet("ledger-0", MADE_UP);
+    cluster.vouch(NONE, "search-0");
+    CompletableFuture<?> lookUp = authority.subject("bo");
+    loop.pass(Duration.ofSeconds(3));
 
-    CompletableFuture<?> erasure = erasure();
+    assertThat(lookUp).isNotDone();
+  }
 
-    assertThat(erasure).isDone();
-    KnownBug.expectedToFail("known-25", () -> assertThat(erasure).isCompleted());
-    assertThatThrownBy(() -> answer(erasure)).hasMessageContaining("cenotaph recover");
+  @Test
+  void aNewKeyReplacesTheStatesAndSealsItsRevocations() {
+    Token leaver = Token.newBuilder().setName("leaver").setRole("WRITER").setSha256("ab").build();
+    TokenChange.Builder change = TokenChange.newBuilder().setToken(leaver);
+    answer(authority.controls().change(Control.newBuilder().setCreateToken(change), "olga"));
+    answer(authority.controls().change(Control.newBuilder().setRevokeToken(change), "olga"));
+    TokenList before = tokenList();
+
+    cluster.configuredKey = new SealKey(MacKey.newSecret());
+    restartWithElectors();
+
+    assertThat(tokenList().getTokensList()).singleElement().matches(cluster.configuredKey::revoked);
+    assertThat(tokenList().getVersion()).isGreaterThan(before.getVersion());
+  }
+
+  private TokenList tokenList() {
+    return authority.controls().peek(view -> view.controls().saved().getTokenList()).orElseThrow();
   }
 
   @Test
@@ -218,14 +242,16 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
-  void mostStoresAreBelievedUnderAKeyThatTheDisksLack() {
-    enrol();
-    Mark foreign = new Seals(MacKey.newSecret()).sealed(MADE_UP);
+  void marksUnderAnotherKeyVouchForNothing() {
+    Mark mark = restartWithElectors();
+    Mark foreign = new SealKey(MacKey.newSecret()).sealed(MADE_UP);
+    cluster.vouch(mark, "ledger-1");
+    cluster.vouch(foreign, "ledger-0", "search-0");
+    CompletableFuture<?> erasure = erasure();
+    loop.pass(Duration.ofSeconds(6));
 
-    greet("ledger-0", foreign);
-    greet("search-0", foreign);
-
-    assertThatThrownBy(() -> answer(erasure())).hasMessageContaining("cenotaph recover");
+    assertThatThrownBy(() -> answer(erasure))
+        .hasMessageContaining("more than half of the store nodes");
   }
 
   @Test
@@ -273,12 +299,11 @@ class WitnessesTest extends AuthorityFixture {
     cluster.open("search-0");
   }
 
-  /** Starts on empty disks, with a seal key in the configuration. */
+  /** Starts on empty disks. */
   private void startEmpty(Path folder) {
     cluster.close();
     cluster = new MemoryCluster(MAP, 3, loop, folder);
-    cluster.founding = FOUNDING;
-    cluster.members.forEach(member -> member.start(MAP));
+
     authority = node(0).operations();
     loop.pass(Duration.ofSeconds(1));
   }

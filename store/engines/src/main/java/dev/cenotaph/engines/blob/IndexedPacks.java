@@ -73,7 +73,9 @@ final class IndexedPacks {
         });
   }
 
-  /** Seals every blob so far, and gives the sealed packs, in which no write will land any more. */
+  /**
+   * SealKey every blob so far, and gives the sealed packs, in which no write will land any more.
+   */
   Map<Long, Long> seal() throws IOException {
     return inTurn(
         () -> {

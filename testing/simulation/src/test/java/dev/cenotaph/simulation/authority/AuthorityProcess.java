@@ -12,7 +12,7 @@ import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.RegistryLines;
-import dev.cenotaph.authority.state.Seals;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.StateSource;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -71,7 +71,13 @@ public final class AuthorityProcess implements Endpoint {
             .map(this::peer)
             .toList();
     AuthorityNode.Loops loops = new AuthorityNode.Loops(process.loop("changes"), reads);
-    node = new AuthorityNode(all.map(), Seals.NONE, new Replica(fenceGroup, fences), peers, loops);
+    node =
+        new AuthorityNode(
+            all.map(),
+            new SealKey(ByteString.copyFromUtf8("key")),
+            new Replica(fenceGroup, fences),
+            peers,
+            loops);
 
     AuditState events = new AuditState(new MemoryTable());
     Chains.Walk refusals = all.chains().new Walk(Log.REFUSALS);
