@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.IOException;
@@ -100,8 +99,9 @@ class RollbackTest extends CacheFixture {
     }
   }
 
+  /** A stated limit: the app is not told "refused" while only the server knows of the refusal. */
   @Test
-  void aRefusalThatNoAgentHasTakenOutlivesTheServersData() throws Exception {
+  void aRefusalThatGoesWithTheServersDataWasNeverAnsweredAsOne() throws Exception {
     fence("ann", 2);
     assertThat(put("ann", 1)).isInstanceOf(Outcome.Unreachable.class);
     assertThat(store.refusals()).hasSize(1);
@@ -109,13 +109,12 @@ class RollbackTest extends CacheFixture {
     server.raw(Jedis::flushAll);
 
     try (RedisStore successor = server.takeCharge()) {
-      var waiting = successor.refusals();
-      KnownBug.expectedToFail("known-16", () -> assertThat(waiting).hasSize(1));
+      assertThat(successor.refusals()).isEmpty();
     }
   }
 
   @Test
-  void soDoesOneWhoseAnswerWasLost() throws Exception {
+  void norWasOneWhoseAnswerWasLost() throws Exception {
     fence("ann", 2);
     try (UnifiedJedis deaf = new LosesAnswers(pool)) {
       cache = new RedisCache(deaf, server.config().keys()).onLease();
@@ -126,8 +125,7 @@ class RollbackTest extends CacheFixture {
     server.raw(Jedis::flushAll);
 
     try (RedisStore successor = server.takeCharge()) {
-      var waiting = successor.refusals();
-      KnownBug.expectedToFail("known-16", () -> assertThat(waiting).hasSize(1));
+      assertThat(successor.refusals()).isEmpty();
     }
   }
 

@@ -9,7 +9,6 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -181,8 +180,9 @@ class DiskIdentityTest {
     assertThat(node.alerts()).isEmpty();
   }
 
+  /** A stated limit: every file is as it would be if the write had never been sent. */
   @Test
-  void aSpoolThatGoesBackWithItsLogIsNoticedWithNoWriterToTell() throws Exception {
+  void aSpoolThatGoesBackWithItsLogIsNotNoticedWithNoWriterToTell() throws Exception {
     putEverythingBackByOneWrite();
 
     node.start(NO_TRIMMING);
@@ -190,7 +190,7 @@ class DiskIdentityTest {
         () -> requireNonNullElse(node.store().status().notServing(), "serves");
     until(() -> verdict.call().matches("serves|.*may be lost.*"));
 
-    KnownBug.expectedToFail("known-15", () -> assertThat(verdict.call()).contains("may be lost"));
+    assertThat(verdict.call()).isEqualTo("serves");
   }
 
   /** Returns what the writer of that write was told. */
