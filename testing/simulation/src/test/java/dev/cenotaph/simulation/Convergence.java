@@ -149,11 +149,13 @@ final class Convergence {
     Optional<List<Act>> acts =
         pages((after, then) -> operator.ask(authority -> authority.acts(after, PAGE), then));
     for (Act act : acts.orElse(List.of())) {
-      world.require(act.by().equals(Operator.NAME), Promise.ONLY_WHAT_WAS_ASKED, "%s", act);
+      boolean recovered = history.rolledBack() && act.by().equals(Act.UNKNOWN_AUTHOR);
+      world.require(
+          act.by().equals(Operator.NAME) || recovered, Promise.ONLY_WHAT_WAS_ASKED, "%s", act);
       history.toldGeneration(act.subject(), act.generation(), 0);
       if (act.generation() % 2 == 0) {
-        history.toldErasure(act.position(), new Tombstone(act.subject(), act.generation()));
-        known.remove(act.position());
+        history.toldErasure(act.id(), new Tombstone(act.subject(), act.generation()));
+        known.remove(act.id());
       }
     }
     world.require(

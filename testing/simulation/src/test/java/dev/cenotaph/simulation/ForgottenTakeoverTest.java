@@ -45,7 +45,7 @@ class ForgottenTakeoverTest extends ShardScript {
     assertThat(List.of(b, c)).allMatch(copy -> endOfLog(copy) >= confirmed);
   }
 
-  /** Only a recovery would heal it, and the simulation has none. */
+  /** Only a recovery would heal it, and none is simulated for three copies. */
   @Override
   void heal() {}
 

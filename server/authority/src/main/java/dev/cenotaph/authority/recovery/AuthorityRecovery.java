@@ -107,20 +107,20 @@ public final class AuthorityRecovery implements Closeable {
     List<StoreCopy> mirrors =
         survey.stores().stream().filter(copy -> !order.overruled.contains(copy.name())).toList();
     int members = config.cluster().authority().size();
-    Rebuild rebuild =
-        new Rebuild(
+    Sources sources =
+        new Sources(
             new Histories(images.all(), survey.stores(), marks, members),
             mirrors,
             order.overruled,
-            order.ruling,
             images::addEmpty);
+    Rebuild rebuild = new Rebuild(sources, images::addEmpty);
     SurvivingTokens survivingTokens =
-        new SurvivingTokens(config, rebuild.withTails(), survey.stores());
-    List<ShardState> shards = knownShards(rebuild.standing(), survey.stores());
+        new SurvivingTokens(config, sources.withTails(), survey.stores());
+    List<ShardState> shards = knownShards(sources.standing(), survey.stores());
     SurvivingLayout layout =
         new SurvivingLayout(
             config.cluster().stores(),
-            rebuild.standing().stream().flatMap(image -> image.view().stores().stream()).toList(),
+            sources.standing().stream().flatMap(image -> image.view().stores().stream()).toList(),
             shards,
             survivingTokens.newcomers());
     List<Register> stores = layout.stores();
@@ -128,9 +128,9 @@ public final class AuthorityRecovery implements Closeable {
     String by = survivingTokens.operator(order.token);
     long number = nextEra(images.all(), survey.stores(), shards);
 
-    Image state = rebuild.state();
+    Image state = sources.base();
     var hosting =
-        new SurvivingHosting(config.cluster().hubs().size(), rebuild.standing(), survey.stores());
+        new SurvivingHosting(config.cluster().hubs().size(), sources.standing(), survey.stores());
     registerForgotten(state, hosting.withNodesOfTheirOwn(stores), by);
     hosting.registerForgotten(state, by);
     Set<String> external =
@@ -139,7 +139,8 @@ public final class AuthorityRecovery implements Closeable {
             .map(StoreSpec::name)
             .collect(toSet());
     Chain longest =
-        rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), external, by);
+        rebuild.merge(
+            era(survey).setRevision(number).addAllKnownShards(shards), order.ruling, external, by);
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
     Image audit = rebuild.mergeAuditTrails();

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.recovery;
 
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
@@ -11,6 +12,9 @@ import java.util.function.ObjLongConsumer;
 /** One copy of the fence log: a store node's, an authority node's or a backup's. */
 interface Chain {
   int PAGE = 8192;
+
+  /** Stands for a record of intent that was lost. */
+  Intent UNKNOWN = Intent.newBuilder().setBy(Act.UNKNOWN_AUTHOR).build();
 
   String name();
 
@@ -24,7 +28,7 @@ interface Chain {
 
   /** Who asked for each of these entries, as far as the copy knows. */
   default List<Intent> intents(long after, int count) {
-    return Collections.nCopies(count, Merge.unknown());
+    return Collections.nCopies(count, UNKNOWN);
   }
 
   /** The last pause and limit that a store node has heard of. */

@@ -111,12 +111,6 @@ record Histories(
         .toList();
   }
 
-  /** The disks of the latest era. */
-  List<Image> current() {
-    long era = images.stream().mapToLong(Image::era).max().orElse(0);
-    return standing().stream().filter(image -> !image.isBackup() && image.era() == era).toList();
-  }
-
   /** Whether a state has applied every command that another has. */
   static boolean continues(View later, View earlier) {
     Mark mark = earlier.controls().saved().getMark();
@@ -162,7 +156,7 @@ record Histories(
     return LongStream.iterate(0, after -> after < recovered.length(), after -> after + Chain.PAGE)
         .boxed()
         .flatMap(after -> recovered.fences(after, Chain.PAGE).stream())
-        .anyMatch(f -> SubjectCalls.of(recovered.view(), f.getSubject()).last() > recovered.era());
+        .anyMatch(f -> SubjectCalls.lastJudged(recovered.view(), f.getSubject()) > recovered.era());
   }
 
   /**
@@ -174,10 +168,6 @@ record Histories(
     return highestMark == 0
         || highestMark >= image.era() + AuthorityRecovery.LEAP
         || images.stream().anyMatch(other -> other.era() > image.era());
-  }
-
-  boolean allMarked() {
-    return witnessed.stream().filter(mark -> mark.getNumber() != 0).count() >= stores.size();
   }
 
   /** Whether nothing shows that an image has every command that was committed. */

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.AuditMerge;
@@ -35,6 +36,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,8 @@ final class Image implements Chain, Closeable {
   private final String name;
   private final Path work;
   private final String clusterId;
+  private final LongSupplier clock;
+  private final Consumer<ByteString> watcher;
   private final FenceMachine fences;
   private final AuditMachine audit;
   private LogPosition fenceEnd = LogPosition.NONE;
@@ -59,7 +64,11 @@ final class Image implements Chain, Closeable {
   /** The first of its own fences that has been given a requester since it was loaded. */
   private long firstRenamed = Long.MAX_VALUE;
 
-  Image(String name, Path work, String clusterId) {
+  /** {@code clock} dates the changes, and {@code watcher} is shown the command of each. */
+  Image(
+      String name, Path work, String clusterId, LongSupplier clock, Consumer<ByteString> watcher) {
+    this.clock = clock;
+    this.watcher = watcher;
     this.name = name;
     this.work = work;
     this.clusterId = clusterId;
@@ -88,7 +97,7 @@ final class Image implements Chain, Closeable {
    * once at most.
    */
   Image before(long command) {
-    Image image = new Image(name, work.resolve("shortened"), clusterId);
+    Image image = new Image(name, work.resolve("shortened"), clusterId, clock, watcher);
     shortened = image;
     Io.run(() -> image.load(requireNonNull(fenceGroup), requireNonNull(auditGroup), command - 1));
     return image;
@@ -207,14 +216,19 @@ final class Image implements Chain, Closeable {
     return Math.max(view().revision(), Math.max(highest(fenceEnd), highest(auditEnd)));
   }
 
+  long nowMs() {
+    return clock.getAsLong();
+  }
+
   /** Changes the working copy as a committed command would. */
   void apply(Change.Builder change) {
     Command command =
         Command.newBuilder()
             .setFormat(view().controls().level())
-            .setAtMs(System.currentTimeMillis())
+            .setAtMs(nowMs())
             .addChanges(change)
             .build();
+    watcher.accept(command.toByteString());
     Outcome outcome =
         Io.call(() -> Answer.parseFrom(fences.apply(0, command.toByteString()))).getOutcomes(0);
     if (outcome.hasConflict()) {

@@ -78,7 +78,13 @@ final class Images implements Closeable {
   }
 
   private void add(String name, Io.Call<Path> raft) {
-    Image image = new Image(name, work.resolve(name), config.cluster().id());
+    Image image =
+        new Image(
+            name,
+            work.resolve(name),
+            config.cluster().id(),
+            System::currentTimeMillis,
+            command -> {});
     opened.add(image);
     reading(
         name,

@@ -15,13 +15,15 @@ import java.util.Set;
  * and the rest discarded, so only what is right in either case is taken from it:
  *
  * <ul>
- *   <li>Its erasures and reopenings are {@link Doubts}, unless their fences are seen elsewhere.
+ *   <li>Its erasures and reopenings are in doubt, unless their fences are seen elsewhere.
  *   <li>Every hold that was in force at any point of it is in force, and its revocations stand.
  *   <li>A request that it made or cancelled waits, behind a hold of the recovery's.
  *   <li>All else is left out, and named.
  * </ul>
+ *
+ * @param committedThrough how much of its fence log is known to have been committed
  */
-record Tail(Image disk, List<Step> steps) {
+record Tail(Image disk, List<Step> steps, long committedThrough) {
   /** A command that writes no others can do no harm if it was never committed. */
   private static final Set<String> HARMLESS =
       Set.of(
@@ -42,15 +44,15 @@ record Tail(Image disk, List<Step> steps) {
 
   /**
    * From the first command that is not known to be committed, and either may do harm or made a
-   * fence that the operator has spared.
+   * fence that is in doubt.
    */
-  static Optional<Tail> of(Image disk, Step committed, long firstSpared) {
+  static Optional<Tail> of(Image disk, Step committed, long committedThrough) {
     List<Step> left =
         disk.steps().all().stream()
             .filter(step -> step.command() > committed.command())
-            .dropWhile(step -> step.length() < firstSpared && isHarmless(disk, step))
+            .dropWhile(step -> step.length() <= committedThrough && isHarmless(disk, step))
             .toList();
-    return left.isEmpty() ? Optional.empty() : Optional.of(new Tail(disk, left));
+    return left.isEmpty() ? Optional.empty() : Optional.of(new Tail(disk, left, committedThrough));
   }
 
   /** The disk as it was before these commands. Call it once at most. */

@@ -1,27 +1,26 @@
 package dev.cenotaph.authority.state;
 
 /**
- * When calls about a subject were last judged, apart from erasures that made a tombstone.
- *
- * @param last the revision, or 0
- * @param spared the same for reopenings, holds and cancellations alone
- * @param repeated whether any call has asked for an erasure and made no tombstone
+ * What is stamped when a call about a subject is judged, apart from an erasure that makes a
+ * tombstone.
  */
-public record SubjectCalls(long last, long spared, boolean repeated) {
+public final class SubjectCalls {
   static final String SUBJECT = "subject ";
+
+  /** For reopenings, holds and cancellations alone. */
   static final String SPARED = "spared ";
+
   static final String REPEATED = "repeated ";
 
-  public static SubjectCalls of(View view, String subject) {
-    ControlRecords records = view.controls().records();
-    return new SubjectCalls(
-        records.stampOf(SUBJECT + subject),
-        records.stampOf(SPARED + subject),
-        records.stampOf(REPEATED + subject) > 0);
+  private SubjectCalls() {}
+
+  /** The revision of the last such call, or 0. */
+  public static long lastJudged(View view, String subject) {
+    return view.controls().records().stampOf(SUBJECT + subject);
   }
 
-  /** Whether the last of them asked for an erasure, after a revision. */
-  public boolean endInErasureAfter(long revision) {
-    return last > revision && last > spared;
+  /** Whether any call has asked for the subject's erasure and made no tombstone. */
+  public static boolean repeated(View view, String subject) {
+    return view.controls().records().stampOf(REPEATED + subject) > 0;
   }
 }

@@ -8,6 +8,9 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -33,10 +36,11 @@ class LateReopeningsTest {
   }
 
   @Test
-  void anErasureThatWasAskedForAgainStands() throws IOException {
+  void anErasureThatWasAskedForAgainIsInDoubt() throws IOException {
     returns(now.erase("ann").copy().reopen("ann"), now.recover().eraseAgain("ann"));
 
-    assertThat(generationAfter(found.disk("a", now))).isEqualTo(4);
+    assertInDoubt(found.disk("a", now));
+    assertThat(generationAfter(found.disk("a", now).ruling(true))).isEqualTo(4);
   }
 
   @Test
@@ -105,6 +109,21 @@ class LateReopeningsTest {
   }
 
   @Test
+  void aNodeThatConfirmedTheErasureIsBelievedAboutTheReopening() throws IOException {
+    Timeline old = confirmedErasure().copy();
+
+    assertThat(generationAfter(found.backup(old).store("ledger-0", now.reopen("ann"))))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void unlessTheErasureWasAskedForAgainSince() throws IOException {
+    found.store("ledger-0", confirmedErasure().copy().reopen("ann"));
+
+    assertInDoubt(found.backup(now.eraseAgain("ann")));
+  }
+
+  @Test
   void aDiskThatContinuesABackupKeepsItsReopening() throws IOException {
     found.backup(now.recover().erase("ann").copy()).disk("a", now.reopen("ann"));
 
@@ -112,11 +131,13 @@ class LateReopeningsTest {
   }
 
   @Test
-  void anOverruledReopeningLiftsNoLaterErasureThatHashesLikeItsOwn() throws IOException {
+  void anOverruledReopeningLiftsNoErasureThatHashesLikeItsOwn() throws IOException {
     Timeline lost = now.copy().erase("ann").reopen("ann");
     now.erase("ann").erase("bo");
 
-    View view = found.disk("a", now).backup(lost).recover("backup").state().view();
+    assertThatThrownBy(() -> found.disk("a", now).backup(lost).recover("backup"))
+        .hasMessageContaining("unknown order");
+    View view = found.disk("a", now).backup(lost).ruling(true).recover("backup").state().view();
 
     assertThat(view.subject("ann").getGeneration()).isEqualTo(4);
   }
@@ -126,7 +147,17 @@ class LateReopeningsTest {
     returns(now.erase("ann").copy().reopen("ann"), now.recover().eraseAgain("ann").erase("bo"));
 
     assertThatThrownBy(() -> found.disk("a", now).recover("ledger-0"))
-        .hasMessageContaining("erased ann and another reopened");
+        .hasMessageContaining("ann erased, and another source has reopened them");
+  }
+
+  private Timeline confirmedErasure() {
+    now.register("ledger").erase("ann");
+    now.apply(
+        Change.newBuilder().setStart(StartRequest.newBuilder().setNode("ledger-0").setBootId(1)));
+    Receipt.Builder receipt =
+        Receipt.newBuilder().setSequence(1).setVerified(Positions.range(1, 2).toMessage());
+    receipt.getFromBuilder().setNode("ledger-0").setNumber(1);
+    return now.apply(Change.newBuilder().setReceipt(receipt.setVerifiedAtMs(1)));
   }
 
   /** The store keeps its fences, and takes the recovered authority's mark. */
@@ -140,6 +171,7 @@ class LateReopeningsTest {
   }
 
   private static void assertInDoubt(Survivors sources) {
-    assertThatThrownBy(sources::recover).hasMessageContaining("erased ann and another reopened");
+    assertThatThrownBy(sources::recover)
+        .hasMessageContaining("ann erased, and another source has reopened them");
   }
 }

@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.recovery;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Streams;
 import dev.cenotaph.authority.audit.AuditEvent;
 import dev.cenotaph.authority.audit.AuditState;
 import dev.cenotaph.authority.audit.v1.StoredAction;
@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +43,7 @@ class RandomSourcesTest {
   private static final String DEPOSED = "deposed";
 
   private final Map<String, Timeline> sources = new LinkedHashMap<>();
+  private final Set<String> doubted = new HashSet<>();
   private final Set<String> events = new HashSet<>();
 
   private Timeline trunk;
@@ -74,21 +74,27 @@ class RandomSourcesTest {
     Collections.shuffle(names, random);
     try (Survivors found = new Survivors(dir).ofMembers(3)) {
       found.store("ledger-0", store);
+      Set<String> spare =
+          SUBJECTS.stream().filter(subject -> random.nextBoolean()).collect(toSet());
       Result earlier = null;
       if (random.nextInt(3) == 0) {
         earlier =
             recover(
-                found, names.contains(Images.BACKUP) ? List.of(Images.BACKUP) : List.of(), null);
+                found,
+                names.contains(Images.BACKUP) ? List.of(Images.BACKUP) : List.of(),
+                null,
+                Set.copyOf(SUBJECTS));
+        doubted.clear();
       }
       if (trunkErasedWhomTheForkHolds()) {
         Result first = earlier;
-        assertThatThrownBy(() -> recover(found, names, first))
+        assertThatThrownBy(() -> recover(found, names, first, spare))
             .hasMessageContaining("fork has a legal hold");
         return;
       }
-      Result result = recover(found, names, earlier);
+      Result result = recover(found, names, earlier, spare);
 
-      checkFences(result.state().view());
+      checkFences(result.state().view(), spare);
       checkHolds(result.state().view(), earlier == null);
       assertThat(events(result.audit().trail())).doesNotHaveDuplicates().containsAll(events);
       assertThat(result.audit().trail().notes().actions("", 0, 9999).values())
@@ -96,7 +102,7 @@ class RandomSourcesTest {
 
       // Running it again, with the sources in another order, changes nothing.
       Collections.reverse(names);
-      Result again = recover(found, names, result);
+      Result again = recover(found, names, result, spare);
       assertThat(outline(again.state().view())).isEqualTo(outline(result.state().view()));
     }
   }
@@ -138,8 +144,27 @@ class RandomSourcesTest {
     return history;
   }
 
+  /** Rules on the subjects that the command names, and on no others. */
+  private Result recover(
+      Survivors found, List<String> names, @Nullable Result earlier, Set<String> spare)
+      throws IOException {
+    try {
+      return attempt(found.ruling(false), names, earlier);
+    } catch (RecoveryRefusedException refusal) {
+      List<String> named =
+          SUBJECTS.stream()
+              .filter(subject -> refusal.getMessage().contains(" " + subject + " "))
+              .toList();
+      doubted.addAll(named);
+      return attempt(
+          found.ruling(true, named.stream().filter(spare::contains).toArray(String[]::new)),
+          names,
+          earlier);
+    }
+  }
+
   /** Overrules the fork, whose fences may disagree with the others. */
-  private Result recover(Survivors found, List<String> names, @Nullable Result earlier)
+  private Result attempt(Survivors found, List<String> names, @Nullable Result earlier)
       throws IOException {
     if (earlier != null) {
       found.disk("recovered", earlier);
@@ -166,26 +191,29 @@ class RandomSourcesTest {
                     .isEmpty());
   }
 
-  private void checkFences(View result) {
+  private void checkFences(View result, Set<String> spare) {
     List<Act> trunkActs = trunk.view().acts(0, 999);
     assertThat(result.acts(0, trunkActs.size())).isEqualTo(trunkActs);
     assertThat(result.acts(0, 999)).noneMatch(act -> act.by().equals(Timeline.GHOST));
     for (String subject : SUBJECTS) {
       long highest = tips().mapToLong(tip -> generation(tip.view(), subject)).max().orElseThrow();
-      List<Act> ends =
-          tips()
-              .flatMap(tip -> Streams.findLast(tip.view().history(subject).stream()).stream())
-              .toList();
-      if (highest % 2 == 1
-          && !ends.isEmpty()
-          && Collections.max(ends, Comparator.comparingLong(Act::atMs)).generation() % 2 == 0) {
-        // The erasure came after the other history's reopening.
-        highest++;
-      }
-      if (generation(result, subject) != highest) {
-        assertThat(generation(result, subject)).isLessThan(highest);
-        assertThat(result.controls().holds().activeOn(subject)).isNotEmpty();
-        assertThat(waits(result, subject)).as("the erasure of %s waits", subject).isTrue();
+      boolean erased = result.subject(subject).getErased();
+      if (!doubted.contains(subject)) {
+        assertThat(generation(result, subject)).as(subject).isEqualTo(highest);
+        assertThat(erased || tips().noneMatch(tip -> tip.view().subject(subject).getErased()))
+            .as("%s, whom one history left erased, is not served unasked", subject)
+            .isTrue();
+        assertThat(
+                !erased
+                    || trunk.view().subject(subject).getErased()
+                    || tips().allMatch(tip -> reasons(tip.view(), subject).isEmpty()))
+            .as("%s, who is held, is not erased unasked", subject)
+            .isTrue();
+      } else if (spare.contains(subject)) {
+        assertThat(!erased && waits(result, subject)).as("%s is spared", subject).isTrue();
+      } else {
+        assertThat(generation(result, subject)).isGreaterThanOrEqualTo(highest);
+        assertThat(erased || waits(result, subject)).as("%s is erased, or held", subject).isTrue();
       }
     }
   }
@@ -195,18 +223,15 @@ class RandomSourcesTest {
       List<String> kept = reasons(result, subject);
       List<String> owed =
           tips()
-              .filter(
-                  tip ->
-                      generation(tip.view(), subject) >= generation(trunk.view(), subject)
-                          || (!result.subject(subject).getErased()
-                              && (!tip.holds().activeOn(subject).stream()
-                                      .allMatch(this::endedInTrunk)
-                                  || asksUnknownToTrunk(tip, subject))))
+              .filter(tip -> !result.subject(subject).getErased())
               .flatMap(tip -> reasons(tip.view(), subject).stream())
               .toList();
       assertThat(kept).doesNotHaveDuplicates().containsAll(owed);
       if (firstRecovery) {
-        assertThat(kept).as("no lifted hold returns").isSubsetOf(owed);
+        assertThat(kept)
+            .as("no lifted hold returns")
+            .filteredOn(reason -> !reason.startsWith("A recovery"))
+            .allMatch(owed::contains);
       }
       if (waits(result, subject)) {
         assertThat(kept).isNotEmpty();
@@ -218,36 +243,14 @@ class RandomSourcesTest {
         .forEach(
             cancelled ->
                 assertThat(requests(result).filter(r -> r.getAtMs() == cancelled.getAtMs()))
-                    .singleElement()
-                    .matches(same -> same.getCancelledAtMs() != 0 || same.getErasureId() != 0));
-  }
-
-  /**
-   * The trunk's erasure cannot have answered such a request, so the hold that it waits for stays.
-   */
-  private boolean asksUnknownToTrunk(Timeline tip, String subject) {
-    return requests(tip.view())
-        .filter(
-            r ->
-                r.getSubject().equals(subject)
-                    && r.getErasureId() == 0
-                    && r.getCancelledAtMs() == 0)
-        .anyMatch(
-            waiting ->
-                requests(trunk.view())
-                    .noneMatch(
-                        r ->
-                            r.getAtMs() == waiting.getAtMs()
-                                || (r.getSubject().equals(subject)
-                                    && r.getCancelledAtMs() > waiting.getAtMs())));
-  }
-
-  private boolean endedInTrunk(Hold hold) {
-    return trunk
-        .holds()
-        .hold(hold.getNumber())
-        .filter(same -> same.getReason().equals(hold.getReason()) && same.getEndedAtMs() != 0)
-        .isPresent();
+                    .isNotEmpty()
+                    .allMatch(
+                        same ->
+                            same.getCancelledAtMs() != 0
+                                || same.getErasureId() != 0
+                                || reasons(result, same.getSubject())
+                                    .toString()
+                                    .contains("A recovery")));
   }
 
   /** The two histories that every other source is part of, but for what was discarded. */

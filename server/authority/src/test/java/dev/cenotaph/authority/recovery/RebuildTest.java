@@ -11,12 +11,12 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,7 +105,7 @@ class RebuildTest {
     assertThat(result.audit().name()).isEqualTo("backup");
     assertThat(result.notes()).singleElement().asString().contains("number 1, with the hash bbbb");
     var kept = result.audit().trail().notes().checkpoints(0, 9);
-    KnownBug.expectedToFail("recovery-limits", () -> assertThat(kept).hasSize(2));
+    assertThat(kept).as("no log can extend both chains").hasSize(1);
   }
 
   @Test
@@ -158,7 +158,8 @@ class RebuildTest {
     other.erase("di").reopen("di").erase("di");
     now.erase("cy").reopen("cy");
 
-    Result result = found.disk("a", now).store("ledger-0", other).recover("ledger-0");
+    Result result =
+        found.disk("a", now).store("ledger-0", other).ruling(false, "cy").recover("ledger-0");
 
     assertThat(result.state().view().history("ann")).map(Act::generation).containsExactly(2L, 3L);
     assertThat(result.state().view().subject("cy").getGeneration()).isEqualTo(3);
@@ -167,11 +168,14 @@ class RebuildTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a", "ledger-0"})
-  void anErasureThatFollowsAnotherHistorysReopeningStands(String overruled) throws IOException {
+  void anErasureBesideAnotherHistorysReopeningIsInDoubtWhicheverIsFollowed(String overruled)
+      throws IOException {
     Timeline lost = now.copy().erase("ann").reopen("ann");
     now.erase("bo").erase("ann");
 
-    Result result = found.disk("a", now).store("ledger-0", lost).recover(overruled);
+    found.disk("a", now).store("ledger-0", lost);
+    assertThatThrownBy(() -> found.recover(overruled)).hasMessageContaining("unknown order");
+    Result result = found.disk("a", now).ruling(true).recover(overruled);
 
     assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(4);
   }
@@ -182,7 +186,7 @@ class RebuildTest {
     now.recover().erase("ann");
 
     assertThatThrownBy(found.disk("a", now).store("ledger-0", lost)::recover)
-        .hasMessageContaining("erased ann and another reopened them")
+        .hasMessageContaining("ann erased, and another source has reopened them")
         .hasMessageContaining("--erase-doubtful");
     Result result = found.disk("a", now).ruling(true).recover();
 
@@ -195,7 +199,9 @@ class RebuildTest {
     found.mirrors.add(new Database(now.copy().erase("ann").reopen("ann").view()));
     now.recover().erase("bo").erase("ann");
 
-    Result result = found.disk("a", now).store("ledger-0", now).recover();
+    assertThatThrownBy(found.disk("a", now).store("ledger-0", now)::recover)
+        .hasMessageContaining("unknown order");
+    Result result = found.disk("a", now).ruling(true).recover();
 
     assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(4);
   }
@@ -205,7 +211,7 @@ class RebuildTest {
     Timeline lost = now.erase("ann").copy().reopen("ann");
 
     assertThatThrownBy(found.disk("a", now.recover()).store("ledger-0", lost)::recover)
-        .hasMessageContaining("erased ann and another reopened them");
+        .hasMessageContaining("ann erased, and another source has reopened them");
     Result result = found.disk("a", now).ruling(false, "ann").recover();
 
     assertThat(result.state().view().subject("ann").getGeneration()).isEqualTo(3);
@@ -234,8 +240,8 @@ class RebuildTest {
 
     Result result = found.disk("a", now).store("ledger-0", lost).recover();
 
-    assertThat(holds(result).activeOn("ann")).isEqualTo(now.holds().activeOn("ann"));
-    assertThat(holds(result).numbers().waiting()).isEqualTo(Positions.of(1));
+    assertThat(holds(result).activeOn("ann")).containsAll(now.holds().activeOn("ann"));
+    assertWaitsForTheOperator(result);
     assertThat(result.notes()).anyMatch(note -> note.contains("erased and reopened"));
     assertThat(holds(result).activeOn("bo")).isEmpty();
     assertThat(holds(result).request(2).orElseThrow().getErasureId()).isEqualTo(4);
@@ -249,8 +255,7 @@ class RebuildTest {
 
     Result result = found.disk("a", now).backup(lost).store("ledger-0", lost).recover();
 
-    assertThat(holds(result).activeOn("ann")).hasSize(1);
-    assertThat(holds(result).numbers().waiting().size()).isOne();
+    assertWaitsForTheOperator(result);
     assertThat(result.notes()).anyMatch(note -> note.contains("erased and reopened"));
   }
 
@@ -262,19 +267,17 @@ class RebuildTest {
 
     Result result = found.disk("a", now).backup(lost).store("ledger-0", lost).recover();
 
-    assertThat(holds(result).numbers().waiting().size()).isOne();
-    assertThat(holds(result).activeOn("ann")).hasSize(1);
+    assertWaitsForTheOperator(result);
   }
 
   @Test
-  void aRepeatThatTheyKnewOfIsAnsweredByThem() throws IOException {
+  void orEvenIfTheyKnewOfIt() throws IOException {
     now.hold("ann").erase("ann").eraseAgain("ann");
     Timeline lost = now.copy().lift("ann").reopen("ann");
 
     Result result = found.disk("a", now.recover()).backup(lost).store("ledger-0", lost).recover();
 
-    assertThat(holds(result).numbers().waiting().isEmpty()).isTrue();
-    assertThat(holds(result).activeOn("ann")).isEmpty();
+    assertWaitsForTheOperator(result);
   }
 
   @Test
@@ -286,22 +289,19 @@ class RebuildTest {
     Result first = found.disk("a", now).backup(lost).recover();
     Result second = found.disk("a", first).disk("b", now).backup(lost).recover();
 
-    assertThat(holds(second).request(1).orElseThrow().getCancelledBy()).isEqualTo("olga");
-    assertThat(holds(second).numbers().waiting().size()).isOne();
-    assertThat(holds(second).numbers().allRequests().size()).isEqualTo(2);
+    assertWaitsForTheOperator(second);
   }
 
   @Test
-  void anOverruledErasureOfAHeldSubjectWaitsForTheHold() throws IOException {
+  void anOverruledErasureOfAHeldSubjectIsInDoubt() throws IOException {
     Timeline other = now.copy().erase("ann");
     now.hold("ann").erase("bo");
 
-    Result result = found.disk("a", now).store("ledger-0", other).recover("ledger-0");
+    found.disk("a", now).store("ledger-0", other);
+    assertThatThrownBy(() -> found.recover("ledger-0"))
+        .hasMessageContainingAll("ledger-0 has erased ann", "legal hold");
 
-    assertThat(result.state().view().subject("ann").getErased()).isFalse();
-    control(result, Control.newBuilder().setConfirmHolds(true));
-    control(result, Control.newBuilder().setLift(1));
-    assertThat(result.state().view().subject("ann").getErased()).isTrue();
+    assertWaitsForTheOperator(found.disk("a", now).ruling(false, "ann").recover("ledger-0"));
   }
 
   @Test
@@ -312,10 +312,9 @@ class RebuildTest {
     assertThatThrownBy(found.disk("a", putBack).backup(now)::recover)
         .hasMessageContaining("backup has a legal hold on ann")
         .hasMessageContaining("--overrule a");
-    Result result = found.disk("a", putBack).backup(now).recover("a");
+    Result result = found.disk("a", putBack).backup(now).ruling(false, "ann").recover("a");
 
-    assertThat(holds(result).activeOn("ann")).hasSize(1);
-    assertThat(holds(result).numbers().waiting().size()).isEqualTo(1);
+    assertWaitsForTheOperator(result);
   }
 
   @Test
@@ -360,7 +359,7 @@ class RebuildTest {
     found.mirrors.add(new Database(now.copy().erase("ann").erase("bo").view()));
 
     assertThatThrownBy(found.disk("a", now.hold("ann"))::recover)
-        .hasMessageContaining("bank-0's store has erased ann, who is held");
+        .hasMessageContaining("bank-0 has erased ann (a has a legal hold");
     Result result = found.disk("a", now).ruling(false, "ann").recover();
 
     assertThat(result.state().view().subject("bo").getErased()).isTrue();
@@ -369,11 +368,11 @@ class RebuildTest {
   }
 
   @Test
-  void itEndsAHoldThatOnlyABackupHas() throws IOException {
+  void theOperatorCanLetItEndAHoldThatOnlyABackupHas() throws IOException {
     Timeline old = now.hold("ann").copy();
     found.mirrors.add(new Database(now.lift("ann").erase("ann").view()));
 
-    Result result = found.backup(old).recover();
+    Result result = found.backup(old).ruling(true).recover();
 
     assertThat(result.state().head()).isEqualTo(now.view().head());
     assertThat(holds(result).activeOn("ann")).isEmpty();
@@ -388,6 +387,7 @@ class RebuildTest {
     Result result = found.disk("a", now.erase("ann")).recover();
 
     assertThat(holds(result).numbers().waiting()).isEqualTo(Positions.of(2));
+    assertThat(holds(result).activeOn("ann")).hasSize(1);
   }
 
   /** It lists one subject on each page. */
@@ -416,6 +416,20 @@ class RebuildTest {
           .setNext(position == 1 ? "" : Long.toString(position - 1))
           .build();
     }
+  }
+
+  /** The end of ann's legal holds does not erase her, and the end of the recovery's own does. */
+  private static void assertWaitsForTheOperator(Result result) {
+    control(result, Control.newBuilder().setConfirmHolds(true));
+    List<Hold> holds = holds(result).activeOn("ann");
+    assertThat(holds).map(Hold::getPlacedBy).containsExactlyInAnyOrder("olga", "recovery");
+    for (String by : List.of("olga", "recovery")) {
+      assertThat(result.state().view().subject("ann").getErased()).isFalse();
+      holds.stream()
+          .filter(hold -> hold.getPlacedBy().equals(by))
+          .forEach(hold -> control(result, Control.newBuilder().setLift(hold.getNumber())));
+    }
+    assertThat(result.state().view().subject("ann").getErased()).isTrue();
   }
 
   private static void control(Result result, Control.Builder control) {

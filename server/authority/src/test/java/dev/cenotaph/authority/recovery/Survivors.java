@@ -74,16 +74,16 @@ final class Survivors implements AutoCloseable {
   Result recover(String... overruled) {
     List<Image> sources = List.copyOf(images);
     images.clear();
-    Rebuild rebuild =
-        new Rebuild(
+    Sources sorted =
+        new Sources(
             new Histories(sources, stores, marks, members),
             mirrors,
             Set.of(overruled),
-            ruling,
             this::empty);
+    Rebuild rebuild = new Rebuild(sorted, this::empty);
     era += 1L << 40;
-    rebuild.merge(Recover.newBuilder().setRevision(era), Set.of(), "olga");
-    return new Result(rebuild.state(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
+    rebuild.merge(Recover.newBuilder().setRevision(era), ruling, Set.of(), "olga");
+    return new Result(sorted.base(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
   }
 
   private Image empty() {
@@ -93,7 +93,13 @@ final class Survivors implements AutoCloseable {
   }
 
   private Image open(String name) throws IOException {
-    Image image = new Image(name, Files.createTempDirectory(dir, name), Timeline.CLUSTER);
+    Image image =
+        new Image(
+            name,
+            Files.createTempDirectory(dir, name),
+            Timeline.CLUSTER,
+            System::currentTimeMillis,
+            command -> {});
     opened.add(image);
     return image;
   }

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.audit.Batches;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Machine;
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.HoldBook;
@@ -159,7 +160,7 @@ final class Timeline implements AutoCloseable {
     Command.Builder command = Command.newBuilder().setFormat(FenceState.FORMAT);
     command
         .addChangesBuilder()
-        .setBy(Merge.UNKNOWN)
+        .setBy(Act.UNKNOWN_AUTHOR)
         .getRecoveredBuilder()
         .addFences(Fence.newBuilder().setSubject(subject).setGeneration(2));
     log(command.build().toByteString());

@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.authority;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.simulation.world.World;
@@ -66,6 +67,14 @@ public final class Authorities {
     fences.forgetCommitted();
     audit.forgetCommitted();
     chains.forget();
+  }
+
+  /** Starts every member, all of which are down, on a recovered state. */
+  public void replaceFences(List<ByteString> commands) {
+    fences.forgetCommitted();
+    chains.forget();
+    hosts.forEach(host -> host.replaceFences(commands));
+    hosts.forEach(AuthorityHost::start);
   }
 
   /** Whether the host can lose its disks and leave a majority that has lost nothing. */

@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.authority;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Host;
 import dev.cenotaph.simulation.world.SimProcess;
@@ -19,6 +20,8 @@ public final class AuthorityHost extends Host {
       return new Disks(fences.afterCrash(), audit.afterCrash());
     }
   }
+
+  private static final long RECOVERED_TERM = 1_000_000;
 
   private final Authorities all;
   private final List<Disks> images = new ArrayList<>();
@@ -49,6 +52,20 @@ public final class AuthorityHost extends Host {
     crash(downtime);
     disks = everything || images.isEmpty() ? Disks.empty() : world.pick(images).afterCrash();
     forgetful = true;
+  }
+
+  /** The fence group's log, as a crash at this moment would leave it. */
+  public SurvivingLog fenceLog() {
+    return SurvivingLog.of(disks.fences.afterCrash().log);
+  }
+
+  /** For a host that is down. */
+  void replaceFences(List<ByteString> commands) {
+    RaftDisk fresh = new RaftDisk();
+    fresh.term = RECOVERED_TERM;
+    commands.forEach(command -> fresh.log.add(new RaftDisk.Entry(RECOVERED_TERM, command)));
+    fresh.synced = commands.size();
+    disks = new Disks(fresh, disks.audit);
   }
 
   /** Whether it has lost data, and has not yet got it back from the others. */

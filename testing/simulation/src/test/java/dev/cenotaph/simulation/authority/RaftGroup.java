@@ -32,6 +32,11 @@ public final class RaftGroup {
     observers.add(observer);
   }
 
+  /** All that has been committed so far. */
+  public SurvivingLog backup() {
+    return SurvivingLog.of(committed);
+  }
+
   World world() {
     return world;
   }

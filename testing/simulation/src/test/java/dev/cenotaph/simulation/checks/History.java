@@ -82,7 +82,7 @@ public final class History {
     rolledBack = true;
   }
 
-  boolean rolledBack() {
+  public boolean rolledBack() {
     return rolledBack;
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.simulation.store;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Environment;
+import dev.cenotaph.participant.FenceSource;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -69,6 +70,11 @@ public final class StoreProcess implements Endpoint {
 
   public SimEngine engine() {
     return engine;
+  }
+
+  /** What a recovery of the authority reads. */
+  public FenceSource fences() {
+    return participant;
   }
 
   public Condition condition() {
