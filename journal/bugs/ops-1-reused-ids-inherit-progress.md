@@ -15,7 +15,7 @@ Progress and purge marks were bare positions, which named no fence log.
 
 ## Fix
 
-Every such set is sealed with the log's hash at its last position (`PositionSeal`). The authority checks the seals at each start, and
+Every such set is sealed with the log's hash at its last position (`HistoryTag`). The authority checks the seals at each start, and
 the node checks its backups'. A set that does not fit counts as empty, so the node sweeps in quarantine, and a scrub does the work again.
 The seal is two positions that no log can reach, so no store or connector had to change.
 
@@ -23,7 +23,7 @@ A set of an earlier release has no seal. It counts only if the authority has nev
 
 ## Test
 
-`AuthorityRecoveryTest.anIdThatIsGivenOutAgainInheritsNothingFromOldDataOrBackups` and `PositionSealTest`. The mutant
+`AuthorityRecoveryTest.anIdThatIsGivenOutAgainInheritsNothingFromOldDataOrBackups` and `HistoryTagTest`. The mutant
 `progress-fits-any-log` removes the check.
 
 ## Cost

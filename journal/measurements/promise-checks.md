@@ -54,7 +54,7 @@ The [simulation](../../docs/testing.md#the-simulation) also checks the five prom
 | | A primary that has lost its log stays out until the loss is accepted | Delete a log, then read, write, erase and `accept-loss` | Held |
 | | A backup holds every acknowledged write; a replica does not follow a primary that was rolled back | `RecoveryTest`, `ReplicaTest` | Test only |
 | [Tombstones](tombstones.md) | The index misses none, and refuses nobody else | `stale_write_accepted`, `live_write_refused`, with 806,900 of them; `FenceLogTest` | None |
-| | A lost or torn seal costs only time | The same, with power losses during floods, which seal segments; `FenceSealTest` | None |
+| | A lost or torn seal costs only time | The same, with power losses during floods, which seal segments; `HashCacheTest` | None |
 | | Only a store with no row skips its sweeps | `rows_after_complete`, `erased_data_served`, with five nodes emptied, and one killed as it starts; `NewNodeTest` | None |
 | [Engines](../../docs/stores.md#engines) | A job is done or still queued, and keeps its generation | `acknowledged_write_lost`, `stale_write_accepted` | None |
 | | Ids that look alike are kept apart | Erase `a/b%` beside `a/b` and `../x` | Held |

@@ -1,7 +1,7 @@
 package dev.cenotaph.participant;
 
 import dev.cenotaph.core.FenceLog;
-import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
@@ -65,7 +65,7 @@ public interface Tombstones {
 
       @Override
       public Positions positions() {
-        return PositionSeal.sealed(Tombstones.super.positions(), fences);
+        return HistoryTag.tagged(Tombstones.super.positions(), fences);
       }
     };
   }

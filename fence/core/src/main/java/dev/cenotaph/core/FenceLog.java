@@ -176,7 +176,7 @@ public final class FenceLog implements AutoCloseable {
       }
       if (last().count() == FenceSegment.CAPACITY) {
         sync();
-        last().seal(disk, fileName(segments.size() - 1));
+        last().cacheHashes(disk, fileName(segments.size() - 1));
         segments.add(new FenceSegment(disk.open(fileName(segments.size())), last().hash()));
       }
       done += count;
@@ -261,11 +261,11 @@ public final class FenceLog implements AutoCloseable {
   private void loadNextFew(List<Disk.File> files) {
     int first = segments.size();
     int end = Math.min(files.size(), first + LOAD_AT_ONCE);
-    List<FenceSeal> seals = IntStream.range(first, end).mapToObj(n -> sealOf(files, n)).toList();
+    List<HashCache> caches = IntStream.range(first, end).mapToObj(n -> cacheOf(files, n)).toList();
     List<Loaded> loaded =
         IntStream.range(first, end)
             .parallel()
-            .mapToObj(n -> load(files.get(n), seals.get(n - first), n))
+            .mapToObj(n -> load(files.get(n), caches.get(n - first), n))
             .toList();
     List<FenceIndex.Stretch> stretches = new ArrayList<>();
     for (int i = 0; i < loaded.size() && !ended(); i++) {
@@ -285,24 +285,26 @@ public final class FenceLog implements AutoCloseable {
           segment.file().rewrite(0, segment.file().size());
           segment.file().sync();
         }
-        segment.seal(disk, fileName(first + i));
+        segment.cacheHashes(disk, fileName(first + i));
       }
     }
     index.load(stretches);
   }
 
-  private static Loaded load(Disk.File file, FenceSeal seal, int number) {
+  private static Loaded load(Disk.File file, HashCache cache, int number) {
     LongStream.Builder hashes = LongStream.builder();
-    FenceSegment segment = new FenceSegment(file, seal, id -> hashes.add(FenceIndex.hash(id)));
+    FenceSegment segment = new FenceSegment(file, cache, id -> hashes.add(FenceIndex.hash(id)));
     long first = (long) number * FenceSegment.CAPACITY + 1;
     return new Loaded(segment, new FenceIndex.Stretch(hashes.build().toArray(), first));
   }
 
-  /** A segment is sealed before the next is begun, and looking for a seal would create its file. */
-  private FenceSeal sealOf(List<Disk.File> files, int number) {
+  /**
+   * A segment is cached before the next is begun, and looking for a cache would create its file.
+   */
+  private HashCache cacheOf(List<Disk.File> files, int number) {
     return number + 1 < files.size() && files.get(number + 1).size() > 0
-        ? FenceSeal.read(disk, fileName(number))
-        : FenceSeal.NONE;
+        ? HashCache.read(disk, fileName(number))
+        : HashCache.NONE;
   }
 
   private FenceSegment last() {

@@ -43,8 +43,8 @@ final class FenceSegment {
   private final byte[] hashBefore;
 
   /**
-   * The checksum of every byte that was loaded or appended, so that a seal never covers damage that
-   * came later.
+   * The checksum of every byte that was loaded or appended, so that a cache never covers damage
+   * that came later.
    */
   private final CRC32C checksum = new CRC32C();
 
@@ -60,7 +60,7 @@ final class FenceSegment {
   private final CRC32C lastBlock = new CRC32C();
 
   private volatile Tail tail;
-  private boolean sealed;
+  private boolean cached;
 
   @SuppressWarnings("ArrayRecordComponent") // The hash is never compared or changed through it.
   private record Tail(int count, int bytes, byte[] hash, int lastBlockSum) {}
@@ -78,7 +78,7 @@ final class FenceSegment {
    * Loads the entries that continue the chain from the hash in the file's header. It changes
    * nothing, so segments can be loaded side by side and their links checked afterwards.
    */
-  FenceSegment(Disk.File file, FenceSeal seal, Consumer<byte[]> loadedIds) {
+  FenceSegment(Disk.File file, HashCache cache, Consumer<byte[]> loadedIds) {
     this.file = file;
     byte[] bytes = file.read(0, (int) file.size());
     boolean whole = bytes.length >= HEADER_BYTES;
@@ -94,9 +94,9 @@ final class FenceSegment {
     tail = new Tail(0, HEADER_BYTES, hashBefore, 0);
     if (whole) {
       checksum.update(bytes);
-      Optional<byte[]> vouched = seal.linksFor(checksum);
+      Optional<byte[]> vouched = cache.linksFor(checksum);
       if (vouched.isPresent()) {
-        Io.run(() -> loadSealed(bytes, vouched.get(), loadedIds));
+        Io.run(() -> loadCacheed(bytes, vouched.get(), loadedIds));
       } else {
         Io.run(() -> loadAndCheck(bytes, loadedIds));
       }
@@ -112,11 +112,11 @@ final class FenceSegment {
     file.truncate(tail.bytes);
   }
 
-  /** SealKey a full segment, unless it was loaded with a seal that fits. */
-  void seal(Disk disk, String name) {
-    if (!sealed) {
-      FenceSeal.write(disk, name, links, checksum);
-      sealed = true;
+  /** CacheKey a full segment, unless it was loaded with a cache that fits. */
+  void cacheHashes(Disk disk, String name) {
+    if (!cached) {
+      HashCache.write(disk, name, links, checksum);
+      cached = true;
     }
   }
 
@@ -196,7 +196,7 @@ final class FenceSegment {
     checksum.update(bytes);
   }
 
-  private void loadSealed(byte[] bytes, byte[] vouched, Consumer<byte[]> loadedIds)
+  private void loadCacheed(byte[] bytes, byte[] vouched, Consumer<byte[]> loadedIds)
       throws IOException {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     in.skipRawBytes(HEADER_BYTES);
@@ -212,7 +212,7 @@ final class FenceSegment {
     offsets = starts;
     blockSums = new int[BLOCKS];
     links = vouched;
-    sealed = true;
+    cached = true;
     endAt(bytes, CAPACITY, in.getTotalBytesRead());
   }
 

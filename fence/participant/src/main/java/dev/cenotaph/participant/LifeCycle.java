@@ -2,7 +2,7 @@ package dev.cenotaph.participant;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Participant.Status;
 import dev.cenotaph.participant.barrier.Barrier;
@@ -204,7 +204,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     return identity.store().kind() != StoreKind.EXTERNAL
         && reply.getEra() == 0
         && reply.getForeignProgress()
-        && !PositionSeal.fits(Positions.from(request.getProgress()), parts.fences, 0);
+        && !HistoryTag.fits(Positions.from(request.getProgress()), parts.fences, 0);
   }
 
   private void misconfigured(StartReply reply) {

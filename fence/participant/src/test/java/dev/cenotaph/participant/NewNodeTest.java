@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.protocol.v1.Fence;
@@ -42,7 +42,7 @@ class NewNodeTest extends Scenario {
 
     assertThat(node.condition()).isEqualTo(Condition.SERVING);
     assertThat(authority.confirmed).isEqualTo(Positions.range(1, ERASED));
-    assertThat(progress).isEqualTo(PositionSeal.sealed(authority.confirmed, authority.log));
+    assertThat(progress).isEqualTo(HistoryTag.tagged(authority.confirmed, authority.log));
     assertThat(rows).containsExactly(new Row("live", 1));
   }
 

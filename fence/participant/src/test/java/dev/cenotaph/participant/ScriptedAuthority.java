@@ -3,7 +3,7 @@ package dev.cenotaph.participant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.cenotaph.core.FenceLog;
-import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Endorser;
 import dev.cenotaph.protocol.v1.AttestReply;
@@ -161,7 +161,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .setStanding(Standing.CURRENT)
             .setIncarnation(request.getReplaces() < 0 ? incarnation : ++incarnation)
             .setEra(era)
-            .setForeignProgress(!PositionSeal.fits(Positions.from(request.getProgress()), log, era))
+            .setForeignProgress(!HistoryTag.fits(Positions.from(request.getProgress()), log, era))
             .setShard(shard)
             .setRegisteredAt(recoveredAt)
             .setConfirmed(confirmed.toMessage())

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
-import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.http.NodeLock;
@@ -168,7 +168,7 @@ public final class Restore {
     private void rollForward(NodeConfig config, JournaledEngine engine) throws IOException {
       try (var fences = new FenceLog(new FolderDisk(layout.fences()), config.cluster().id());
           var received = new ReceivedLog(data, layout.receivedValues())) {
-        if (PositionSeal.without(engine.progress()).last() > fences.position()) {
+        if (HistoryTag.without(engine.progress()).last() > fences.position()) {
           throw new IOException("its copy of the fence log lacks erasures that it has swept");
         }
         received.rollForward(engine, Tombstones.of(fences));

@@ -1,6 +1,6 @@
 package dev.cenotaph.participant.maintenance;
 
-import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -90,8 +90,8 @@ final class BackupReports {
         backup.id(),
         backup.takenAtMs(),
         backup.expiresAtMs(),
-        PositionSeal.vouched(backup.swept(), context.fences(), era),
-        PositionSeal.vouched(backup.purged(), context.fences(), era),
+        HistoryTag.vouched(backup.swept(), context.fences(), era),
+        HistoryTag.vouched(backup.purged(), context.fences(), era),
         backup.scrubbedAtMs());
   }
 

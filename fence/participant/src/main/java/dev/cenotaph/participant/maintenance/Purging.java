@@ -3,8 +3,8 @@ package dev.cenotaph.participant.maintenance;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.DutyCycle;
 import dev.cenotaph.participant.Purger;
@@ -195,7 +195,7 @@ final class Purging {
         () -> {
           context.fences().sync();
           purger.purge(
-              PositionSeal.sealed(swept, context.fences()), Tombstones.of(context.fences()), cycle);
+              HistoryTag.tagged(swept, context.fences()), Tombstones.of(context.fences()), cycle);
         },
         () -> {
           long tookNanos = loop.nanos() - beganAt;

@@ -3,7 +3,7 @@ package dev.cenotaph.participant.saga;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
 
@@ -31,7 +31,7 @@ public enum ProgressMark {
 
   /** The positions of the fence log alone. */
   public static Positions withoutAny(Positions progress) {
-    return PositionSeal.without(progress)
+    return HistoryTag.without(progress)
         .minus(OWNER.range())
         .minus(ERA.range())
         .minus(REPAIR.range());

@@ -2,8 +2,8 @@ package dev.cenotaph.participant.saga;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.core.PositionSeal;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Engine;
 import dev.cenotaph.participant.Target;
@@ -48,7 +48,7 @@ public final class SweepPass {
       FenceLog fences) {
     /** Commits the engine, with progress that counts only for this fence log. */
     void commit(Positions progress) throws IOException {
-      engine.commit(PositionSeal.sealed(progress, fences));
+      engine.commit(HistoryTag.tagged(progress, fences));
     }
   }
 

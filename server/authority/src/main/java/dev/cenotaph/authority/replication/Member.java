@@ -125,7 +125,7 @@ final class Member implements Group, AutoCloseable {
         running -> {
           Standing.Builder standing = describe(running);
           if (parting != null) {
-            standing.setParting(Partings.toMessage(parting));
+            standing.setParting(ShutdownHandoff.toMessage(parting));
           }
           LogPosition last = running.last();
           return CompletableFuture.completedFuture(
@@ -139,7 +139,7 @@ final class Member implements Group, AutoCloseable {
 
   void parted(String member, PartRequest request) {
     if (request.getBootId() == bootId) {
-      gate.parted(member, request.getStartsSeen(), Partings.floorOf(request.getParting()));
+      gate.parted(member, request.getStartsSeen(), ShutdownHandoff.floorOf(request.getParting()));
     }
   }
 
@@ -260,7 +260,7 @@ final class Member implements Group, AutoCloseable {
         Io.run(running::close);
         if (gate.mayPart()) {
           long term = Math.max(gate.votingTerm(), running.term());
-          Partings.leave(memberConfig, peers, new Floor(term, running.boundOfLog()));
+          ShutdownHandoff.leave(memberConfig, peers, new Floor(term, running.boundOfLog()));
         }
       }
     }

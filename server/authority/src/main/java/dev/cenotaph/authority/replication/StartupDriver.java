@@ -94,7 +94,7 @@ final class StartupDriver {
         new LogPosition(standing.getLastTerm(), standing.getLastIndex()),
         standing.getCaughtUp(),
         standing.getLeads(),
-        standing.hasParting() ? Partings.floorOf(standing.getParting()) : null);
+        standing.hasParting() ? ShutdownHandoff.floorOf(standing.getParting()) : null);
   }
 
   private void askForTerms() {

@@ -7,7 +7,7 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Summary;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.core.FenceLog;
-import dev.cenotaph.core.PositionSeal;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -88,7 +88,7 @@ final class NodeLedger {
     NodeState node = nodes.get(member.number());
     int earlierLeaseMs = longestLeasesMs.getOrDefault(member.id().name(), 0);
     boolean current = isCurrent(node, request);
-    boolean foreign = request.getSealed() && !PositionSeal.fits(progress(request), log, era);
+    boolean foreign = request.getSealed() && !HistoryTag.fits(progress(request), log, era);
     if (!current && request.getReplaces() == node.incarnation()) {
       node = node.started(request.getBootId());
       node = request.getBlind() ? node : custody.started(node, unsealed(request, era), atMs);
@@ -112,9 +112,9 @@ final class NodeLedger {
   private StartRequest unsealed(StartRequest request, long era) {
     return request.getSealed()
         ? request.toBuilder()
-            .setProgress(PositionSeal.vouched(progress(request), log, era).toMessage())
+            .setProgress(HistoryTag.vouched(progress(request), log, era).toMessage())
             .setPurged(
-                PositionSeal.vouched(Positions.from(request.getPurged()), log, era).toMessage())
+                HistoryTag.vouched(Positions.from(request.getPurged()), log, era).toMessage())
             .build()
         : request;
   }

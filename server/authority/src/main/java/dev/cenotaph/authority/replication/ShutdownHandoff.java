@@ -10,10 +10,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Hands over the parting of a member that has stopped. {@link StartupGate} says what it is for. */
-final class Partings {
+final class ShutdownHandoff {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  private Partings() {}
+  private ShutdownHandoff() {}
 
   /**
    * Blocks briefly. It goes to the first caught-up member that answers, and to no second even if

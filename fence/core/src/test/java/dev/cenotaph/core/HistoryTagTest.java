@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class PositionSealTest {
+class HistoryTagTest {
   private static final Positions BOTH = Positions.range(1, 2);
 
   @TempDir Path folder;
@@ -19,22 +19,22 @@ class PositionSealTest {
         FenceLog longer = log("ann", "bo", "cy");
         FenceLog shorter = log("ann");
         FenceLog other = log("ann", "cy", "bo")) {
-      Positions sealed = PositionSeal.sealed(BOTH, own);
+      Positions tagged = HistoryTag.tagged(BOTH, own);
 
-      assertThat(PositionSeal.vouched(sealed, longer, 7)).isEqualTo(BOTH);
-      assertThat(PositionSeal.vouched(sealed, shorter, 0)).isEqualTo(Positions.NONE);
-      assertThat(PositionSeal.vouched(sealed, other, 0)).isEqualTo(Positions.NONE);
-      assertThat(PositionSeal.sealed(sealed, shorter)).isEqualTo(sealed);
-      assertThat(PositionSeal.fits(sealed.plus(Positions.of(3)), longer, 0)).isFalse();
+      assertThat(HistoryTag.vouched(tagged, longer, 7)).isEqualTo(BOTH);
+      assertThat(HistoryTag.vouched(tagged, shorter, 0)).isEqualTo(Positions.NONE);
+      assertThat(HistoryTag.vouched(tagged, other, 0)).isEqualTo(Positions.NONE);
+      assertThat(HistoryTag.tagged(tagged, shorter)).isEqualTo(tagged);
+      assertThat(HistoryTag.fits(tagged.plus(Positions.of(3)), longer, 0)).isFalse();
     }
   }
 
   @Test
   void aSetOfAnEarlierReleaseCountsUntilTheFirstRecovery() {
     try (FenceLog log = log("ann", "bo")) {
-      assertThat(PositionSeal.fits(BOTH, log, 0)).isTrue();
-      assertThat(PositionSeal.fits(BOTH, log, 7)).isFalse();
-      assertThat(PositionSeal.fits(Positions.NONE, log, 7)).isTrue();
+      assertThat(HistoryTag.fits(BOTH, log, 0)).isTrue();
+      assertThat(HistoryTag.fits(BOTH, log, 7)).isFalse();
+      assertThat(HistoryTag.fits(Positions.NONE, log, 7)).isTrue();
     }
   }
 

@@ -19,33 +19,33 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class FenceSealTest {
+class HashCacheTest {
   private static final int COUNT = CAPACITY + 10;
   private static final int[] STOPS = {1, 63, 64, 65, CAPACITY - 1, CAPACITY, COUNT};
 
   @TempDir Path folder;
-  private Path seal;
+  private Path cache;
   private List<LogHead> heads;
 
   @BeforeEach
   void fillASegment() {
-    seal = folder.resolve("fences-0.seal");
+    cache = folder.resolve("fences-0.seal");
     heads = fill(folder, 0);
   }
 
   @Test
-  void aSealThatFitsIsUsedAndLeftAlone() throws IOException {
-    Path link = Files.createLink(folder.resolve("link"), seal);
+  void aCacheThatFitsIsUsedAndLeftAlone() throws IOException {
+    Path link = Files.createLink(folder.resolve("link"), cache);
     assertWhole();
-    assertThat(Files.isSameFile(link, seal)).isTrue();
+    assertThat(Files.isSameFile(link, cache)).isTrue();
   }
 
   @Test
-  void aMissingTornOrChangedSealIsMadeAgain() throws IOException {
-    byte[] good = Files.readAllBytes(seal);
-    Files.delete(seal);
+  void aMissingTornOrChangedCacheIsMadeAgain() throws IOException {
+    byte[] good = Files.readAllBytes(cache);
+    Files.delete(cache);
     assertWhole();
-    assertThat(seal).hasBinaryContent(good);
+    assertThat(cache).hasBinaryContent(good);
     for (byte[] bad :
         List.of(
             Arrays.copyOf(good, 100),
@@ -53,24 +53,24 @@ class FenceSealTest {
             flipped(good, "cenotaph fence seal ".length()),
             flipped(good, 30),
             flipped(good, good.length - 5))) {
-      Files.write(seal, bad);
+      Files.write(cache, bad);
       assertWhole();
-      assertThat(seal).hasBinaryContent(good);
+      assertThat(cache).hasBinaryContent(good);
     }
   }
 
   @Test
-  void anotherLogsSealIsReplacedWithoutChangingASnapshotThatSharesIt() throws IOException {
+  void anotherLogsCacheIsReplacedWithoutChangingASnapshotThatSharesIt() throws IOException {
     Path other = folder.resolve("other");
     fill(other, COUNT);
-    Files.copy(other.resolve("fences-0.seal"), seal, REPLACE_EXISTING);
-    Path link = Files.createLink(folder.resolve("link"), seal);
+    Files.copy(other.resolve("fences-0.seal"), cache, REPLACE_EXISTING);
+    Path link = Files.createLink(folder.resolve("link"), cache);
     assertWhole();
     assertThat(link).hasSameBinaryContentAs(other.resolve("fences-0.seal"));
   }
 
   @Test
-  void aSealDoesNotHideDamageToItsSegment() throws IOException {
+  void aCacheDoesNotHideDamageToItsSegment() throws IOException {
     Path segment = folder.resolve("fences-0");
     byte[] good = Files.readAllBytes(segment);
     Files.write(segment, flipped(good, good.length - 10));
@@ -79,7 +79,7 @@ class FenceSealTest {
       assertThat(folder.resolve("fences-1")).doesNotExist();
       log.append(fences(CAPACITY - 1, COUNT));
     }
-    aSealThatFitsIsUsedAndLeftAlone();
+    aCacheThatFitsIsUsedAndLeftAlone();
   }
 
   private void assertWhole() {

@@ -16,22 +16,22 @@ import java.util.zip.CRC32C;
  * <p>It says nothing about which subjects have fences. One that is missing, torn, of another
  * version or for other bytes costs only time, so it is never synced.
  */
-final class FenceSeal {
+final class HashCache {
   private static final byte[] FORMAT = "cenotaph fence seal 1\n".getBytes(US_ASCII);
   private static final int CHECK_AT = FORMAT.length + FenceSegment.BLOCKS * FenceChain.HASH_BYTES;
   private static final int FILE_BYTES = CHECK_AT + Integer.BYTES;
 
-  static final FenceSeal NONE = new FenceSeal(new byte[FILE_BYTES]);
+  static final HashCache NONE = new HashCache(new byte[FILE_BYTES]);
 
   private final byte[] bytes;
 
-  private FenceSeal(byte[] bytes) {
+  private HashCache(byte[] bytes) {
     this.bytes = bytes;
   }
 
-  static FenceSeal read(Disk disk, String segmentName) {
+  static HashCache read(Disk disk, String segmentName) {
     try (Disk.File file = disk.open(fileName(segmentName))) {
-      return file.size() == FILE_BYTES ? new FenceSeal(file.read(0, FILE_BYTES)) : NONE;
+      return file.size() == FILE_BYTES ? new HashCache(file.read(0, FILE_BYTES)) : NONE;
     }
   }
 
@@ -43,7 +43,7 @@ final class FenceSeal {
     }
   }
 
-  /** The hashes, if this seal was made for a segment with this checksum. */
+  /** The hashes, if this cache was made for a segment with this checksum. */
   Optional<byte[]> linksFor(CRC32C ofSegment) {
     return Optional.of(Arrays.copyOfRange(bytes, FORMAT.length, CHECK_AT))
         .filter(links -> Arrays.equals(bytes, contents(links, ofSegment)));
