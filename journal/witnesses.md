@@ -53,3 +53,7 @@ such a mark stopped serving, since one store's token could make one up. Marks ar
 
 `OldDisksTest` rolls the authority back at the instant that a hold is acknowledged, with an erasure retried every 50 ms and
 stores restarting, for 150 seeds.
+
+## Since then
+
+Erasures are now witnessed too, the two quorums have changed places, and the check guards every call. [Witness before answering](witness-before-answering.md) says why.

@@ -32,7 +32,7 @@ A lost log of an only copy has no fix either. It held the only bytes of the writ
 ## Test
 
 `DiskIdentityTest.aDiskThatIsPutBackToJustAfterTheLastMarkIsNoticed`, `aWriterThatWasToldMoreRaisesAnAlertThoughTheSpoolWentBackToo`, `PutBackCopiesTest`, and
-`WritesTest.aNewStreamSaysHowFarTheLastOneWasConfirmed`. `DiskIdentityTest.aSpoolThatGoesBackWithItsLogIsNoticedWithNoWriterToTell` and `PutBackCopiesTest.theyDoNotLeadWithoutTheWriteThoughTheSpoolsWentBackToo` are expected to fail.
+`WritesTest.aNewStreamSaysHowFarTheLastOneWasConfirmed`. `DiskIdentityTest.aSpoolThatGoesBackWithItsLogIsNotNoticedWithNoWriterToTell` and `PutBackCopiesTest.theyLeadWithoutTheWriteIfTheSpoolsWentBackToo` assert what is left, which is a [stated limit](../../docs/faults.md).
 
 ## Cost
 

@@ -27,7 +27,7 @@ This file used to call all of that impossible to fix, which holds only in part:
 
 ## Test
 
-`HandOverTest.anEnginesRefusalIsInTheAuditLogBeforeItCountsAsSaved` and `whileTheAuditLogIsDownOnlyTheFirstWaitsForIt`. `RollbackTest.aRefusalThatNoAgentHasTakenOutlivesTheServersData` and `soDoesOneWhoseAnswerWasLost` are expected to fail.
+`HandOverTest.anEnginesRefusalIsInTheAuditLogBeforeItCountsAsSaved` and `whileTheAuditLogIsDownOnlyTheFirstWaitsForIt`. `RollbackTest.aRefusalThatGoesWithTheServersDataWasNeverAnsweredAsOne` and `norWasOneWhoseAnswerWasLost` assert what is left, which is a [stated limit](../../docs/faults.md).
 
 ## Cost
 

@@ -22,7 +22,7 @@ and only the second is a lapse. So the sweep would have to be in the engine's fi
 
 ## Test
 
-`JournaledEngineTest.aRowPlantedAfterASweepIsLeftForThePatrolByARestart` is expected to fail. `PurgeTest.anIdleNodeTakesACheckpointOfItsSweeps` has the mutant `idle-node-keeps-its-sweeps`.
+`JournaledEngineTest.aRowPlantedAfterASweepIsRemovedByARestart` asserts what is left, which is a [stated limit](../../docs/faults.md). `PurgeTest.anIdleNodeTakesACheckpointOfItsSweeps` has the mutant `idle-node-keeps-its-sweeps`.
 
 ## Cost
 

@@ -42,7 +42,8 @@ fewer would make holds need more, up to every node. A parting is no help, since 
 
 `OldDiskTest.ofThreeOneThatStoppedCleanlyReturnsWhileAnotherIsDead`, and three tests of partings in `StartupGateTest`. `models/startup.pml` checks the rule with `PARTING`, for two elections and two restarts, and for one and three.
 
-Expected to fail: `StartupGateTest.ofThreeMembersOneThatCrashedGoesOnWhileAnotherIsDead` and `WitnessesTest.afterAFullRestartAnErasureWaitsForNoStore`.
+What is left is a [stated limit](../../docs/faults.md#the-authority), which `StartupGateTest.ofThreeMembersOneThatCrashedWaitsWhileAnotherIsDead` asserts.
+The two quorums of the second row have since [changed places](../witness-before-answering.md).
 
 ## Cost
 

@@ -32,7 +32,7 @@ endorsed head (`RelayProof`). The authority still gets one message for all of a 
 
 ## Test
 
-`WitnessesTest.aMarkThatNoAuthorityIssuedStopsNoErasure`, with `oneNodeWithATrueMarkStillExposesOldDisks` and `mostStoresAreBelievedUnderAKeyThatTheDisksLack` for the other side.
+`WitnessesTest.aMarkThatNoAuthorityIssuedStopsNoErasure`, with `oneNodeWithATrueMarkStillExposesOldDisks` for the other side.
 For the configured key: `norDoesOneFromNodesThatHaveNeverBeenInTouch`, `yetOneTrueMarkExposesDisksThatWereWiped` and `SurvivingTokensTest.theConfigurationsKeyTellsTrueRevocationsIfNoDiskHasOne`.
 `TokensTest.afterARecoveryAStoreCannotMakeUpARevocation`, `SurvivingTokensTest.oneStoresRevocationCountsOnlyWithItsSeal` and
 `GrpcTest.aNodeCannotShipRefusalsOfANodeThatItsStoreDoesNotHave`. In `RelayRouteTest` a relay hides a fence, replays an answer, alters a head, repeats one member and makes up a fence.
@@ -49,9 +49,12 @@ takes 25 ms. A node with an older library cannot be a relay.
 - A first check of the registry used a leader-confirmed read, and its test hung, since nothing ran the test's loop. The member's own state is enough, because a denied batch is sent again.
 - The first relayed answer came before any member's key, so the relay went unused for 100 ms, and four tests showed it. The members are now asked first.
 
-## Still open
+## The second fix
 
-Only in a cluster that 0.2.0 or earlier created, or whose `keys.json` was lost and made anew. Those releases sealed nothing, so an honest node can hold a mark or a revocation with no seal, and a liar can send the very same bytes.
-An authority on wiped or older disks must believe the first, or it forgets a hold or lets a revoked token work. Adding a key at the upgrade would not help, since a node may have been down since before it.
+That left clusters from before 0.3.0 open, and it had seemed that a key added at the upgrade could not help, since a node may have been down since before it. Once a restarted authority
+[needs most nodes to vouch](../witness-before-answering.md), an unsealed mark need not be believed at all: its node vouches for nothing, and so the old disks stay shut. So enrolment and the vote of most stores, which are described above, are gone.
 
-`WitnessesTest.norInAClusterThatAnEarlierReleaseCreated` and `SurvivingTokensTest.aRecoveryThatFoundNoKeyBelievesNoRevocationThatOneStoreMadeUp` are expected to fail.
+The upgrade adds `seal_key`, and a node without one does not start. The state takes that key and seals its revocations anew. A revocation with no seal is named in a recovery's notes, and the token works until it is revoked again.
+Disks from before the upgrade raise no alarm, though they serve nobody.
+
+`WitnessesTest.marksUnderAnotherKeyVouchForNothing`, `emptyDisksServeNobodyWhileANodeShowsAMarkWithNoSeal` and `aNewKeyReplacesTheStatesAndSealsItsRevocations` check it, with `SurvivingTokensTest.aRevocationWithNoSealIsOnlyReported`.

@@ -26,8 +26,8 @@ replaced key (`SignedRecords`). A document that a rotation overtakes is signed a
 That left two wrong answers. `verify` rejected a true document with no record as if it were forged, and with a key file from 0.2.0 it exited with 0 for a forgery.
 Nothing can tell those two documents apart, so both now get a third answer, `UNCONFIRMED`, with exit code 8. An export gets it only after every other check has passed.
 
-Still open: a document whose key was made wholly in history that a recovery lost gets exit code 1 from the new key file. A document holds only its key's id, so there is no signature to check.
-To `verify` it is the same as one whose `key_id` was edited, for which the manual promises 1. The message names the older key file, which verifies it.
+A document whose key was made wholly in history that a recovery lost got exit code 1 from the new key file. A document holds only its key's id, so there was no signature to check.
+`recover --keys` now takes the old key file, and lists its keys and their digests too. Without that file the message still names it.
 
 An export's header has the SHA-256 of its checkpoints' lines, so a thief cannot sign one of those again with another time. A key file lists 250,000 digests at most. All are stored, and `public-key --for` fetches a file with the one that is wanted.
 
@@ -35,7 +35,7 @@ An export's header has the SHA-256 of its checkpoints' lines, so a thief cannot 
 
 `AuthorityBackupTest.aBackupHoldsNoPrivateKey` and `SignatureTest.aReplacedKeyVouchesOnlyForWhatIsListedWithIt`. `ReplacedKeysTest` takes the real key from a running authority, and forges with it.
 It also fetches a certificate and the key file with over 250,000 digests on record. `NotesTest` covers the merge in a recovery.
-`ProofTest` and `KeptFolderTest` check exit code 8. `ReplacedKeysTest.norIsOneWhoseKeyARecoveryLost` is expected to fail.
+`ProofTest` and `KeptFolderTest` check exit code 8. `AuthorityBackupTest` covers `--keys`.
 
 ## Cost
 

@@ -36,7 +36,7 @@ A store's list holds 256 disks, which is about 6 KB in each change of its direct
 
 Two designs were rejected on paper. Listing only written-off disks misses one that was in use until the disaster. Writing disks off during the recovery could take the one in use for an old one.
 
-## Still open
+## What cannot be known
 
 If no node of the store answers the recovery with its spool, nothing that the recovery can read knows of the disk. The same holds for one that 256 later disks have pushed off the list.
-`ForgottenDisksTest.oneThatNoNodeOfItsStoreRemembersIsNamed` is expected to fail. Sending the list to other stores would narrow that, and would let one store's node put claims on another's evidence. It was not built.
+Certificates then name the store in `stores_with_unlisted_disks`, which `ForgottenDisksTest.aStoreWhoseNodesRememberNoneIsSaidToHaveUnlistedDisks` checks. Sending the list to other stores would narrow that, and would let one store's node put claims on another's evidence. It was not built.

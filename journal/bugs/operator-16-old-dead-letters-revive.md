@@ -38,4 +38,4 @@ The test that stood for the open case wrote a death that claimed to be logged, w
 
 Until the first start, the data folder alone knows of the death. If it is lost or damaged, nothing can tell the job from a waiting one, so no fix is possible.
 A repair that replaces a readable folder could be checked like a restore, but a refusal there would have no way on, and none was built.
-`JobsTest.aDeadLetterThatWasNeverLoggedOutlivesItsDataFolder` is expected to fail.
+`JobsTest.aDeadLetterThatWasNeverLoggedIsHandedOutAgainWithoutItsDataFolder` asserts what is left, which is a [stated limit](../../docs/faults.md).

@@ -14,16 +14,16 @@ Only a store's mark shows that the authority has forgotten something. A node tha
 
 ## Fix
 
-None: it is open.
+[Witness before answering](../witness-before-answering.md). Erasures wait for half of the store nodes, and a restarted authority serves nothing until more than half vouch.
 
 ## Test
 
-`UnnoticedOldDisksTest.aNodeThatMissedTheErasureDoesNotServeTheSubject`, which is marked as expected to fail.
+`UnnoticedOldDisksTest.aNodeThatMissedTheErasureDoesNotServeTheSubject`, and `OldDisksTest.disksThatLackAnErasureServeNobody`.
 
 ## Cost
 
-None.
+An acknowledgement waits for a sync on the store nodes. After a whole restart, one of two store nodes is not enough.
 
 ## What failed
 
-Nothing was built. Every running node has just the files that it would have if Ann had never been erased, and must serve in that case. To tell the two apart, barriers would have to wait for every store node's mark, so one dead node would stop all stores after each restart of the authority. Waiting for half would narrow the gap at a smaller cost, but in the test half have answered.
+It was first judged impossible. Every running node has just the files that it would have if Ann had never been erased, and must serve in that case. To tell the two apart, barriers would have to wait for every store node's mark, so one dead node would stop all stores after each restart of the authority. Waiting for half would narrow the gap at a smaller cost, but in the test half have answered. That overlooked that erasures can wait for the other half.

@@ -14,16 +14,16 @@ The fix of core9-4 refused only a subject's look-up.
 
 ## Fix
 
-Lists, counts and look-ups of erasures, certificates and previews now get 503, which names `recover`. It is open for the other reads, such as holds, tokens, stores and the audit logs.
+Every read now gets 503, which names `recover`, unless it is part of the status. The check is in `Access.read`, and [the same one](../witness-before-answering.md) guards a start.
 
 ## Test
 
-`UnnoticedOldDisksTest.noReadOfErasuresDeniesAForgottenOne`. What is open has `theListOfHoldsDoesNotOmitAForgottenOne`, which is marked as expected to fail.
+`UnnoticedOldDisksTest.noReadComesFromDisksThatAreKnownToBeOld`.
 
 ## Cost
 
-Until the recovery, an operator can read past erasures only in the audit trail.
+Until the recovery, an operator can read neither erasures nor the audit trail.
 
 ## What failed
 
-Refusing every read was weighed and not built. The check of a token, the finding's own audit event and the operator's view of the cluster all need that state.
+The first fix refused only reads of erasures, because the finding's own audit event and the view of the cluster need that state. Those few now ask for an unchecked read.

@@ -20,6 +20,8 @@ An operator ends it by reopening the subject or with `delete-newer-rows`. A reop
 
 The first fix stays as well: a built-in store whose progress fits neither its own fence log nor that of an authority that was never recovered stays `diverged`.
 
+Such a node also no longer starts. Having lost its mark, it [cannot vouch](../witness-before-answering.md) for the old disks.
+
 ## Test
 
 `NewerRowsTest` on a cluster, three cases in `SagaTest`, and the mutant `sweep-deletes-newer-rows`.

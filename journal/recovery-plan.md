@@ -1,0 +1,38 @@
+# A recovery asks, and infers no order
+
+## The problem
+
+[Recovery](authority-recovery.md) had grown from 1,358 to 3,800 lines. Four classes, `HoldMerge`, `LastWords`, `LateReopenings` and `Doubts`, each changed the working copy by their own rules, and
+each later one had to allow for the earlier ones. Three of them tried to work out which of two histories came later, from clocks, eras and counts of confirmations. A wrong guess
+either erased a returning customer or served an erased one, and several entries in [bugs](bugs/) are such guesses. The simulation ran only the last step.
+
+## The design
+
+`Evidence` reads the sources into one `Dossier` for each subject. `Verdict` is a function of one dossier, and `Plan` turns the verdicts into fences, holds and conflicts. None of them changes anything. The operator's ruling
+enters only in the verdict. Before, it also decided where a disk's log was cut.
+
+| Sources disagree on | Before | Now |
+|---|---|---|
+| Erased here, and reopened there | The later by the clock, or by an argument from eras. Otherwise the operator. | The operator |
+| Erased by an overruled copy, and held | The erasure waited, unasked. | The operator |
+| Erased in an external store, and held only by the backup | The hold ended, unasked. | The operator |
+| A hold, of a subject who ends up live | It ended if another history had ended it, erased and reopened. | It stands. |
+| A request that waits here, and may have ended there | Compared by the clock | It waits behind a hold of the recovery's, unless that very request was cancelled. |
+
+One inference stays, because without it every restore would ask about every returning customer. If a node confirmed an erasure in a source, and now holds the reopening, then the reopening came later.
+That rests on no clock.
+
+Since [erasures are witnessed](witness-before-answering.md), histories fork only after an override, a recovery, or changes made while most nodes were down. So the extra questions should be rare.
+
+## What it gained, and what it did not
+
+The estimate was 800 lines fewer. **That was wrong.** The four classes had 818 lines, and the new ones have about as many. The package still has 3,800 lines, with an overview and the new ids and flags.
+What went is the inference, and the order in which the steps had to run. Most of the package was never about order: reading disks, telling committed commands from discarded ones, and merging tokens, stores and audit logs. Those parts still change the working copy directly.
+
+The old classes are in release 0.3.0.
+
+## Checks
+
+`RandomSourcesTest` now has an operator who rules at random. It checks that nobody is served or erased unasked, that every hold stands, and that a second run changes nothing. `RandomTailTest` passed unchanged.
+
+`RecoveryTest` runs the real recovery in the simulation, between two spells of the usual workload, and judges every promise across it. In its first 30 seeds, 3 needed a ruling. It leaves out the audit group, tokens, holds and three copies.
