@@ -35,4 +35,9 @@ The old classes are in release 0.3.0.
 
 `RandomSourcesTest` now has an operator who rules at random. It checks that nobody is served or erased unasked, that every hold stands, and that a second run changes nothing. `RandomTailTest` passed unchanged.
 
-`RecoveryTest` runs the real recovery in the simulation, between two spells of the usual workload, and judges every promise across it. In its first 30 seeds, 3 needed a ruling. It leaves out the audit group, tokens, holds and three copies.
+`RecoveryTest` runs the real recovery in the simulation, between two spells of the usual workload, and judges every promise across it. Of 300 seeds, 39 needed a ruling. It leaves out the audit group, tokens, holds and three copies.
+
+Running 300 seeds of each found two bugs that the first 40 had not:
+
+- In 5 seeds of the simulation, a store was shown as having purged an erasure that it had yet to verify again. A recovery forgets confirmations, and the purge was reported first. No data was left. A pending store now shows no purge.
+- In one seed of `RandomSourcesTest`, a fence that had been dated from its held request also took that request's author. A second recovery then kept it in place of the true record. It now takes only the dates and the ticket.

@@ -23,7 +23,7 @@ A set of an earlier release has no seal. It counts only if the authority has nev
 
 ## Test
 
-`AuthorityRecoveryTest.anIdThatIsGivenOutAgainInheritsNothingFromOldDataOrBackups` and `HistoryTagTest`. The mutant
+`AuthorityRecoveryTest.aPositionThatIsUsedAgainInheritsNothingFromOldDataOrBackups` and `HistoryTagTest`. The mutant
 `progress-fits-any-log` removes the check.
 
 ## Cost

@@ -46,7 +46,9 @@ class RecoveryTest {
   private int attempts;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("recovery.seeds", 30));
+    // Seed 70 once showed an erasure as purged before it was verified again.
+    return LongStream.concat(
+        LongStream.rangeClosed(1, Long.getLong("recovery.seeds", 30)), LongStream.of(70));
   }
 
   @ParameterizedTest

@@ -77,7 +77,7 @@ class AuthorityRecoveryTest extends RecoveryFixture {
   }
 
   @Test
-  void anIdThatIsGivenOutAgainInheritsNothingFromOldDataOrBackups() throws IOException {
+  void aPositionThatIsUsedAgainInheritsNothingFromOldDataOrBackups() throws IOException {
     cluster.awaitComplete(cluster.erase("ann"));
     Hosts.command(Map.of(), 0, dir, "backup", LEDGER);
     Hosts.command(Map.of(), 0, dir, "scrub", LEDGER);
@@ -91,20 +91,21 @@ class AuthorityRecoveryTest extends RecoveryFixture {
     }
     run(0, "recover", "authority-0");
     run(0, "hold", "confirm");
-    assertThat(cluster.erase("bo")).isEqualTo("1");
-    cluster.awaitComplete("1");
+    String id = cluster.erase("bo");
+    cluster.look("/v1/erasures/1").expect(404);
+    cluster.awaitComplete(id);
 
     cluster.swapDisk(LEDGER, oldData);
     cluster.restart(LEDGER);
 
     assertThat(cluster.firstCount(LEDGER, "bo")).isZero();
-    soon().until(() -> ledgerBackups().size() == 1);
-    assertThat(ledgerBackups().get(0).path("scrubbed_at").isTextual()).isFalse();
+    soon().until(() -> ledgerBackups(id).size() == 1);
+    assertThat(ledgerBackups(id).get(0).path("scrubbed_at").isTextual()).isFalse();
     Hosts.command(Map.of(), 0, dir, "scrub", LEDGER);
-    soon().until(() -> ledgerBackups().get(0).path("scrubbed_at").isTextual());
+    soon().until(() -> ledgerBackups(id).get(0).path("scrubbed_at").isTextual());
   }
 
-  private JsonNode ledgerBackups() {
-    return cluster.look("/v1/erasures/1/certificate").json().at("/stores/ledger/backups");
+  private JsonNode ledgerBackups(String id) {
+    return cluster.look("/v1/erasures/" + id + "/certificate").json().at("/stores/ledger/backups");
   }
 }

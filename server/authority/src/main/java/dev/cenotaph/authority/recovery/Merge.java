@@ -37,22 +37,30 @@ final class Merge {
   }
 
   /**
-   * A fence that only the stores had may carry out a held request, which says who asked and when.
+   * A fence that only the stores had may carry out a held request, which then dates it. Its
+   * requester stays unknown, so that a later recovery can still take the true record.
    */
-  static void nameFromRequests(Image image) {
+  static void dateFromRequests(Image image) {
     HoldBook book = image.view().controls().holds();
     for (long number : book.numbers().allRequests().stream().toArray()) {
       HeldRequest request = book.request(number).orElseThrow();
-      if (request.getErasureId() != 0) {
-        long before = request.getErasureId() - 1;
-        Intent asked =
-            image.intents(before, 1).get(0).toBuilder()
-                .setBy(request.getBy())
-                .setRequestedAtMs(request.getAtMs())
-                .setTicket(request.getTicket())
-                .setDueAtMs(request.getDueAtMs())
-                .build();
-        name(image, before, List.of(asked));
+      long position = request.getErasureId();
+      if (position > image.asLoaded().position()) {
+        Intent found = image.intents(position - 1, 1).get(0);
+        if (isUnknown(found)) {
+          Intent.Builder dated =
+              found.toBuilder()
+                  .setRequestedAtMs(request.getAtMs())
+                  .setTicket(request.getTicket())
+                  .setDueAtMs(request.getDueAtMs());
+          image.salvage(
+              Salvage.newBuilder()
+                  .addRequesters(
+                      Requester.newBuilder()
+                          .setFirst(position)
+                          .setLast(position)
+                          .setIntent(dated)));
+        }
       }
     }
   }

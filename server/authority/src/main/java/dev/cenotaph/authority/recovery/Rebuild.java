@@ -70,7 +70,7 @@ final class Rebuild {
     }
     state.apply(Change.newBuilder().setBy(by).setRecover(recover));
     state.salvage(plan.salvage);
-    Merge.nameFromRequests(state);
+    Merge.dateFromRequests(state);
     orders.repeat();
     return longest;
   }

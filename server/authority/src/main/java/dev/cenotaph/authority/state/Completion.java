@@ -162,7 +162,8 @@ final class Completion {
         .setAttempts(totals.getFailedAttempts() + (duty.confirmed ? 1 : 0))
         .setLastError(totals.getLastError())
         .setVerifiedAtMs(duty.confirmed ? verifiedAtMs(duty, lapses) : 0)
-        .setPurgedAtMs(duty.copies.purgedAtMs())
+        // A recovery forgets confirmations, and a node may report its purge before the new one.
+        .setPurgedAtMs(duty.pending() ? 0 : duty.copies.purgedAtMs())
         .setLapses(lapses.size())
         .setRetryAtMs(duty.pending() ? totals.getRetryAtMs() : 0)
         .setRetired(duty.store().hasRetired())

@@ -86,6 +86,12 @@ class RandomSourcesTest {
                 Set.copyOf(SUBJECTS));
         doubted.clear();
       }
+      if (earlier != null && trunkErasedWhomItSpared(earlier.state().view())) {
+        Result first = earlier;
+        assertThatThrownBy(() -> recover(found, names, first, spare))
+            .hasMessageContaining("recovered has a legal hold");
+        return;
+      }
       if (trunkErasedWhomTheForkHolds()) {
         Result first = earlier;
         assertThatThrownBy(() -> recover(found, names, first, spare))
@@ -174,6 +180,14 @@ class RandomSourcesTest {
     }
     found.images.forEach(image -> events(image.trail()).forEach(events::add));
     return found.recover(FORK);
+  }
+
+  /** The first recovery's own holds are new to every other source. */
+  private boolean trunkErasedWhomItSpared(View recovered) {
+    return trunk.view().acts(store.view().position(), 999).stream()
+        .filter(act -> act.generation() == generation(recovered, act.subject()) + 1)
+        .flatMap(act -> recovered.controls().holds().activeOn(act.subject()).stream())
+        .anyMatch(hold -> hold.getPlacedBy().equals("recovery"));
   }
 
   /** Without knowing of the hold, and before any store has heard of it. */
