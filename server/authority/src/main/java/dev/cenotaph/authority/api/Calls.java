@@ -90,6 +90,14 @@ public final class Calls {
     return await(authority.erasure(Long.parseLong(found.id()))).orElseThrow();
   }
 
+  /**
+   * The position in the fence log of the erasure that the path names. A change takes that, and not
+   * the id.
+   */
+  static long position(Authority authority, Context context) {
+    return authority.controls().ids().positionOf(erasure(authority, context).getId());
+  }
+
   /** The subject that a list is narrowed to, or the empty string. */
   public static String subjectFilter(Context context) {
     String subject = context.queryParam("subject");

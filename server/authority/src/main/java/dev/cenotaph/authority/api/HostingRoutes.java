@@ -56,7 +56,7 @@ record HostingRoutes(Authority authority, RegisteredStores stores) {
         HostingOrder.newBuilder()
             .setStore(name(dating.store, "\"store\""))
             .setReason(Fields.reason(dating.reason));
-    long erasure = Calls.erasure(authority, context).getId();
+    long erasure = Calls.position(authority, context);
     give(old ? order.setOldRows(erasure) : order.setNewRows(erasure), context);
     Bodies.write(context.status(202), dating);
   }

@@ -25,7 +25,7 @@ record NewerRowsRoute(Authority authority) {
   private void order(Context context) throws IOException {
     String reason = Fields.reason(Bodies.read(context, Request.class).reason);
     Erasure erasure = Calls.erasure(authority, context);
-    long position = erasure.getId();
+    long position = Calls.position(authority, context);
     List<String> stores =
         Calls.await(
             authority

@@ -28,8 +28,7 @@ record SpellingRoute(Authority authority) {
         "\"store\" must be a store's name");
     checkArgument(request.storedAs != null, "\"stored_as\" must be the id as the store has it");
     String reason = Fields.reason(request.reason);
-    long id = Calls.erasure(authority, context).getId();
-    long position = authority.controls().ids().positionOf(id);
+    long position = Calls.position(authority, context);
     Declaration declaration =
         Declaration.newBuilder()
             .setErasureId(position)

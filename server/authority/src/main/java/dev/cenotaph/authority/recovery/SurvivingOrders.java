@@ -72,7 +72,7 @@ record SurvivingOrders(
    */
   List<String> storesWithUnlistedDisks(Set<String> external) {
     return state.view().storesInService().stream()
-        .filter(store -> !external.contains(store))
+        .filter(store -> !external.contains(store) && state.view().hosting(store).isEmpty())
         .filter(
             store -> {
               int listed = heardBy(store).mapToInt(Directives::getDisksCount).max().orElse(0);

@@ -39,7 +39,8 @@ final class Bootstrap {
   private final SealKey configuredKey;
   private volatile @Nullable String obstacle = "This authority node is still starting";
 
-  Bootstrap(Loop loop, Replica replica, Proposer proposer, ClusterMap cluster, SealKey configuredKey) {
+  Bootstrap(
+      Loop loop, Replica replica, Proposer proposer, ClusterMap cluster, SealKey configuredKey) {
     this.configuredKey = configuredKey;
     this.loop = loop;
     this.replica = replica;

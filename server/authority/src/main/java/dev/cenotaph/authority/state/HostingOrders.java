@@ -59,7 +59,7 @@ record HostingOrders(DirectiveLedger orders, Events events, FenceLog log) {
         Events.of("reopened_rows_declared", intent)
             .setStore(order.getStore())
             .setSubject(subject)
-            .putDetails("erasure_id", Long.toString(position))
+            .putDetails("erasure_id", events.erasureId(position))
             .putDetails("rows", order.hasOldRows() ? "old" : "new")
             .putDetails("reason", order.getReason()));
     return Outcome.newBuilder();

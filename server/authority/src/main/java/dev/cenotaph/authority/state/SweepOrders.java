@@ -53,7 +53,7 @@ record SweepOrders(DirectiveLedger orders, Events events, FenceLog log) {
         next.setDeleteNewerRows(ordered.toMessage()).setRetries(next.getRetries() + 1);
         yield Events.of("newer_rows_deletion_ordered", intent)
             .setSubject(log.get(position).getSubject())
-            .putDetails("erasure_id", Long.toString(position))
+            .putDetails("erasure_id", events.erasureId(position))
             .putDetails("reason", control.getReason());
       }
       case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
