@@ -2,11 +2,13 @@ package dev.cenotaph.authority.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import dev.cenotaph.authority.audit.AuditMerge;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
@@ -16,8 +18,10 @@ import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.http.NodeLock;
+import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -45,7 +49,7 @@ public final class AuthorityRecovery implements Closeable {
    * How far a recovery advances terms, indexes and revisions. It is more than any lost node can be
    * ahead of the survivors.
    */
-  private static final long LEAP = 1L << 40;
+  static final long LEAP = 1L << 40;
 
   /**
    * The numbers also rise with the clock, by one LEAP every 12 days, so that a recovery outranks an
@@ -62,12 +66,16 @@ public final class AuthorityRecovery implements Closeable {
    * @param token the operator's own
    * @param lost nodes of either kind that are gone for good
    * @param overruled nodes, or "backup", whose fence logs are not to be followed
+   * @param unread agents whose server is down, and is not to be waited for
+   * @param keys a key file from before the loss, whose keys are to stay listed
    */
   public record Order(
       String token,
       @Nullable Path backup,
       SortedSet<String> lost,
       SortedSet<String> overruled,
+      SortedSet<String> unread,
+      @Nullable KeyRing keys,
       Ruling ruling) {}
 
   private record Prepared(
@@ -84,7 +92,7 @@ public final class AuthorityRecovery implements Closeable {
     checkArgument(!order.lost.contains(config.name()), "%s cannot be lost", config.name());
     this.config = config;
     this.order = order;
-    peers = new RecoveryPeers(config, order.lost, order.overruled);
+    peers = new RecoveryPeers(config, order.lost, order.overruled, order.unread);
   }
 
   /** Runs every check, and builds the new state aside. */
@@ -99,20 +107,20 @@ public final class AuthorityRecovery implements Closeable {
     List<StoreCopy> mirrors =
         survey.stores().stream().filter(copy -> !order.overruled.contains(copy.name())).toList();
     int members = config.cluster().authority().size();
-    Rebuild rebuild =
-        new Rebuild(
+    Sources sources =
+        new Sources(
             new Histories(images.all(), survey.stores(), marks, members),
             mirrors,
             order.overruled,
-            order.ruling,
             images::addEmpty);
+    Rebuild rebuild = new Rebuild(sources, images::addEmpty);
     SurvivingTokens survivingTokens =
-        new SurvivingTokens(config, rebuild.withTails(), survey.stores());
-    List<ShardState> shards = knownShards(rebuild.standing(), survey.stores());
+        new SurvivingTokens(config, sources.withTails(), survey.stores());
+    List<ShardState> shards = knownShards(sources.standing(), survey.stores());
     SurvivingLayout layout =
         new SurvivingLayout(
             config.cluster().stores(),
-            rebuild.standing().stream().flatMap(image -> image.view().stores().stream()).toList(),
+            sources.standing().stream().flatMap(image -> image.view().stores().stream()).toList(),
             shards,
             survivingTokens.newcomers());
     List<Register> stores = layout.stores();
@@ -120,12 +128,19 @@ public final class AuthorityRecovery implements Closeable {
     String by = survivingTokens.operator(order.token);
     long number = nextEra(images.all(), survey.stores(), shards);
 
-    Image state = rebuild.state();
+    Image state = sources.base();
     var hosting =
-        new SurvivingHosting(config.cluster().hubs().size(), rebuild.standing(), survey.stores());
+        new SurvivingHosting(config.cluster().hubs().size(), sources.standing(), survey.stores());
     registerForgotten(state, hosting.withNodesOfTheirOwn(stores), by);
     hosting.registerForgotten(state, by);
-    Chain longest = rebuild.merge(era(survey).setRevision(number).addAllKnownShards(shards), by);
+    Set<String> external =
+        config.cluster().stores().stream()
+            .filter(store -> store.kind() == StoreKind.EXTERNAL)
+            .map(StoreSpec::name)
+            .collect(toSet());
+    Chain longest =
+        rebuild.merge(
+            era(survey).setRevision(number).addAllKnownShards(shards), order.ruling, external, by);
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
     Image audit = rebuild.mergeAuditTrails();
@@ -138,8 +153,12 @@ public final class AuthorityRecovery implements Closeable {
             state.length() - recovered,
             recovered,
             backupTakenAtMs,
-            ImmutableList.copyOf(Iterables.concat(peers.notesOn(survey), rebuild.notes())));
+            ImmutableList.copyOf(
+                Iterables.concat(peers.notesOn(survey), survivingTokens.notes(), rebuild.notes())));
     audit.record(report.toAction(by, order));
+    if (order.keys != null) {
+      AuditMerge.keys(audit.trail(), order.keys);
+    }
     audit.replaceKey(by);
     prepared = new Prepared(survey, state, audit, new LogPosition(number, number));
     return report;
