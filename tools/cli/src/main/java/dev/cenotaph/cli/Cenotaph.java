@@ -114,6 +114,7 @@ public final class Cenotaph {
           PurgeCommand.class,
           CertificateCommand.class,
           VerifyCommand.class,
+          CheckServiceCommand.class,
           PublicKeyCommand.class,
           RotateKeyCommand.class,
           AuditExportCommand.class,

@@ -1,0 +1,39 @@
+"""Joins a service to a Cenotaph cluster, and calls its authority and its built-in stores."""
+
+from .authority import Authority, Erasure, ExportedRow, Subject
+from .cluster import Cluster
+from .database import Cursor, Database, MySQL, PostgreSQL, SQLite
+from .errors import CenotaphError, Held, Problem, Refused, Unavailable
+from .gate import Gate, Verdict
+from .service import Reading, Service
+from .store import Job, Row, Store, Write
+from .web import TestRoutes, application, serve
+
+__all__ = [
+    "Authority",
+    "CenotaphError",
+    "Cluster",
+    "Cursor",
+    "Database",
+    "Erasure",
+    "ExportedRow",
+    "Gate",
+    "Held",
+    "Job",
+    "MySQL",
+    "PostgreSQL",
+    "Problem",
+    "Reading",
+    "Refused",
+    "Row",
+    "SQLite",
+    "Service",
+    "Store",
+    "Subject",
+    "TestRoutes",
+    "Unavailable",
+    "Verdict",
+    "Write",
+    "application",
+    "serve",
+]

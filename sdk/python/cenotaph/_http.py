@@ -1,0 +1,153 @@
+"""Sends a request to one node after another until one gives a final answer."""
+
+import http.client
+import json
+import os
+import random
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+from urllib.parse import quote, urlsplit
+
+from .errors import Held, Problem, Unavailable
+
+# Misdirected, overloaded, or not known to have happened.
+_TRY_AGAIN = {421, 429, 502, 503, 504}
+_IDLE_CONNECTIONS = 32
+
+# The first round gives up early on a node that hangs. Later ones outlast a node's own deadline.
+_FIRST_PATIENCE_S = 3.0
+_PATIENCE_S = 20.0
+
+
+@dataclass(frozen=True)
+class Request:
+    """Only for a call that is safe to send twice."""
+
+    method: str
+    path: str
+    body: bytes | None = None
+    headers: Mapping[str, str] = field(default_factory=dict)
+
+    @staticmethod
+    def post(path: str, body: object, headers: Mapping[str, str] | None = None) -> "Request":
+        typed = {"Content-Type": "application/json", **(headers or {})}
+        return Request("POST", path, json.dumps(body).encode(), typed)
+
+
+@dataclass(frozen=True)
+class Response:
+    status: int
+    body: bytes
+
+    def details(self) -> Mapping[str, Any]:
+        try:
+            details = json.loads(self.body)
+        except ValueError:
+            return {}
+        return details if isinstance(details, dict) else {}
+
+    def ok(self) -> bytes:
+        if self.status // 100 != 2:
+            raise (Held if self.status == 423 else Problem)(self.status, self.details())
+        return self.body
+
+    def json(self) -> Any:
+        return json.loads(self.ok())
+
+
+class Transport:
+    """Keeps connections open between calls. Any thread may use it, also after a fork."""
+
+    def __init__(self, token: str, ca_pem: str | None, timeout_s: float) -> None:
+        self.timeout_s = timeout_s
+        self._token = token
+        self._tls = ssl.create_default_context(cadata=ca_pem)
+        self._lock = threading.Lock()
+        self._idle: dict[tuple[int, str], list[http.client.HTTPConnection]] = {}
+        self._failed_at: dict[str, float] = {}
+
+    def call(self, nodes: Callable[[bool], Sequence[str]], request: Request) -> Response:
+        """`nodes` gives the URLs to try, and is told whether a whole round has failed."""
+        deadline = time.monotonic() + self.timeout_s
+        trouble = "there is no such node"
+        rounds = 0
+        while True:
+            for url in sorted(nodes(rounds > 0), key=self._last_failure):
+                left_s = deadline - time.monotonic()
+                if left_s <= 0:
+                    break
+                try:
+                    patience_s = _PATIENCE_S if rounds else _FIRST_PATIENCE_S
+                    response = self._send(url, request, min(left_s, patience_s))
+                    if response.status not in _TRY_AGAIN:
+                        return response
+                    trouble = f"{url} answered {Problem(response.status, response.details())}"
+                    if response.status == 421:
+                        continue
+                except (OSError, http.client.HTTPException) as error:
+                    trouble = f"{url} failed with {error!r}"
+                self._failed_at[url] = time.monotonic()
+            rest_s = min(1.0, 0.02 * 2 ** min(rounds, 6)) * random.uniform(0.5, 1)
+            if time.monotonic() + rest_s >= deadline:
+                raise Unavailable(f"No answer within {self.timeout_s} s. Last, {trouble}")
+            time.sleep(rest_s)
+            rounds += 1
+
+    def items(self, nodes: Callable[[bool], Sequence[str]], path: str) -> Iterator[Any]:
+        """Every item of a listing, page after page."""
+        query = ""
+        while True:
+            page = self.call(nodes, Request("GET", path + query)).json()
+            yield from page["items"]
+            if page["next"] is None:
+                return
+            query = ("&" if "?" in path else "?") + "cursor=" + quote(page["next"], safe="")
+
+    def close(self) -> None:
+        with self._lock:
+            idle, self._idle = self._idle, {}
+        for connections in idle.values():
+            for connection in connections:
+                connection.close()
+
+    def _last_failure(self, url: str) -> float:
+        """A node that has failed in the last half minute is tried after the others."""
+        return max(0.0, self._failed_at.get(url, float("-inf")) + 30 - time.monotonic())
+
+    def _send(self, url: str, request: Request, timeout_s: float) -> Response:
+        # A forked process must not share its parent's connections.
+        key = (os.getpid(), url)
+        with self._lock:
+            idle = self._idle.setdefault(key, [])
+            connection = idle.pop() if idle else self._open(url)
+        reused = connection.sock is not None
+        try:
+            connection.timeout = timeout_s
+            if reused:
+                connection.sock.settimeout(timeout_s)
+            headers = {"Authorization": f"Bearer {self._token}", **request.headers}
+            connection.request(request.method, request.path, request.body, headers)
+            answer = connection.getresponse()
+            response = Response(answer.status, answer.read())
+        except BaseException as error:
+            connection.close()
+            if reused and isinstance(error, ConnectionError):
+                # The node had closed the connection while it was idle.
+                return self._send(url, request, timeout_s)
+            raise
+        with self._lock:
+            if len(idle) < _IDLE_CONNECTIONS:
+                idle.append(connection)
+            else:
+                connection.close()
+        return response
+
+    def _open(self, url: str) -> http.client.HTTPConnection:
+        address = urlsplit(url)
+        if address.scheme == "https":
+            return http.client.HTTPSConnection(address.netloc, context=self._tls)
+        return http.client.HTTPConnection(address.netloc)

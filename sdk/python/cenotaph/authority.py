@@ -1,0 +1,126 @@
+"""The authority's calls. All but `subject` need an operator's token, or an auditor's to read."""
+
+import base64
+import json
+import time
+import uuid
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from ._http import Request, Response, Transport
+from ._ids import checked, segment
+
+_BATCH = 10_000
+
+
+@dataclass(frozen=True)
+class Subject:
+    generation: int
+    erased: bool
+
+
+@dataclass(frozen=True)
+class Erasure:
+    """`details` has every field of the HTTP API's answer."""
+
+    id: str
+    subject: str
+    state: str
+    pending_stores: Sequence[str]
+    details: Mapping[str, Any] = field(repr=False)
+
+
+@dataclass(frozen=True)
+class ExportedRow:
+    store: str
+    key: str
+    value: bytes
+
+
+class Authority:
+    def __init__(self, transport: Transport, urls: Sequence[str]) -> None:
+        self._transport = transport
+        self._urls = urls
+
+    def subject(self, subject: str) -> Subject:
+        return _subject(self._get(f"/v1/subjects/{segment(subject)}").json())
+
+    def erase(self, subject: str, generation: int = 1, ticket: str | None = None) -> Erasure:
+        """Ends this generation of the subject, and returns once that is acknowledged.
+
+        Asking again gives the same erasure. It raises Held under a legal hold.
+        """
+        body = {"subject": checked(subject), "expected_generation": generation, **_ticket(ticket)}
+        return _erasure(self._change("/v1/erasures", body))
+
+    def erase_many(
+        self,
+        subjects: Iterable[str],
+        generations: Mapping[str, int] | None = None,
+        ticket: str | None = None,
+    ) -> list[Mapping[str, Any]]:
+        """Gives the HTTP API's result for each subject. Some may be held, or left as reopened.
+
+        `generations` has the generation to end, for each subject where that is not 1.
+        """
+        ids = [checked(subject) for subject in subjects]
+        results: list[Mapping[str, Any]] = []
+        for start in range(0, len(ids), _BATCH):
+            batch = ids[start : start + _BATCH]
+            expected = {s: generations[s] for s in batch if generations and s in generations}
+            body = {"subjects": batch, "expected_generations": expected, **_ticket(ticket)}
+            results += self._change("/v1/erasures/batch", body)["items"]
+        return results
+
+    def erasure(self, erasure_id: str) -> Erasure:
+        return _erasure(self._get(f"/v1/erasures/{segment(erasure_id)}").json())
+
+    def wait(self, erasure_id: str, timeout_s: float = 60) -> Erasure:
+        """Returns the erasure once it is complete, or raises TimeoutError."""
+        deadline = time.monotonic() + timeout_s
+        rest_s = 0.02
+        while (erasure := self.erasure(erasure_id)).state != "complete":
+            if time.monotonic() >= deadline:
+                waiting = ", ".join(erasure.pending_stores) or "no store"
+                raise TimeoutError(f"Erasure {erasure.id} is {erasure.state}, awaiting {waiting}")
+            time.sleep(rest_s)
+            rest_s = min(1.0, rest_s * 1.5)
+        return erasure
+
+    def certificate(self, erasure_id: str) -> bytes:
+        """The signed JSON document, as `cenotaph verify` takes it."""
+        return self._get(f"/v1/erasures/{segment(erasure_id)}/certificate").ok()
+
+    def reopen(self, subject: str, generation: int = 2) -> Subject:
+        """Ends the complete erasure that has this generation."""
+        body = {"expected_generation": generation}
+        return _subject(self._change(f"/v1/subjects/{segment(subject)}/reopen", body))
+
+    def export(self, subject: str) -> list[ExportedRow]:
+        """Every store's rows of the subject. An export that is cut short is begun again."""
+        lines = self._get(f"/v1/subjects/{segment(subject)}/export").ok().splitlines()
+        rows = [json.loads(line) for line in lines]
+        return [ExportedRow(r["store"], r["key"], base64.b64decode(r["value"])) for r in rows]
+
+    def _get(self, path: str) -> Response:
+        return self._transport.call(lambda failed: self._urls, Request("GET", path))
+
+    def _change(self, path: str, body: object) -> Any:
+        """Every sending has one key, so the change takes effect once."""
+        request = Request.post(path, body, {"Idempotency-Key": uuid.uuid4().hex})
+        return self._transport.call(lambda failed: self._urls, request).json()
+
+
+def _ticket(ticket: str | None) -> Mapping[str, str]:
+    return {} if ticket is None else {"ticket": ticket}
+
+
+def _subject(answer: Any) -> Subject:
+    return Subject(answer["generation"], answer["erased"])
+
+
+def _erasure(answer: Any) -> Erasure:
+    return Erasure(
+        answer["id"], answer["subject"], answer["state"], answer["pending_stores"], answer
+    )

@@ -1,0 +1,216 @@
+"""A service's guards and mark, in its own database.
+
+Each subject's guard is locked by an upsert. A plain read, or SELECT FOR UPDATE of a guard that is
+not there yet, locks nothing, and lets a write commit after the sweep has passed.
+"""
+
+import enum
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, closing, contextmanager
+from typing import Any, ClassVar, Generic, Protocol, TypeVar
+
+Tx = TypeVar("Tx")
+
+
+class Purpose(enum.Enum):
+    WRITE = enum.auto()
+    """The service's own write, at whatever isolation level its connection has."""
+
+    SWEEP = enum.auto()
+    """It waits at most 2 s for a lock, and holds up no other subject."""
+
+    READ = enum.auto()
+    """All that it reads is from one snapshot."""
+
+
+class Database(ABC, Generic[Tx]):
+    """Implement this for a database that the library does not know."""
+
+    @abstractmethod
+    def prepare(self) -> None:
+        """Creates the guards' table and the state's one row, unless they exist."""
+
+    @abstractmethod
+    def transaction(self, purpose: Purpose) -> AbstractContextManager[Tx]:
+        """Commits durably at its end, unless that is an exception."""
+
+    @abstractmethod
+    def lock_guard(self, tx: Tx, subject: str) -> int:
+        """Locks the guard until the transaction ends, creating it at 1, and gives it."""
+
+    @abstractmethod
+    def guard(self, tx: Tx, subject: str) -> int: ...
+
+    @abstractmethod
+    def set_guard(self, tx: Tx, subject: str, generation: int) -> None: ...
+
+    @abstractmethod
+    def state(self, tx: Tx) -> tuple[str, str]:
+        """The mark and the progress."""
+
+    @abstractmethod
+    def replace_state(self, tx: Tx, expect: str, mark: str, progress: str) -> bool:
+        """Changes nothing, and returns False, unless the mark is the expected one."""
+
+
+class Cursor(Protocol):
+    """The part of a DB-API cursor that most code needs."""
+
+    @property
+    def rowcount(self) -> int: ...
+    def execute(self, operation: Any, parameters: Any = ..., /) -> Any: ...
+    def fetchone(self) -> Any: ...
+    def fetchall(self) -> Any: ...
+    def close(self) -> None: ...
+
+
+class SqlDatabase(Database[Cursor]):
+    """A database behind a DB-API driver whose rows are tuples.
+
+    `connect` is called for each transaction, and the connection is closed after it. Most pools
+    take a connection back that way.
+    """
+
+    PLACEHOLDER: ClassVar[str] = "%s"
+    PREPARE: ClassVar[Sequence[str]]
+    BEGIN: ClassVar[Mapping[Purpose, Sequence[str]]]
+    END: ClassVar[Mapping[Purpose, Sequence[str]]] = {}
+    UPSERT: ClassVar[str]
+    LOCKING: ClassVar[str] = " FOR UPDATE"
+
+    def __init__(self, connect: Callable[[], Any]) -> None:
+        self._connect = connect
+
+    def prepare(self) -> None:
+        with self.transaction(Purpose.WRITE) as tx:
+            for statement in self.PREPARE:
+                tx.execute(statement)
+
+    @contextmanager
+    def transaction(self, purpose: Purpose) -> Iterator[Cursor]:
+        with closing(self._connect()) as connection, closing(connection.cursor()) as tx:
+            self._check(connection)
+            try:
+                for statement in self.BEGIN[purpose]:
+                    tx.execute(statement)
+                yield tx
+                connection.commit()
+            except BaseException:
+                connection.rollback()
+                raise
+            finally:
+                for statement in self.END.get(purpose, ()):
+                    tx.execute(statement)
+
+    def lock_guard(self, tx: Cursor, subject: str) -> int:
+        self._run(tx, self.UPSERT, subject)
+        return self._guard(tx, subject, self.LOCKING)
+
+    def guard(self, tx: Cursor, subject: str) -> int:
+        return self._guard(tx, subject, "")
+
+    def set_guard(self, tx: Cursor, subject: str, generation: int) -> None:
+        update = "UPDATE cenotaph_guard SET generation = ? WHERE subject = ?"
+        self._run(tx, update, generation, subject)
+
+    def state(self, tx: Cursor) -> tuple[str, str]:
+        tx.execute("SELECT mark, progress FROM cenotaph_state")
+        ((mark, progress),) = tx.fetchall()
+        return mark, progress
+
+    def replace_state(self, tx: Cursor, expect: str, mark: str, progress: str) -> bool:
+        tx.execute("SELECT mark FROM cenotaph_state" + self.LOCKING)
+        ((found,),) = tx.fetchall()
+        if found != expect:
+            return False
+        self._run(tx, "UPDATE cenotaph_state SET mark = ?, progress = ?", mark, progress)
+        return True
+
+    def _check(self, connection: Any) -> None:
+        """Raises ValueError for a connection on which BEGIN would not begin a transaction."""
+
+    def _guard(self, tx: Cursor, subject: str, locking: str) -> int:
+        self._run(tx, "SELECT generation FROM cenotaph_guard WHERE subject = ?" + locking, subject)
+        rows = tx.fetchall()
+        return int(rows[0][0]) if rows else 1
+
+    def _run(self, tx: Cursor, statement: str, *values: object) -> None:
+        tx.execute(statement.replace("?", self.PLACEHOLDER), values)
+
+
+class SQLite(SqlDatabase):
+    """For the sqlite3 module. A write locks the whole database."""
+
+    PLACEHOLDER = "?"
+    PREPARE: ClassVar[Sequence[str]] = (
+        "CREATE TABLE IF NOT EXISTS cenotaph_guard"
+        " (subject TEXT PRIMARY KEY, generation INTEGER NOT NULL) WITHOUT ROWID",
+        "CREATE TABLE IF NOT EXISTS cenotaph_state"
+        " (id INTEGER PRIMARY KEY CHECK (id = 1), mark TEXT NOT NULL, progress TEXT NOT NULL)",
+        "INSERT OR IGNORE INTO cenotaph_state VALUES (1, '', '')",
+    )
+    BEGIN = {
+        Purpose.WRITE: ["BEGIN IMMEDIATE"],
+        Purpose.SWEEP: ["PRAGMA busy_timeout = 2000", "BEGIN IMMEDIATE"],
+        Purpose.READ: ["BEGIN"],
+    }
+    UPSERT = "INSERT OR IGNORE INTO cenotaph_guard VALUES (?, 1)"
+    LOCKING = ""
+
+
+class PostgreSQL(SqlDatabase):
+    """For psycopg, on connections that are not in autocommit mode."""
+
+    PREPARE: ClassVar[Sequence[str]] = (
+        # Two processes that create one table at once would otherwise collide.
+        "SELECT pg_advisory_xact_lock(hashtext('cenotaph_guard'))",
+        "CREATE TABLE IF NOT EXISTS cenotaph_guard"
+        ' (subject text COLLATE "C" PRIMARY KEY, generation bigint NOT NULL)',
+        "CREATE TABLE IF NOT EXISTS cenotaph_state"
+        " (id int PRIMARY KEY CHECK (id = 1), mark text NOT NULL, progress text NOT NULL)",
+        "INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING",
+    )
+    BEGIN = {
+        Purpose.WRITE: [],
+        Purpose.SWEEP: [
+            "SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
+            "SET LOCAL lock_timeout = '2s'",
+        ],
+        Purpose.READ: ["SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"],
+    }
+    UPSERT = (
+        "INSERT INTO cenotaph_guard VALUES (?, 1)"
+        " ON CONFLICT (subject) DO UPDATE SET generation = cenotaph_guard.generation"
+    )
+
+    def _check(self, connection: Any) -> None:
+        if connection.autocommit:
+            raise ValueError("In autocommit mode, no lock would outlast its statement")
+
+
+class MySQL(SqlDatabase):
+    """For PyMySQL and drivers like it. The service's own tables must be InnoDB too."""
+
+    PREPARE: ClassVar[Sequence[str]] = (
+        # Under the default collation, erasing Ann would fence ann.
+        "CREATE TABLE IF NOT EXISTS cenotaph_guard"
+        " (subject VARBINARY(128) PRIMARY KEY, generation BIGINT NOT NULL) ENGINE=InnoDB",
+        "CREATE TABLE IF NOT EXISTS cenotaph_state"
+        " (id INT PRIMARY KEY, mark TEXT NOT NULL, progress LONGTEXT NOT NULL) ENGINE=InnoDB",
+        "INSERT IGNORE INTO cenotaph_state VALUES (1, '', '')",
+    )
+    BEGIN = {
+        Purpose.WRITE: ["START TRANSACTION"],
+        # At REPEATABLE READ, a delete locks the gaps in which other subjects' rows would go.
+        Purpose.SWEEP: [
+            "SET @cenotaph_wait = @@innodb_lock_wait_timeout, innodb_lock_wait_timeout = 2",
+            "SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
+            "START TRANSACTION",
+        ],
+        Purpose.READ: ["SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION"],
+    }
+    END = {Purpose.SWEEP: ["SET innodb_lock_wait_timeout = @cenotaph_wait"]}
+    UPSERT = (
+        "INSERT INTO cenotaph_guard VALUES (?, 1) ON DUPLICATE KEY UPDATE generation = generation"
+    )

@@ -1,0 +1,55 @@
+"""The hubs' gate, which judges a service's writes and reads."""
+
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from ._http import Request, Transport
+from ._ids import checked, segment
+from .authority import Subject
+from .errors import Unavailable
+
+
+@dataclass(frozen=True)
+class Verdict:
+    accepted: bool
+    reason: str | None
+    expected_generation: int
+
+
+class Gate:
+    """Asks whichever hub answers. No answer may be kept for a later write or read."""
+
+    def __init__(
+        self,
+        service: str,
+        hubs: Sequence[str],
+        token: str,
+        ca_pem: str | None = None,
+        timeout_s: float = 30,
+    ) -> None:
+        self._path = f"/v1/stores/{segment(service)}/gate"
+        self._hubs = random.sample(list(hubs), len(hubs))
+        self._transport = Transport(token, ca_pem, timeout_s)
+
+    def judge(
+        self, writes: Sequence[tuple[str, int]] = (), reads: Sequence[str] = ()
+    ) -> tuple[list[Verdict], list[Subject]]:
+        """Takes up to 10,000 writes, each a subject and a generation, and reads together."""
+        body = {
+            "writes": [{"subject": checked(s), "generation": g} for s, g in writes],
+            "reads": [checked(subject) for subject in reads],
+        }
+        response = self._transport.call(lambda failed: self._hubs, Request.post(self._path, body))
+        try:
+            answer = response.json()
+            verdicts = [
+                Verdict(w["accepted"] is True, w["reason"], w["expected_generation"])
+                for w in answer["writes"]
+            ]
+            subjects = [Subject(r["generation"], r["erased"] is not False) for r in answer["reads"]]
+        except (ValueError, LookupError, TypeError) as error:
+            raise Unavailable("The gate's answer is malformed") from error
+        if (len(verdicts), len(subjects)) != (len(writes), len(reads)):
+            raise Unavailable("The gate did not answer for every subject")
+        return verdicts, subjects

@@ -1,0 +1,166 @@
+"""A service's side of an erasure: its fenced writes and reads, and its answers to the hubs."""
+
+import base64
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from .database import Database, Purpose
+from .errors import Refused, Unavailable
+from .gate import Gate
+
+Tx = TypeVar("Tx")
+T = TypeVar("T")
+
+_LEFTOVERS_AT_ONCE = 10_000
+_PAGE_ROWS = 500
+_PAGE_BYTES = 4 << 20
+
+# With these reasons the gate has not judged the write, or has yet to record its refusal.
+_UNDECIDED = {"unverified", "audit_pending"}
+
+
+@dataclass(frozen=True)
+class Reading(Generic[T]):
+    """`value` is None if the subject is erased, or has written nothing since it was reopened.
+
+    A write that follows from the value must carry `generation`.
+    """
+
+    generation: int
+    erased: bool
+    value: T | None
+
+
+class _Overtaken(Exception):
+    """An erasure reached the guard before the write did."""
+
+
+class Service(Generic[Tx]):
+    """Fences one database. It creates its own two tables there. Any thread may use it.
+
+    `delete(tx, subject, limit)` deletes the subject's rows, and returns how many. It stops at
+    `limit`, and deletes fewer only if none is left. `count(tx, subject)` counts them in every table,
+    and shares no code with `delete`. `export(tx, subject, after, limit)` gives the next keys and
+    values in the order of the keys, which begin after the empty string.
+    """
+
+    def __init__(
+        self,
+        gate: Gate,
+        database: Database[Tx],
+        *,
+        delete: Callable[[Tx, str, int], int],
+        count: Callable[[Tx, str], int],
+        export: Callable[[Tx, str, str, int], Sequence[tuple[str, bytes]]] | None = None,
+    ) -> None:
+        self._gate = gate
+        self._database = database
+        self._delete = delete
+        self._count = count
+        self._export = export
+        database.prepare()
+
+    @contextmanager
+    def write(self, subject: str, generation: int = 1) -> Iterator[Tx]:
+        """A transaction for the subject's rows, which commits when the block ends.
+
+        It raises Refused if the subject is erased or has another generation, and Unavailable if the
+        gate cannot tell. Nothing is written then. The block must not commit, and must not go on
+        after an error of the database, since either may release the lock that a sweep waits for.
+        """
+        with self.write_all({subject: generation}) as tx:
+            yield tx
+
+    @contextmanager
+    def write_all(self, generations: Mapping[str, int]) -> Iterator[Tx]:
+        """Like `write`, for several subjects and with one call to the gate. All pass, or none."""
+        claims = sorted(generations.items())
+        self._pass_gate(claims)
+        try:
+            with self._database.transaction(Purpose.WRITE) as tx:
+                for subject, generation in claims:
+                    self._enter(tx, subject, generation)
+                yield tx
+        except _Overtaken:
+            # Asking again puts the refusal on record.
+            self._pass_gate(claims)
+            raise Unavailable("The subject's guard is above its generation at the gate") from None
+
+    def read(self, subject: str, query: Callable[[Tx], T]) -> Reading[T]:
+        """Runs a query of the subject's rows, unless they must stay hidden."""
+        _, (now,) = self._gate.judge(reads=[subject])
+        if now.erased:
+            return Reading(now.generation, True, None)
+        with self._database.transaction(Purpose.READ) as tx:
+            current = now.generation == 1 or self._database.guard(tx, subject) == now.generation
+            return Reading(now.generation, False, query(tx) if current else None)
+
+    def _pass_gate(self, claims: Sequence[tuple[str, int]]) -> None:
+        verdicts, _ = self._gate.judge(writes=claims)
+        for verdict in verdicts:
+            if not verdict.accepted and verdict.reason not in _UNDECIDED:
+                raise Refused(str(verdict.reason), verdict.expected_generation)
+        if not all(verdict.accepted for verdict in verdicts):
+            raise Unavailable("The gate could not judge the write. Nothing was written")
+
+    def _enter(self, tx: Tx, subject: str, generation: int) -> None:
+        guard = self._database.lock_guard(tx, subject)
+        if guard > generation:
+            raise _Overtaken
+        if guard < generation:
+            # The subject was reopened, and a restore may have brought its old rows back.
+            while self._delete(tx, subject, _LEFTOVERS_AT_ONCE) >= _LEFTOVERS_AT_ONCE:
+                pass
+            self._database.set_guard(tx, subject, generation)
+
+    def answer_state(self) -> Mapping[str, Any]:
+        with self._database.transaction(Purpose.READ) as tx:
+            mark, progress = self._database.state(tx)
+        return {"protocol": 1, "level": "fenced", "mark": mark, "progress": progress}
+
+    def answer_erase(
+        self, expect: str, mark: str, progress: str, limit: int, targets: Sequence[tuple[str, int]]
+    ) -> Mapping[str, Any] | None:
+        """None if the mark is not the expected one."""
+        with self._database.transaction(Purpose.SWEEP) as tx:
+            if not self._database.replace_state(tx, expect, mark, progress):
+                return None
+            # Writers lock their subjects in this order too, so no two wait for each other.
+            order = sorted(range(len(targets)), key=lambda index: targets[index])
+            results = {index: self._sweep(tx, *targets[index], limit) for index in order}
+        return {"results": [results[index] for index in range(len(targets))]}
+
+    def _sweep(self, tx: Tx, subject: str, generation: int, limit: int) -> Mapping[str, Any]:
+        if self._database.lock_guard(tx, subject) > generation:
+            return {"status": "done", "removed": 0}
+        self._database.set_guard(tx, subject, generation)
+        removed = self._delete(tx, subject, limit) if limit > 0 else 0
+        return {"status": "done" if removed < limit else "more", "removed": removed}
+
+    def answer_count(self, subjects: Sequence[str]) -> Mapping[str, Any]:
+        with self._database.transaction(Purpose.READ) as tx:
+            counts = [(self._count(tx, s), self._database.guard(tx, s)) for s in subjects]
+        return {"results": [{"rows": int(rows), "generation": guard} for rows, guard in counts]}
+
+    def answer_export(self, subject: str, cursor: str) -> Mapping[str, Any] | None:
+        """None if the service has no export."""
+        if self._export is None:
+            return None
+        with self._database.transaction(Purpose.READ) as tx:
+            generation = self._database.guard(tx, subject)
+            rows = self._export(tx, subject, cursor, _PAGE_ROWS)
+        items: list[dict[str, str]] = []
+        size = 0
+        for key, value in rows:
+            size += len(key) + len(value)
+            if items and size > _PAGE_BYTES:
+                break
+            items.append({"key": key, "value": base64.b64encode(value).decode("ascii")})
+        more = len(rows) >= _PAGE_ROWS or len(items) < len(rows)
+        return {
+            "generation": generation,
+            "items": items,
+            "next": items[-1]["key"] if more else None,
+        }

@@ -1,0 +1,110 @@
+from collections import Counter
+from typing import Any
+
+import pytest
+from rig import RunningCluster, command, ports, soon
+
+import cenotaph
+from cenotaph._http import Request, Transport
+
+
+def test_rows_are_written_erased_refused_and_written_again(cluster: RunningCluster) -> None:
+    ledger = cluster.app.store("ledger")
+    subject = "../a%2F?#"
+    ledger.put(subject, 1, "..", b"\x00first")
+    ledger.put(subject, 1, "gone", b"")
+    ledger.delete(subject, 1, "gone")
+    assert list(ledger.rows(subject)) == [cenotaph.Row("..", b"\x00first", 1)]
+    assert ledger.get(subject, "gone") is None
+    assert cluster.authority.export(subject) == [cenotaph.ExportedRow("ledger", "..", b"\x00first")]
+
+    erasure = cluster.erase(subject)
+    assert cluster.authority.erase(subject).id == erasure.id
+    assert cluster.app.authority.subject(subject) == cenotaph.Subject(2, True)
+    assert ledger.get(subject, "..") is None
+    with pytest.raises(cenotaph.Refused, match="erased"):
+        ledger.put(subject, 1, "late", b"")
+    certificate, key = cluster.dir / "certificate.json", cluster.dir / "key.pem"
+    certificate.write_bytes(cluster.authority.certificate(erasure.id))
+    key.write_text(cluster.run("public-key"))
+    command("verify", certificate, "--key", key)
+
+    assert cluster.authority.reopen(subject).generation == 3
+    ledger.put(subject, 3, "new", b"second")
+    with pytest.raises(cenotaph.Problem, match="409"):
+        cluster.authority.erase(subject)
+    assert ledger.get(subject, "new") == b"second"
+
+
+def test_batches_give_each_outcome_and_keep_a_subjects_order(cluster: RunningCluster) -> None:
+    ledger = cluster.app.store("ledger")
+    results = cluster.authority.erase_many(["batch-0", "batch-1"], ticket="T-1")
+    assert [result["subject"] for result in results] == ["batch-0", "batch-1"]
+    writes = [cenotaph.Write(f"batch-{i % 10}", 1, "k", b"%d" % i) for i in range(50)]
+    writes += [cenotaph.Write("long", 1, f"k{i}", b"") for i in range(1100)]
+
+    outcomes = ledger.put_many(writes)
+    refused = {w.subject for w, o in zip(writes, outcomes, strict=True) if o is not None}
+    assert refused == {"batch-0", "batch-1"}
+    assert ledger.get("batch-7", "k") == b"47"
+    assert len(list(ledger.rows("long"))) == 1100
+
+
+def test_bad_ids_held_subjects_and_wrong_roles_are_told_apart(cluster: RunningCluster) -> None:
+    with pytest.raises(ValueError, match="no space"):
+        cluster.authority.erase_many(["fine", "two words"])
+    assert not cluster.authority.subject("fine").erased
+    with pytest.raises(cenotaph.Problem, match="403"):
+        cluster.app.authority.erase("fine")
+    cluster.run("hold", "place", "held", "--reason", "Case 7")
+    with pytest.raises(cenotaph.Held):
+        cluster.authority.erase("held")
+
+
+def test_a_job_whose_answer_was_lost_is_enqueued_once(
+    cluster: RunningCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send = Transport._send
+    stored: Counter[str] = Counter()
+
+    def losing_the_first_answer(self: Transport, url: str, request: Request, limit: float) -> Any:
+        response = send(self, url, request, limit)
+        if request.method == "PUT" and response.status == 200:
+            stored[request.path] += 1
+            if stored[request.path] == 1:
+                raise TimeoutError
+        return response
+
+    monkeypatch.setattr(Transport, "_send", losing_the_first_answer)
+    jobs = cluster.app.store("jobs")
+    for i in range(6):
+        jobs.put(f"worker-{i}", 1, "job", b"pay")
+    assert list(stored.values()) == [2] * 6
+
+    taken: list[cenotaph.Job] = []
+    while len(taken) < 6:
+        taken += soon(lambda: jobs.take(10, visibility_s=600))
+    for job in taken:
+        jobs.ack(job)
+    assert sorted(job.subject for job in taken) == [f"worker-{i}" for i in range(6)]
+    assert jobs.take(10) == []
+    assert list(jobs.rows("worker-0")) == []
+
+
+def test_calls_go_on_without_an_authority_node_and_a_primary(cluster: RunningCluster) -> None:
+    ledger = cluster.app.store("ledger")
+    subjects = [f"failover-{i}" for i in range(8)]
+    ledger.put(subjects[0], 1, "before", b"")
+    with cluster.without("authority-0", "ledger-0"):
+        for subject in subjects:
+            ledger.put(subject, 1, "during", b"kept")
+        erasure = cluster.authority.erase(subjects[0])
+        with pytest.raises(TimeoutError, match="ledger"):
+            cluster.authority.wait(erasure.id, 0.2)
+    assert [ledger.get(subject, "during") for subject in subjects] == [None] + [b"kept"] * 7
+
+
+def test_a_cluster_that_is_down_is_unavailable() -> None:
+    gate = cenotaph.Gate("shop", [f"http://127.0.0.1:{ports()}"], "any", timeout_s=0.3)
+    with pytest.raises(cenotaph.Unavailable, match="ConnectionRefused"):
+        gate.judge(reads=["ann"])

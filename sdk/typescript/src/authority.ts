@@ -1,0 +1,125 @@
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Unavailable } from "./errors.js";
+import { post, type Response, type Transport } from "./http.js";
+import { checked, segment } from "./ids.js";
+
+const BATCH = 10_000;
+
+export interface Subject {
+  generation: number;
+  erased: boolean;
+}
+
+/** As the HTTP API gives it, with the fields that are not named here too. */
+export interface Erasure {
+  id: string;
+  subject: string;
+  state: string;
+  pending_stores: string[];
+  stores: Record<string, { rows_removed: number; last_error: string | null }>;
+  [field: string]: unknown;
+}
+
+/** As the HTTP API gives it. The subject may be held, or may have been left alone as reopened. */
+export interface BatchResult {
+  subject: string;
+  [field: string]: unknown;
+}
+
+export interface ExportedRow {
+  store: string;
+  key: string;
+  value: Buffer;
+}
+
+/** All calls but `subject` need an operator's token, or an auditor's to read. */
+export class Authority {
+  constructor(
+    private readonly transport: Transport,
+    private readonly urls: readonly string[],
+  ) {}
+
+  async subject(subject: string): Promise<Subject> {
+    return (await this.#get(`/v1/subjects/${segment(subject)}`)).json();
+  }
+
+  /**
+   * Ends one generation of the subject, and resolves once that is acknowledged. Asking again gives
+   * the same erasure. It throws Held under a legal hold.
+   */
+  async erase(
+    subject: string,
+    { generation = 1, ticket }: { generation?: number; ticket?: string } = {},
+  ): Promise<Erasure> {
+    const body = { subject: checked(subject), expected_generation: generation, ticket };
+    return this.#change("/v1/erasures", body);
+  }
+
+  /** `generations` has the generation to end, for each subject where that is not 1. */
+  async eraseMany(
+    subjects: Iterable<string>,
+    { generations, ticket }: { generations?: ReadonlyMap<string, number>; ticket?: string } = {},
+  ): Promise<BatchResult[]> {
+    const ids = Array.from(subjects, checked);
+    const results: BatchResult[][] = [];
+    for (let start = 0; start < ids.length; start += BATCH) {
+      const batch = ids.slice(start, start + BATCH);
+      const expected = Object.fromEntries(batch.map((id) => [id, generations?.get(id)]));
+      const body = { subjects: batch, expected_generations: expected, ticket };
+      results.push(
+        (await this.#change<{ items: BatchResult[] }>("/v1/erasures/batch", body)).items,
+      );
+    }
+    return results.flat();
+  }
+
+  async erasure(id: string): Promise<Erasure> {
+    return (await this.#get(`/v1/erasures/${segment(id)}`)).json();
+  }
+
+  /** Gives the erasure once it is complete. If that takes too long, it throws Unavailable. */
+  async wait(id: string, timeoutMs = 60_000): Promise<Erasure> {
+    const deadline = performance.now() + timeoutMs;
+    for (let restMs = 20; ; restMs = Math.min(1000, restMs * 1.5)) {
+      const erasure = await this.erasure(id);
+      if (erasure.state === "complete") return erasure;
+      if (performance.now() >= deadline) {
+        const waiting = erasure.pending_stores.join(", ") || "no store";
+        throw new Unavailable(`Erasure ${id} is ${erasure.state}, awaiting ${waiting}`);
+      }
+      await sleep(restMs);
+    }
+  }
+
+  /** The signed JSON document, as `cenotaph verify` takes it. */
+  async certificate(id: string): Promise<Buffer> {
+    return (await this.#get(`/v1/erasures/${segment(id)}/certificate`)).ok();
+  }
+
+  /** Ends the complete erasure that has this generation. */
+  async reopen(subject: string, generation = 2): Promise<Subject> {
+    const path = `/v1/subjects/${segment(subject)}/reopen`;
+    return this.#change(path, { expected_generation: generation });
+  }
+
+  /** Every store's rows of the subject. An export that is cut short is begun again. */
+  async export(subject: string): Promise<ExportedRow[]> {
+    const lines = (await this.#get(`/v1/subjects/${segment(subject)}/export`)).ok().toString();
+    return lines
+      .split("\n")
+      .filter((line) => line !== "")
+      .map((line) => JSON.parse(line) as { store: string; key: string; value: string })
+      .map(({ store, key, value }) => ({ store, key, value: Buffer.from(value, "base64") }));
+  }
+
+  #get(path: string): Promise<Response> {
+    return this.transport.call(() => this.urls, { method: "GET", path });
+  }
+
+  /** Every sending has one key, so the change takes effect once. */
+  async #change<T>(path: string, body: unknown): Promise<T> {
+    const request = post(path, body, { "Idempotency-Key": randomUUID() });
+    return (await this.transport.call(() => this.urls, request)).json();
+  }
+}

@@ -1,0 +1,111 @@
+/**
+ * What a transaction is for. A `write` is the service's own, at its connection's isolation level. A
+ * `sweep` waits at most 2 s for a lock, and holds up no other subject. A `read` has one snapshot.
+ */
+export type Purpose = "write" | "sweep" | "read";
+
+/** A service's guards and mark. Implement this for a database that the library does not know. */
+export interface Database<Tx> {
+  /** Creates the guards' table and the state's one row, unless they exist. */
+  prepare(): Promise<void>;
+
+  /** Commits durably, unless the work throws. */
+  transaction<T>(purpose: Purpose, work: (tx: Tx) => Promise<T>): Promise<T>;
+
+  /**
+   * Locks the guard until the transaction ends, creating it at 1, and gives it. It must be an
+   * upsert, since SELECT FOR UPDATE locks nothing if the guard is not there yet.
+   */
+  lockGuard(tx: Tx, subject: string): Promise<number>;
+
+  guard(tx: Tx, subject: string): Promise<number>;
+  setGuard(tx: Tx, subject: string, generation: number): Promise<void>;
+  state(tx: Tx): Promise<{ mark: string; progress: string }>;
+
+  /** Changes nothing, and gives false, unless the mark is the expected one. */
+  replaceState(tx: Tx, expect: string, mark: string, progress: string): Promise<boolean>;
+}
+
+/** The part of a node-postgres `PoolClient` that the library uses. */
+export interface PostgresClient {
+  query(
+    text: string,
+    values?: unknown[],
+  ): Promise<{ command: string; rowCount: number | null; rows: Record<string, unknown>[] }>;
+  release(destroy?: boolean): void;
+  on(event: "error", listener: () => void): unknown;
+  off(event: "error", listener: () => void): unknown;
+}
+
+const BEGIN: Record<Purpose, string> = {
+  write: "BEGIN",
+  sweep: "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '2s'",
+  read: "BEGIN ISOLATION LEVEL REPEATABLE READ",
+};
+
+// Two processes that create one table at once would collide without the lock.
+const PREPARE = `
+  SELECT pg_advisory_xact_lock(hashtext('cenotaph_guard'));
+  CREATE TABLE IF NOT EXISTS cenotaph_guard
+    (subject text COLLATE "C" PRIMARY KEY, generation bigint NOT NULL);
+  CREATE TABLE IF NOT EXISTS cenotaph_state
+    (id int PRIMARY KEY CHECK (id = 1), mark text NOT NULL, progress text NOT NULL);
+  INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING`;
+
+/** For node-postgres, as in `new PostgreSQL(() => pool.connect())`. */
+export class PostgreSQL<Tx extends PostgresClient> implements Database<Tx> {
+  constructor(private readonly connect: () => Promise<Tx>) {}
+
+  async prepare(): Promise<void> {
+    await this.transaction("write", (tx) => tx.query(PREPARE));
+  }
+
+  async transaction<T>(purpose: Purpose, work: (tx: Tx) => Promise<T>): Promise<T> {
+    const tx = await this.connect();
+    let broken = false;
+    // Without a listener, a connection that is lost between two queries would end the process.
+    const lost = () => void (broken = true);
+    tx.on("error", lost);
+    try {
+      await tx.query(BEGIN[purpose]);
+      const result = await work(tx);
+      if ((await tx.query("COMMIT")).command !== "COMMIT") {
+        throw new Error("The transaction was rolled back, because one of its statements failed");
+      }
+      return result;
+    } catch (error) {
+      await tx.query("ROLLBACK").catch(lost);
+      throw error;
+    } finally {
+      tx.off("error", lost);
+      tx.release(broken);
+    }
+  }
+
+  async lockGuard(tx: Tx, subject: string): Promise<number> {
+    const upsert = `INSERT INTO cenotaph_guard VALUES ($1, 1) ON CONFLICT (subject)
+      DO UPDATE SET generation = cenotaph_guard.generation RETURNING generation`;
+    return Number((await tx.query(upsert, [subject])).rows[0]?.generation);
+  }
+
+  async guard(tx: Tx, subject: string): Promise<number> {
+    const query = "SELECT generation FROM cenotaph_guard WHERE subject = $1";
+    return Number((await tx.query(query, [subject])).rows[0]?.generation ?? 1);
+  }
+
+  async setGuard(tx: Tx, subject: string, generation: number): Promise<void> {
+    const update = "UPDATE cenotaph_guard SET generation = $2 WHERE subject = $1";
+    await tx.query(update, [subject, generation]);
+  }
+
+  async state(tx: Tx): Promise<{ mark: string; progress: string }> {
+    const [row] = (await tx.query("SELECT mark, progress FROM cenotaph_state")).rows;
+    if (!row) throw new Error("cenotaph_state has lost its row");
+    return { mark: String(row.mark), progress: String(row.progress) };
+  }
+
+  async replaceState(tx: Tx, expect: string, mark: string, progress: string): Promise<boolean> {
+    const update = "UPDATE cenotaph_state SET mark = $2, progress = $3 WHERE mark = $1";
+    return (await tx.query(update, [expect, mark, progress])).rowCount === 1;
+  }
+}

@@ -1,0 +1,137 @@
+import http from "node:http";
+import https from "node:https";
+import { buffer } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Held, Problem, Unavailable } from "./errors.js";
+
+/** Misdirected, overloaded, or not known to have happened. */
+const TRY_AGAIN = new Set([421, 429, 502, 503, 504]);
+
+// The first round gives up early on a node that hangs. Later ones outlast a node's own deadline.
+const FIRST_PATIENCE_MS = 3000;
+const PATIENCE_MS = 20_000;
+
+/** A node that has failed this recently is tried after the others. */
+const SHUNNED_MS = 30_000;
+
+/** Only for a call that is safe to send twice. */
+export interface Request {
+  method: string;
+  path: string;
+  body?: Uint8Array;
+  headers?: Record<string, string>;
+}
+
+/** Gives the URLs to try, and is told whether a whole round has failed. */
+export type Nodes = (failed: boolean) => readonly string[] | Promise<readonly string[]>;
+
+export function post(path: string, body: unknown, headers: Record<string, string> = {}): Request {
+  const typed = { "Content-Type": "application/json", ...headers };
+  return { method: "POST", path, body: Buffer.from(JSON.stringify(body)), headers: typed };
+}
+
+export class Response {
+  constructor(
+    readonly status: number,
+    private readonly body: Buffer,
+  ) {}
+
+  problem(): Problem {
+    let details: Record<string, unknown> = {};
+    try {
+      details = { ...JSON.parse(this.body.toString()) };
+    } catch {
+      // Something other than a node has answered.
+    }
+    return new (this.status === 423 ? Held : Problem)(this.status, details);
+  }
+
+  ok(): Buffer {
+    if (this.status < 200 || this.status > 299) throw this.problem();
+    return this.body;
+  }
+
+  json<T>(): T {
+    return JSON.parse(this.ok().toString()) as T;
+  }
+}
+
+/** Sends a request to one node after another, until one gives a final answer. */
+export class Transport {
+  readonly #token: string;
+  readonly #plain = new http.Agent({ keepAlive: true, timeout: 5000 });
+  readonly #secure: https.Agent;
+  readonly #shunnedUntil = new Map<string, number>();
+
+  constructor(
+    token: string,
+    caPem: string | undefined,
+    readonly timeoutMs: number,
+  ) {
+    this.#token = token;
+    this.#secure = new https.Agent({ keepAlive: true, timeout: 5000, ca: caPem });
+  }
+
+  async call(nodes: Nodes, request: Request): Promise<Response> {
+    const deadline = performance.now() + this.timeoutMs;
+    let trouble = "there is no such node";
+    for (let round = 0; ; round++) {
+      for (const url of this.#inOrder(await nodes(round > 0))) {
+        const leftMs = Math.floor(deadline - performance.now());
+        if (leftMs <= 0) break;
+        try {
+          const patienceMs = Math.min(leftMs, round > 0 ? PATIENCE_MS : FIRST_PATIENCE_MS);
+          const response = await this.#send(url, request, patienceMs);
+          if (!TRY_AGAIN.has(response.status)) return response;
+          trouble = `${url} answered ${response.problem().message}`;
+          if (response.status === 421) continue;
+        } catch (error) {
+          trouble = `${url} failed with ${error}`;
+        }
+        this.#shunnedUntil.set(url, performance.now() + SHUNNED_MS);
+      }
+      const restMs = Math.min(1000, 20 * 2 ** round) * (0.5 + Math.random() / 2);
+      if (performance.now() + restMs >= deadline) {
+        throw new Unavailable(`No answer within ${this.timeoutMs} ms. Last, ${trouble}`);
+      }
+      await sleep(restMs);
+    }
+  }
+
+  /** Every item of a listing, page after page. */
+  async *items<T>(nodes: Nodes, path: string): AsyncGenerator<T> {
+    for (let query = ""; ;) {
+      const response = await this.call(nodes, { method: "GET", path: path + query });
+      const page = response.json<{ items: T[]; next: string | null }>();
+      yield* page.items;
+      if (page.next === null) return;
+      query = `${path.includes("?") ? "&" : "?"}cursor=${encodeURIComponent(page.next)}`;
+    }
+  }
+
+  close(): void {
+    this.#plain.destroy();
+    this.#secure.destroy();
+  }
+
+  #inOrder(urls: readonly string[]): string[] {
+    const now = performance.now();
+    const until = (url: string) => Math.max(now, this.#shunnedUntil.get(url) ?? 0);
+    return [...urls].sort((one, other) => until(one) - until(other));
+  }
+
+  /** The path is given apart from the URL, whose parser would resolve an id such as "..". */
+  #send(url: string, request: Request, timeout: number): Promise<Response> {
+    const secure = url.startsWith("https:");
+    const headers = { Authorization: `Bearer ${this.#token}`, ...request.headers };
+    const agent = secure ? this.#secure : this.#plain;
+    const options = { method: request.method, path: request.path, headers, agent };
+    return new Promise((resolve, reject) => {
+      const call = (secure ? https : http).request(url, { ...options, timeout }, (answer) =>
+        buffer(answer).then((body) => resolve(new Response(answer.statusCode ?? 0, body)), reject),
+      );
+      call.setTimeout(timeout, () => call.destroy(new Error(`silence for ${timeout} ms`)));
+      call.on("error", reject).end(request.body);
+    });
+  }
+}

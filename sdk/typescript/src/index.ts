@@ -1,0 +1,14 @@
+export { Authority } from "./authority.js";
+export type { BatchResult, Erasure, ExportedRow, Subject } from "./authority.js";
+export { Cluster } from "./cluster.js";
+export { PostgreSQL } from "./database.js";
+export type { Database, PostgresClient, Purpose } from "./database.js";
+export { CenotaphError, Held, Problem, Refused, Unavailable } from "./errors.js";
+export { Gate } from "./gate.js";
+export type { Claim, Verdict } from "./gate.js";
+export { Service } from "./service.js";
+export type { Reading, Tables } from "./service.js";
+export { Store } from "./store.js";
+export type { Job, Row, Write } from "./store.js";
+export { handler } from "./web.js";
+export type { TestRoutes } from "./web.js";

@@ -1,0 +1,176 @@
+import type { Database } from "./database.js";
+import { Refused, Unavailable } from "./errors.js";
+import type { Claim, Gate } from "./gate.js";
+
+const LEFTOVERS_AT_ONCE = 10_000;
+const PAGE_ROWS = 500;
+const PAGE_BYTES = 4 << 20;
+
+/** With these reasons the gate has not judged the write, or has yet to record its refusal. */
+const UNDECIDED = new Set<string | null>(["unverified", "audit_pending"]);
+
+/** What the service's team writes. */
+export interface Tables<Tx> {
+  /** Deletes the subject's rows, and gives how many. It stops at `limit`, and not before. */
+  delete(tx: Tx, subject: string, limit: number): Promise<number>;
+
+  /** Counts the subject's rows in every table. It shares no code with `delete`. */
+  count(tx: Tx, subject: string): Promise<number>;
+
+  /** The next rows in the order of their keys, which begin after the empty string. */
+  export?(
+    tx: Tx,
+    subject: string,
+    after: string,
+    limit: number,
+  ): Promise<{ key: string; value: Uint8Array }[]>;
+}
+
+/**
+ * `value` is null if the subject is erased, or has written nothing since it was reopened. A write
+ * that follows from the value must carry `generation`.
+ */
+export interface Reading<T> {
+  generation: number;
+  erased: boolean;
+  value: T | null;
+}
+
+export interface EraseCall {
+  expect: string;
+  mark: string;
+  progress: string;
+  limit: number;
+  targets: Claim[];
+}
+
+/** An erasure reached the guard before the write did. */
+class Overtaken extends Error {}
+
+/** Everyone locks guards in this order, so no two transactions wait for each other. */
+const bySubject = (one: Claim, other: Claim) =>
+  Number(one.subject > other.subject) - Number(one.subject < other.subject);
+
+/** Fences one database. */
+export class Service<Tx> {
+  private constructor(
+    private readonly gate: Gate,
+    private readonly database: Database<Tx>,
+    private readonly tables: Tables<Tx>,
+  ) {}
+
+  /** Creates the library's own two tables, unless they exist. */
+  static async open<Tx>(gate: Gate, database: Database<Tx>, tables: Tables<Tx>) {
+    await database.prepare();
+    return new Service(gate, database, tables);
+  }
+
+  /**
+   * Runs a transaction for the subject's rows. It throws Refused if the subject is erased or has
+   * another generation, and Unavailable if the gate cannot tell. Nothing is written then. The work
+   * must not commit, since that would release the lock that a sweep waits for.
+   */
+  write<T>(subject: string, generation: number, work: (tx: Tx) => Promise<T>): Promise<T> {
+    return this.writeAll([{ subject, generation }], work);
+  }
+
+  /** Like `write`, for several subjects and with one call to the gate. All pass, or none. */
+  async writeAll<T>(claims: readonly Claim[], work: (tx: Tx) => Promise<T>): Promise<T> {
+    const ordered = [...claims].sort(bySubject);
+    await this.#passGate(ordered);
+    try {
+      return await this.database.transaction("write", async (tx) => {
+        for (const claim of ordered) await this.#enter(tx, claim);
+        return work(tx);
+      });
+    } catch (error) {
+      if (!(error instanceof Overtaken)) throw error;
+      // Asking again puts the refusal on record.
+      await this.#passGate(ordered);
+      throw new Unavailable("The subject's guard is above its generation at the gate");
+    }
+  }
+
+  /** Runs a query of the subject's rows, unless they must stay hidden. */
+  async read<T>(subject: string, query: (tx: Tx) => Promise<T>): Promise<Reading<T>> {
+    const { generation, erased } = (await this.gate.judge([], [subject])).reads[0]!;
+    if (erased) return { generation, erased, value: null };
+    return this.database.transaction("read", async (tx) => {
+      const current = generation === 1 || (await this.database.guard(tx, subject)) === generation;
+      return { generation, erased, value: current ? await query(tx) : null };
+    });
+  }
+
+  async answerState(): Promise<object> {
+    const state = await this.database.transaction("read", (tx) => this.database.state(tx));
+    return { protocol: 1, level: "fenced", ...state };
+  }
+
+  /** Null if the mark is not the expected one. */
+  answerErase({ expect, mark, progress, limit, targets }: EraseCall): Promise<object | null> {
+    return this.database.transaction("sweep", async (tx) => {
+      if (!(await this.database.replaceState(tx, expect, mark, progress))) return null;
+      const results = new Map<Claim, object>();
+      for (const target of [...targets].sort(bySubject)) {
+        results.set(target, await this.#sweep(tx, target, limit));
+      }
+      return { results: targets.map((target) => results.get(target)) };
+    });
+  }
+
+  answerCount(subjects: readonly string[]): Promise<object> {
+    return this.database.transaction("read", async (tx) => {
+      const results = [];
+      for (const subject of subjects) {
+        const rows = await this.tables.count(tx, subject);
+        results.push({ rows, generation: await this.database.guard(tx, subject) });
+      }
+      return { results };
+    });
+  }
+
+  /** Null if the service has no export. */
+  answerExport(subject: string, cursor: string): Promise<object | null> {
+    return this.database.transaction("read", async (tx) => {
+      const rows = await this.tables.export?.(tx, subject, cursor, PAGE_ROWS);
+      if (!rows) return null;
+      let bytes = 0;
+      const items = rows
+        .filter(
+          (row, index) => (bytes += row.key.length + row.value.length) <= PAGE_BYTES || !index,
+        )
+        .map(({ key, value }) => ({ key, value: Buffer.from(value).toString("base64") }));
+      const more = rows.length >= PAGE_ROWS || items.length < rows.length;
+      const generation = await this.database.guard(tx, subject);
+      return { generation, items, next: more ? items.at(-1)?.key : null };
+    });
+  }
+
+  async #passGate(claims: readonly Claim[]): Promise<void> {
+    const refusals = (await this.gate.judge(claims)).writes.filter((one) => !one.accepted);
+    const final = refusals.find((one) => !UNDECIDED.has(one.reason));
+    if (final) throw new Refused(String(final.reason), final.expected_generation);
+    if (refusals.length > 0) {
+      throw new Unavailable("The gate could not judge the write. Nothing was written");
+    }
+  }
+
+  async #enter(tx: Tx, { subject, generation }: Claim): Promise<void> {
+    const guard = await this.database.lockGuard(tx, subject);
+    if (guard > generation) throw new Overtaken();
+    if (guard < generation) {
+      // The subject was reopened, and a restore may have brought its old rows back.
+      while ((await this.tables.delete(tx, subject, LEFTOVERS_AT_ONCE)) >= LEFTOVERS_AT_ONCE);
+      await this.database.setGuard(tx, subject, generation);
+    }
+  }
+
+  async #sweep(tx: Tx, { subject, generation }: Claim, limit: number): Promise<object> {
+    if ((await this.database.lockGuard(tx, subject)) > generation) {
+      return { status: "done", removed: 0 };
+    }
+    await this.database.setGuard(tx, subject, generation);
+    const removed = limit > 0 ? await this.tables.delete(tx, subject, limit) : 0;
+    return { status: removed < limit ? "done" : "more", removed };
+  }
+}

@@ -1,0 +1,187 @@
+import { randomUUID } from "node:crypto";
+import { crc32 } from "node:zlib";
+import { CenotaphError, Refused } from "./errors.js";
+import { type Nodes, post, type Request, type Response, type Transport } from "./http.js";
+import { checked, segment } from "./ids.js";
+
+const CALLS_AT_ONCE = 16;
+
+/** `generation` is the subject's at the time when the data was first read. */
+export interface Write {
+  subject: string;
+  generation: number;
+  key: string;
+  value: Uint8Array;
+}
+
+export interface Row {
+  key: string;
+  value: Buffer;
+  generation: number;
+}
+
+/** Write a job's results with its own `generation`. */
+export interface Job extends Row {
+  id: string;
+  subject: string;
+}
+
+/** As a listing has it, which leaves out a large value. */
+type Listed<T> = Omit<T, "value"> & { value?: string | null };
+
+interface Shard {
+  shard: number;
+  primary: string | null;
+  modulus: number;
+  residue: number;
+  copies: { node: string; http: string | null }[];
+}
+
+/** A built-in store's rows and jobs. The calls need a writer's token. */
+export class Store {
+  #table: Shard[] = [];
+  #turns = 0;
+
+  constructor(
+    private readonly name: string,
+    private readonly transport: Transport,
+    private readonly members: readonly string[],
+  ) {}
+
+  /** Resolves once the row is durable, or throws Refused. A resent write is stored once. */
+  put(subject: string, generation: number, key: string, value: Uint8Array): Promise<void> {
+    return this.#change("PUT", subject, generation, key, value);
+  }
+
+  delete(subject: string, generation: number, key: string): Promise<void> {
+    return this.#change("DELETE", subject, generation, key);
+  }
+
+  /**
+   * Gives each write's error, or null if it is stored. Subjects are written side by side, and each
+   * subject's writes in order.
+   */
+  async putMany(writes: readonly Write[]): Promise<(CenotaphError | null)[]> {
+    const bySubject = new Map<string, [number, Write][]>();
+    for (const [index, write] of writes.entries()) {
+      checked(write.key);
+      const own = bySubject.get(checked(write.subject)) ?? [];
+      bySubject.set(write.subject, own);
+      own.push([index, write]);
+    }
+    const outcomes: (CenotaphError | null)[] = writes.map(() => null);
+    const queue = bySubject.values();
+    const work = async () => {
+      for (const own of queue) {
+        for (const [index, { subject, generation, key, value }] of own) {
+          await this.put(subject, generation, key, value).catch((error: unknown) => {
+            if (!(error instanceof CenotaphError)) throw error;
+            outcomes[index] = error;
+          });
+        }
+      }
+    };
+    await Promise.all(Array.from({ length: CALLS_AT_ONCE }, work));
+    return outcomes;
+  }
+
+  /** Null if there is no such row, or the subject is erased. */
+  async get(subject: string, key: string): Promise<Buffer | null> {
+    const response = await this.#call(subject, { method: "GET", path: pathOf(subject, key) });
+    return response.status === 404 ? null : response.ok();
+  }
+
+  async *rows(subject: string): AsyncGenerator<Row> {
+    const nodes = this.#owners(subject);
+    const path = `/v1/subjects/${segment(subject)}/rows`;
+    for await (const { key, generation, value } of this.transport.items<Listed<Row>>(nodes, path)) {
+      const whole = value == null ? await this.get(subject, key) : Buffer.from(value, "base64");
+      if (whole !== null) yield { key, generation, value: whole };
+    }
+  }
+
+  /** Takes jobs from the next shard that has any. One that is not acknowledged comes back. */
+  async take(most = 1, visibilityMs = 30_000): Promise<Job[]> {
+    const shards = await this.#shards();
+    const first = this.#turns++;
+    for (let step = 0; step < shards.length; step++) {
+      const { shard } = shards[(first + step) % shards.length]!;
+      const body = { max: most, visibility_s: visibilityMs / 1000 };
+      const request = post(`/v1/jobs/take?shard=${shard}`, body);
+      const response = await this.transport.call(this.#copies(shard), request);
+      const { items } = response.json<{ items: (Omit<Job, "value"> & { value: string })[] }>();
+      if (items.length > 0) {
+        return items.map((job) => ({ ...job, value: Buffer.from(job.value, "base64") }));
+      }
+    }
+    return [];
+  }
+
+  async ack(job: Job): Promise<void> {
+    const owner = await this.#shardOf(job.subject);
+    const path = `/v1/jobs/${segment(job.id)}/ack?shard=${owner?.shard}`;
+    (await this.#call(job.subject, { method: "POST", path })).ok();
+  }
+
+  async #change(
+    method: string,
+    subject: string,
+    generation: number,
+    key: string,
+    body?: Uint8Array,
+  ): Promise<void> {
+    const headers = { "Cenotaph-Generation": String(generation), "Idempotency-Key": randomUUID() };
+    const response = await this.#call(subject, {
+      method,
+      path: pathOf(subject, key),
+      body,
+      headers,
+    });
+    if (response.status === 409) {
+      const { details } = response.problem();
+      throw new Refused(String(details.reason), Number(details.expected_generation));
+    }
+    response.ok();
+  }
+
+  #call(subject: string, request: Request): Promise<Response> {
+    return this.transport.call(this.#owners(subject), request);
+  }
+
+  #owners(subject: string): Nodes {
+    return async (failed) => urlsOf(await this.#shardOf(subject, failed));
+  }
+
+  #copies(shard: number): Nodes {
+    return async (failed) =>
+      urlsOf((await this.#shards(failed)).find((one) => one.shard === shard));
+  }
+
+  async #shardOf(subject: string, afresh = false): Promise<Shard | undefined> {
+    const crc = crc32(checked(subject));
+    return (await this.#shards(afresh)).find((one) => crc % one.modulus === one.residue);
+  }
+
+  async #shards(afresh = false): Promise<Shard[]> {
+    if (afresh || this.#table.length === 0) {
+      const table: Shard[] = [];
+      const path = `/v1/shards?store=${segment(this.name)}`;
+      for await (const one of this.transport.items<Shard>(() => this.members, path))
+        table.push(one);
+      if (table.length === 0) throw new RangeError(`${this.name} is no built-in store`);
+      this.#table = table;
+    }
+    return this.#table;
+  }
+}
+
+/** The primary's comes first. */
+function urlsOf(shard: Shard | undefined): string[] {
+  const rank = (copy: { node: string }) => (copy.node === shard?.primary ? 0 : 1);
+  const copies = [...(shard?.copies ?? [])].sort((one, other) => rank(one) - rank(other));
+  return copies.flatMap((copy) => copy.http || []);
+}
+
+function pathOf(subject: string, key: string): string {
+  return `/v1/subjects/${segment(subject)}/rows/${segment(key)}`;
+}

@@ -1,0 +1,163 @@
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { request, type RequestListener } from "node:http";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Cluster, Gate, Held, Problem, Refused, Unavailable } from "cenotaph";
+import { command, openShop, ports, serving, soon, startCluster, startPostgres } from "./rig.js";
+
+const postgres = await startPostgres();
+after(postgres.stop);
+const cluster = await startCluster();
+after(cluster.stop);
+
+const { authority } = cluster;
+const ledger = cluster.app.store("ledger");
+const bytes = (text: string) => Buffer.from(text);
+const refused = (reason: string) => (error: unknown) =>
+  error instanceof Refused && error.reason === reason;
+
+async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
+  const list = [];
+  for await (const item of items) list.push(item);
+  return list;
+}
+
+test("rows are written, erased, refused and written again", async () => {
+  const subject = "../a%2F?#";
+  await ledger.put(subject, 1, "..", bytes("first"));
+  await ledger.put(subject, 1, "gone", bytes(""));
+  await ledger.delete(subject, 1, "gone");
+  const row = { key: "..", value: bytes("first") };
+  assert.deepEqual(await all(ledger.rows(subject)), [{ ...row, generation: 1 }]);
+  assert.deepEqual(await authority.export(subject), [{ ...row, store: "ledger" }]);
+
+  const erasure = await cluster.erase(subject);
+  assert.equal((await cluster.app.authority.subject(subject)).erased, true);
+  assert.equal(await ledger.get(subject, ".."), null);
+  await assert.rejects(ledger.put(subject, 1, "late", bytes("")), refused("erased"));
+  assert.match((await authority.certificate(erasure.id)).toString(), /"ledger"/);
+
+  assert.equal((await authority.reopen(subject)).generation, 3);
+  await ledger.put(subject, 3, "new", bytes("second"));
+  await assert.rejects(authority.erase(subject), { status: 409 });
+  assert.deepEqual(await ledger.get(subject, "new"), bytes("second"));
+});
+
+test("batches give each outcome, and keep a subject's order", async () => {
+  const results = await authority.eraseMany(["batch-0", "__proto__"], { ticket: "T-1" });
+  assert.equal(results.map((result) => result.subject).join(), "batch-0,__proto__");
+  const write = (subject: string, key: string, i: number) => {
+    return { subject, generation: 1, key, value: bytes(String(i)) };
+  };
+  const writes = [
+    ...Array.from({ length: 50 }, (_, i) => write(`batch-${i % 10}`, "k", i)),
+    ...Array.from({ length: 1100 }, (_, i) => write("long", `k${i}`, i)),
+  ];
+
+  const outcomes = await ledger.putMany(writes);
+  const failed = outcomes.flatMap((outcome, index) => (outcome ? [index] : []));
+  assert.deepEqual(failed, [0, 10, 20, 30, 40]);
+  assert.deepEqual(await ledger.get("batch-7", "k"), bytes("47"));
+  assert.equal((await all(ledger.rows("long"))).length, 1100);
+});
+
+test("bad ids, held subjects, wrong roles and dead nodes are told apart", async () => {
+  await assert.rejects(authority.eraseMany(["fine", "two words"]), RangeError);
+  await assert.rejects(cluster.app.authority.erase("fine"), Problem);
+  assert.equal((await authority.subject("fine")).erased, false);
+  await command("hold", "place", "held", "--reason", "Case 7", "--dir", cluster.dir);
+  await assert.rejects(authority.erase("held"), Held);
+  const dead = new Gate("shop", [`http://127.0.0.1:${ports()}`], "any", { timeoutMs: 300 });
+  await assert.rejects(dead.judge([], ["ann"]), Unavailable);
+});
+
+test("a job whose answer was lost is enqueued once", async () => {
+  const file = JSON.parse(readFileSync(join(cluster.dir, "app.json"), "utf8"));
+  const node = file.nodes.find((one: { store: string }) => one.store === "jobs");
+  const [real, port] = [node.http, ports()];
+  let stored = 0;
+  const http = `http://127.0.0.1:${port}`;
+  const table = [{ shard: 0, modulus: 1, residue: 0, copies: [{ node: node.name, http }] }];
+  // It plays the authority too, and names itself as the store's node.
+  const proxy: RequestListener = (asked, answer) => {
+    if (asked.method === "GET")
+      return void answer.end(JSON.stringify({ items: table, next: null }));
+    const options = { method: asked.method, path: asked.url, headers: asked.headers };
+    const onward = request(real, options, (reply) => {
+      if (reply.statusCode === 200 && ++stored === 1) answer.destroy();
+      else reply.pipe(answer.writeHead(reply.statusCode ?? 500));
+    });
+    asked.pipe(onward);
+  };
+  file.nodes = [{ name: "authority-0", store: null, http }];
+  writeFileSync(join(cluster.dir, "proxied.json"), JSON.stringify(file));
+  const proxied = new Cluster(join(cluster.dir, "proxied.json")).store("jobs");
+  await serving(proxy, port, () => proxied.put("worker", 1, "job", bytes("pay")));
+  assert.equal(stored, 2);
+
+  const jobs = cluster.app.store("jobs");
+  const taken = await jobs.take(10);
+  assert.equal(taken.map((job) => `${job.subject} ${job.value}`).join(), "worker pay");
+  await jobs.ack(taken[0]!);
+  assert.deepEqual(await all(jobs.rows("worker")), []);
+});
+
+test("calls go on without an authority node and a primary", async () => {
+  const subjects = Array.from({ length: 8 }, (_, i) => `failover-${i}`);
+  await cluster.without(["authority-0", "ledger-0"], async () => {
+    for (const subject of subjects) await ledger.put(subject, 1, "during", bytes("kept"));
+    await authority.erase("failover-0");
+  });
+  const values = await Promise.all(subjects.map((subject) => ledger.get(subject, "during")));
+  assert.deepEqual(values, [null, ...Array(7).fill(bytes("kept"))]);
+});
+
+test("the library earns fenced", async () => {
+  const [port, gatePort] = [ports(), ports()];
+  const gate = new Gate("shop", [`http://127.0.0.1:${gatePort}`], "any", { timeoutMs: 10_000 });
+  const shop = await openShop(gate, postgres.pool);
+  await serving(shop.listener, port, async () => {
+    const options = ["--gate-port", gatePort, "--token-file", cluster.tokenFile];
+    const printed = await command("check-service", `http://127.0.0.1:${port}`, ...options);
+    assert.match(printed, /Level earned: fenced/);
+  });
+  await postgres.pool.query("UPDATE cenotaph_state SET mark = '', progress = ''");
+});
+
+test("a service's customer is exported, erased, restored and reopened", async () => {
+  const port = ports();
+  const shop = await openShop(cluster.app.gate("shop"), postgres.pool);
+  const write = (id: string, generation: number) =>
+    shop.service.write(id, generation, (tx) => shop.fill(tx, id));
+  const shown = async (id: string) =>
+    (await shop.service.read(id, (tx) => shop.count(tx, id))).value;
+  await serving(shop.listener, port, async () => {
+    const kind = ["--kind", "service", "--level", "fenced", "--token-file", cluster.tokenFile];
+    const url = `http://127.0.0.1:${port}`;
+    await command("store", "add", "shop", ...kind, "--url", url, "--dir", cluster.dir);
+    await Promise.all(Array.from({ length: 300 }, () => write("ann", 1)));
+    await write("bo", 1);
+    const swallowing = shop.service.write("bo", 1, async (tx) => {
+      await shop.fill(tx, "bo");
+      await tx.query("SELECT 1/0").catch(() => {});
+    });
+    await assert.rejects(swallowing, /rolled back/);
+    assert.equal(new Set((await authority.export("ann")).map((row) => row.key)).size, 600);
+    await shop.backup();
+
+    await cluster.without(["hub-0"], async () => {
+      await cluster.erase("ann");
+      assert.equal(await shop.count(postgres.pool, "ann"), 0);
+      await assert.rejects(write("ann", 1), refused("erased"));
+    });
+    await shop.restore();
+    assert.equal(await shown("ann"), null);
+    await soon(async () => (await shop.count(postgres.pool, "ann")) === 0);
+
+    await cluster.erase("ann");
+    await authority.reopen("ann");
+    await write("ann", 3);
+    assert.deepEqual([await shown("ann"), await shown("bo")], [2, 2]);
+  });
+});

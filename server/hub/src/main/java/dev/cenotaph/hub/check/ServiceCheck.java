@@ -1,0 +1,65 @@
+package dev.cenotaph.hub.check;
+
+import com.google.common.base.Throwables;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.hub.service.ServiceAddress;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs every check against a test deployment, whose gate must be the one on {@code gatePort}. */
+public final class ServiceCheck {
+  /** {@code failure} is null if the check passed. */
+  public record Result(String check, @Nullable String failure) {}
+
+  private ServiceCheck() {}
+
+  /** Gives each result as it comes, and returns whether the service has earned {@code fenced}. */
+  public static boolean run(ServiceAddress address, int gatePort, Consumer<Result> report)
+      throws IOException {
+    try (Deployment target = new Deployment(address, gatePort)) {
+      // Nothing else can pass unless the service answers, and asks this gate.
+      if (!passes("state", target.service::state, report)
+          || !passes("write", target::knownSubject, report)) {
+        return false;
+      }
+      ProtocolChecks calls = new ProtocolChecks(target);
+      RaceChecks races = new RaceChecks(target);
+      Map<String, Io.Action> checks = new LinkedHashMap<>();
+      checks.put("wrong token", calls::token);
+      checks.put("mark and replays", calls::mark);
+      checks.put("erasure", calls::erasure);
+      checks.put("chunks", calls::chunks);
+      checks.put("batches", calls::batches);
+      checks.put("look-alike ids", calls::lookAlikes);
+      checks.put("dead gate", calls::deadGate);
+      checks.put("reopening", calls::reopening);
+      checks.put("restoring", calls::restoring);
+      checks.put("export", calls::export);
+      checks.put("held verdicts", races::heldVerdicts);
+      checks.put("open transactions", races::openTransactions);
+      checks.put("lock timeout", races::lockTimeout);
+      checks.put("neighbours", races::neighbours);
+      checks.put("races", races::races);
+      boolean earned = true;
+      for (var check : checks.entrySet()) {
+        earned &= passes(check.getKey(), check.getValue(), report);
+      }
+      return earned;
+    }
+  }
+
+  private static boolean passes(String name, Io.Action check, Consumer<Result> report) {
+    try {
+      check.run();
+      report.accept(new Result(name, null));
+      return true;
+    } catch (IOException | CompletionException e) {
+      report.accept(new Result(name, String.valueOf(Throwables.getRootCause(e).getMessage())));
+      return false;
+    }
+  }
+}
