@@ -69,11 +69,10 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
                 .find(store)
                 .thenCompose(
                     tenant ->
-                        judge(
-                                tenant.orElseThrow(
-                                    () ->
-                                        new Problem(404, "The hubs serve no store with this name")),
-                                writes)
+                        tenant
+                            .orElseThrow(
+                                () -> new Problem(404, "The hubs serve no store with this name"))
+                            .judge(writes)
                             .thenCombine(read(reads), Answer::new))
                 .whenCompleteAsync(
                     (answer, failure) -> {
@@ -89,16 +88,6 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
   private static String subject(@Nullable String text) {
     checkArgument(text != null, "A subject is missing");
     return Ids.subject(text);
-  }
-
-  private static CompletableFuture<List<GateCall.Verdict>> judge(
-      Tenant tenant, List<GateCall.Asked> writes) {
-    if (writes.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    GateCall call = new GateCall(writes);
-    tenant.gate().accept(call);
-    return call.judged();
   }
 
   private CompletableFuture<List<Reading>> read(List<String> subjects) {

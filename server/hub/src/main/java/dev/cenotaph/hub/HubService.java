@@ -35,7 +35,13 @@ final class HubService extends HubGrpc.HubImplBase {
 
   @Override
   public void count(HostedRead request, StreamObserver<CountReply> reply) {
-    answer(request, reply, reads -> reads.count(request.getSubject()));
+    answer(
+        request,
+        reply,
+        reads ->
+            reads
+                .count(request.getSubject())
+                .thenApply(found -> CountReply.newBuilder().setRows(found.rows()).build()));
   }
 
   /** The read runs after the gate has let go of it, so a slow store holds none of its memory. */

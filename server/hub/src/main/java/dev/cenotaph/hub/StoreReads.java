@@ -6,7 +6,6 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.RowPage;
 import java.util.List;
 import java.util.Optional;
@@ -40,8 +39,8 @@ final class StoreReads {
   }
 
   /** The subject's rows of any generation. */
-  CompletableFuture<CountReply> count(String subject) {
-    return run("preview", () -> CountReply.newBuilder().setRows(countNow(subject).rows()).build());
+  CompletableFuture<GuardedStore.Count> count(String subject) {
+    return run("preview", () -> countNow(subject));
   }
 
   /** Call it only once a barrier has passed. */

@@ -2,7 +2,6 @@ package dev.cenotaph.hub;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.GuestSaga;
 import dev.cenotaph.participant.Host;
 import dev.cenotaph.participant.Identity;
@@ -12,13 +11,14 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.HostedStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,10 +42,11 @@ final class Tenant {
   private final Identity identity;
   private final Sweeper.Setting setting;
   private final Consumer<Writes<?>> gate;
+  private final UndatedRows undated;
   private final StoreReads reads;
   private final Map<String, Loop> loops = new ConcurrentHashMap<>();
   private volatile HostedStore listed;
-  private volatile Positions joining = Positions.NONE;
+
   private volatile @Nullable String trouble;
   private volatile boolean sweeping;
 
@@ -77,18 +78,19 @@ final class Tenant {
             opener,
             new Breaker(nanos),
             new Breaker(nanos));
-    gate = host.gateFor(identity, this::undecided);
-    reads = new StoreReads(opener, host.fences(), this::undecided, this::loop);
+    undated = new UndatedRows(host.fences());
+    gate = host.gateFor(identity, undated::holdBack);
+    reads = new StoreReads(opener, host.fences(), undated::holdBack, this::loop);
     nextTakeAt = nanos.getAsLong();
     update(listed);
   }
 
   void update(HostedStore now) {
     listed = now;
-    joining = Positions.from(now.getJoining());
+    undated.update(now);
   }
 
-  /** Any thread may call this and the other accessors. */
+  /** Any thread may call this, {@link #judge} and the other accessors. */
   HostedStore listed() {
     return listed;
   }
@@ -97,8 +99,15 @@ final class Tenant {
     return identity;
   }
 
-  Consumer<Writes<?>> gate() {
-    return gate;
+  CompletableFuture<List<GateCall.Verdict>> judge(List<GateCall.Asked> writes) {
+    if (writes.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    GateCall call = new GateCall(writes);
+    return undated
+        .lookBefore(writes, reads::count)
+        .thenRun(() -> gate.accept(call))
+        .thenCompose(asked -> call.judged());
   }
 
   StoreReads reads() {
@@ -120,16 +129,6 @@ final class Tenant {
   /** Its incarnations share their loops, so that one store never holds more than a few threads. */
   Loop loop(String name) {
     return loops.computeIfAbsent(name, first -> new SerialLoop(commons.threads, host.loop()));
-  }
-
-  /**
-   * Whether the store may hold rows of a reopened subject that nobody has yet called old or new. A
-   * write would raise the guard and delete them.
-   */
-  private boolean undecided(String subject) {
-    Positions unconfirmed = joining;
-    return !unconfirmed.isEmpty()
-        && LongStream.of(host.fences().history(subject)).anyMatch(unconfirmed::contains);
   }
 
   /** Whether it has no saga left. */

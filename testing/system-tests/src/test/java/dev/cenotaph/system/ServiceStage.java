@@ -1,14 +1,10 @@
 package dev.cenotaph.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import dev.cenotaph.hub.service.ServiceAddress;
 import dev.cenotaph.launcher.HubFiles;
 import dev.cenotaph.launcher.Topology;
@@ -17,43 +13,21 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
-/** A cluster with hubs, and one HTTP server that has any number of services under their names. */
+/** A cluster with hubs, and any number of services. */
 final class ServiceStage implements AutoCloseable {
-  private static final String TOKEN = "the-services-token";
-
-  static {
-    // The JDK's server sends headers and body apart, and keeps few connections.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
-  }
 
   final TestCluster cluster;
   final List<String> hubs;
-  private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final HttpServer server;
-  private final Map<String, MemoryService> services = new ConcurrentHashMap<>();
+  private final ServiceServer server = new ServiceServer();
 
   ServiceStage(Path dir, int hubCount) throws IOException {
-    this(TestCluster.up(dir, topology(hubCount)));
-  }
-
-  ServiceStage(TestCluster cluster) throws IOException {
-    this.cluster = cluster;
+    cluster = TestCluster.up(dir, topology(hubCount));
     hubs = cluster.layout.cluster().map().hubs().stream().map(NodeSpec::name).toList();
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4096);
-    server.setExecutor(threads);
-    server.createContext("/", this::serve);
-    server.start();
   }
 
   static Topology topology(int hubs) {
@@ -63,16 +37,16 @@ final class ServiceStage implements AutoCloseable {
 
   /** A service that runs, and has not joined. */
   MemoryService service(String name) {
-    return services.computeIfAbsent(name, first -> new MemoryService());
+    return server.service(name);
   }
 
   String url(String name) {
-    return "http://127.0.0.1:" + server.getAddress().getPort() + "/" + name;
+    return server.url(name);
   }
 
   MemoryService join(String name) throws IOException {
     MemoryService service = service(name);
-    HubFiles.write(cluster.layout, name, new ServiceAddress(url(name), TOKEN));
+    HubFiles.write(cluster.layout, name, new ServiceAddress(url(name), ServiceServer.TOKEN));
     cluster
         .operate(
             "POST", "/v1/stores/" + name + "/host", Map.of("kind", "service", "level", "fenced"))
@@ -82,7 +56,9 @@ final class ServiceStage implements AutoCloseable {
 
   /** Runs {@code store add}. */
   String add(int exitCode, String name, String url, String... more) throws IOException {
-    Path token = Files.writeString(cluster.layout.dir().resolve("service.token"), TOKEN + "\n");
+    Path token =
+        Files.writeString(
+            cluster.layout.dir().resolve("service.token"), ServiceServer.TOKEN + "\n");
     List<String> arguments =
         Lists.newArrayList(
             "store",
@@ -153,31 +129,9 @@ final class ServiceStage implements AutoCloseable {
     cluster.operate("POST", TestCluster.path(subject) + "/reopen", Map.of()).expect(200);
   }
 
-  private void serve(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      List<String> path =
-          Splitter.on("/cenotaph/v1").splitToList(exchange.getRequestURI().getPath());
-      MemoryService service = services.get(path.get(0).substring(1));
-      JsonNode body = Json.MAPPER.readTree(exchange.getRequestBody().readAllBytes());
-      boolean allowed =
-          ("Bearer " + TOKEN).equals(exchange.getRequestHeaders().getFirst("Authorization"));
-      MemoryService.Reply reply =
-          service == null || !allowed
-              ? new MemoryService.Reply(401, "")
-              : service.answer(path.get(1), body);
-      if (reply.status() / 100 == 3) {
-        exchange.getResponseHeaders().add("Location", reply.body());
-      }
-      byte[] bytes = reply.body().getBytes(UTF_8);
-      exchange.sendResponseHeaders(reply.status(), bytes.length == 0 ? -1 : bytes.length);
-      exchange.getResponseBody().write(bytes);
-    }
-  }
-
   @Override
   public void close() {
     cluster.close();
-    server.stop(0);
-    threads.shutdownNow();
+    server.close();
   }
 }

@@ -210,7 +210,16 @@ class ServiceTest {
     assertThat(cluster.audit("kept", "reopened_rows_declared")).hasSize(1);
     soon().until(() -> stage.verdict("hub-1", "late", "kept", 3).equals("accepted"));
 
+    // While no sweep can raise the guard again, a write would delete the rows that were called new.
+    late.tampering =
+        (path, honest) -> path.equals("/erase") ? new MemoryService.Reply(500, "") : honest.get();
     late.restore(beforeJoining);
+    try {
+      stage.hubs.forEach(
+          hub -> assertThat(stage.verdict(hub, "late", "kept", 3)).isEqualTo("unverified"));
+    } finally {
+      late.tampering = (path, honest) -> honest.get();
+    }
     soon()
         .until(
             () ->
@@ -218,6 +227,7 @@ class ServiceTest {
                     && late.rows("erased").isEmpty()
                     && late.guard("kept") == 3);
     assertThat(late.rows("kept")).hasSize(2);
+    assertThat(stage.verdict("hub-0", "late", "kept", 3)).isEqualTo("accepted");
   }
 
   @Test

@@ -36,6 +36,9 @@ public final class Jvm {
   /** The part of the heaps that goes to a node with one copy, which the two limits are for. */
   private static final int SHARES_OF_A_NODE = 4;
 
+  /** With its threads and the index of 10M tombstones, this keeps a hub under 2 GB. */
+  private static final int SHARES_OF_A_HUB = 3;
+
   /** The JVM and Netty size their thread pools by the cores that they see. */
   private static final int MAX_CORES_SEEN = 4;
 
@@ -181,8 +184,11 @@ public final class Jvm {
   /** Each further copy brings its own buffers, and in some engines an index on the heap. */
   private static long shares(Layout layout, String node) {
     NodeSpec spec = layout.spec(node);
-    if (spec.store() == null || spec.hub()) {
+    if (spec.store() == null) {
       return SHARES_OF_A_NODE;
+    }
+    if (spec.hub()) {
+      return SHARES_OF_A_HUB;
     }
     int further = layout.cluster().map().store(spec.store()).shardsOn(spec.shard()).size() - 1;
     return SHARES_OF_A_NODE + (long) further * (indexesOnHeap(layout, node) ? 2 : 1);

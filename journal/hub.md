@@ -1,0 +1,106 @@
+# Hubs: hundreds of services on a few nodes
+
+## The problem
+
+A team could join only by moving to a built-in store, running PostgreSQL or Redis, or writing an agent in Java. The notes example, which is the smallest
+such agent, has 326 lines. A company keeps personal data in hundreds of its own services, and a certificate that omits one answers no regulator. The target was 400
+services under one certificate.
+
+An agent for each would be 400 JVMs. Putting today's participants into one JVM was tried first: 100 of them took about 600 MB, 460 threads and 0.4 of a core when idle.
+Each would also index every tombstone, which is 560 MB at 40 million. So the fences, the barrier and the threads had to be shared, and only the saga kept for each store.
+
+## What is shared, and how
+
+A participant had one class, `LifeCycle`, for both the node's business and the copy's. The copy's part is now `CopySaga`: receipts, saga and maintenance. A `Host` is a
+participant with no rows that runs any number of them as `GuestSaga`s. It knows nothing of services, so a store node with many shards can use it too. A guest's
+timers run on a `ClosableLoop`, a view of the gate's loop that drops its tasks when the incarnation ends.
+
+| Choice | Alternative, and why not |
+|---|---|
+| Guests hear of a barrier only if it brought fences or orders. | Advancing each at every barrier would be 200,000 calls a second for 400 guests. This was reasoned, not measured. |
+| The fence log skips a sync that an earlier one covered. | Every saga syncs the log before it sweeps, which would be 400 syncs for one erasure. |
+| Each store's loops borrow a thread from an unbounded pool, one at most for each loop. | A fixed pool lets a few hanging services stop all the others. Java 17 has no virtual threads, and the saga's calls to a store block. |
+| Receipts are still one for each store. | One for each hub would save the authority work. See the measurements. |
+
+## In the authority
+
+The hubs are one entry of the registry that is no store. Each hub thus has incarnations, a witness's mark, a release and a place in a recovery, with no new code for any of them. Leaving
+them out of the registry looked simpler, but a hub would then not have learnt that the authority had been recovered.
+
+A service is an ordinary store with one shard, whose node is only a name. Any hub may speak for it. It is no witness: 400 names that live and die with three processes would outvote
+every real node. The list of services travels in the hubs' directives, so it reaches a hub with its barrier, and needs no new message. The service's address never goes to
+the authority. Otherwise an operator's token could make a hub send a service's secret anywhere.
+
+A service that is down cannot show its progress, and a start without progress reads as a restore. But only a started incarnation can report an error. So there is a
+*blind* start, which says nothing of progress and can only report faults.
+
+## Who sweeps
+
+The mark makes any takeover safe, so the choice is only about cost.
+
+| Option | Verdict |
+|---|---|
+| The mark as a heartbeat, as two agents use their store | A durable write a second in every team's database, and every hub polling every service |
+| The authority assigns stores | It would need a failure detector, which it has nowhere else. |
+| **Hubs poll each other's `/readyz`, and rank themselves for each store by a hash** | Chosen. Two hubs that cannot see each other take stores from each other, which is slow and safe. |
+
+A hub counts missed polls and does not time them. Otherwise one that had been paused would wake to find everyone dead, and take every store.
+
+A hub sweeps only what a majority of the authority has applied. A node with its own rows may act on one member's word, because its own gate has the fence by then. With two hubs, the second could
+go on accepting a write that the guard refuses, and that refusal would never be audited.
+
+## The guard
+
+The lock was tried on MySQL 9.6, PostgreSQL 15 and MongoDB 8.3 before anything was built. An upsert leaked nothing in 3,500 races, at three SQL isolation levels.
+
+| Variant | Result |
+|---|---|
+| A plain read | 80 to 266 leaks in 500 |
+| `SELECT FOR UPDATE` on a missing guard | 33 to 263 leaks in 500 |
+| A MongoDB upsert that changes nothing | 5 leaks in 500 |
+| A MySQL sweep at `REPEATABLE READ` | It blocks a neighbour's insert. |
+| MySQL's default collation | `Ann` fences `ann`. |
+
+The first design accepted any higher guard as proof of a reopening. A service that answers generation 99 for everyone would then confirm every erasure with its rows intact. The hub now accepts only a generation that the subject has had.
+
+## Joining
+
+The first design swept every past erasure, which would put a guard row for each of millions of strangers into the team's database. No hub admitted a write before the service joined, so for those erasures nothing can be in
+flight. They are counted first, and swept only if they have rows.
+
+The first design also let a subject that was reopened before the join lose its rows, since they have no guard and so pass for generation 1. Now an operator decides. Three things followed that I had not foreseen.
+
+- The hub is not the only one that deletes. A reopened subject's first write removes the rows under a lower guard. So every hub's gate refuses that subject until the store has confirmed its erasure.
+- "New" must raise the guard and delete nothing, and the protocol has no such call. `/erase` with a limit of 0 does it. In MongoDB a limit of 0 means no limit, so `check-service` tests it.
+- A restore brings the kept rows back under their old guard, and a write could delete them before the sweeping hub notices. I first wrote that down as a limit. It is a loss, so for those subjects each hub now counts before it
+  accepts a write.
+
+## Failing services
+
+The saga repeats a failed batch in halves, to find one bad subject. Against a service that fails every call, 9,000 waiting erasures would be 18,000 calls. Against one that hangs, a batch of 512 would show no error for over a minute.
+Treating every failure as a fault of the whole store would let a few bad subjects stop the rest. So `Breaker` lets 24 failures in a row through, which is enough to single out one subject, and then five a second. After a timeout
+it fails the rest of the pass at once, and later sends that call's subjects alone.
+
+The hub uses Jetty's HTTP client. It bounds an answer's total time and its size, for which the JDK's client needs code of our own.
+
+## Measurements
+
+`HubBenchmark` ran 400 services on three hubs, with 300 erasures a minute. The services were in memory in one other JVM, and one in twenty had a row of each customer. The machine had 32 cores and a load of 110 to 190 from other
+work, and each figure is from one run. So the CPU times and the memory mean something, and the latencies are only a sign. The goals for latency are still to be measured on a quiet machine.
+
+| Phase, with no earlier tombstones and 768 MiB heaps | Result | CPU of one hub | CPU of one authority node |
+|---|---|--:|--:|
+| The first 150 erasures | Complete p50 341 ms, p99 4,146 ms | 1.07 cores | 1.0 |
+| The next 150 | p50 179 ms, p99 409 ms | 0.62 | 0.60 |
+| Idle | | 0.08 | 0.05 |
+| 150 erasures from the moment that one hub is killed | p50 200 ms, p99 2,219 ms | 0.83 | 0.48 |
+| 2 million writes through one gate, 500 a call | 2.6 µs of CPU a write | | |
+
+A hub peaked at 540 MB and 450 threads. One erasure costs a hub about 0.9 ms for each of its services, which is three HTTP calls. It costs each authority node 0.3 ms for each service's receipt.
+That is the next bottleneck: at this rate every authority node spends over half a core on 2,000 receipts a second. One receipt for all of a hub's stores is the remedy.
+
+## Not done
+
+- The levels `counted` and `attested`, and so raising a live service's level.
+- A hub that can reach the authority but not one service keeps that service.
+- A cluster from `cenotaph up` cannot gain hubs.
