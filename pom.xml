@@ -45,10 +45,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
     <formatter.version>1.28.0</formatter.version>
-    <grpc.version>1.85.1</grpc.version>
+    <grpc.version>1.86.0</grpc.version>
     <lucene.version>9.12.3</lucene.version>
-    <micrometer.version>1.18.0</micrometer.version>
-    <protobuf.version>4.36.2</protobuf.version>
+    <micrometer.version>1.18.1</micrometer.version>
+    <protobuf.version>4.37.1</protobuf.version>
     <!-- The libraries that other projects use turn this off. -->
     <maven.javadoc.skip>true</maven.javadoc.skip>
     <ratis.version>3.3.1</ratis.version>
@@ -98,7 +98,7 @@
       <dependency>
         <groupId>ch.qos.logback</groupId>
         <artifactId>logback-classic</artifactId>
-        <version>1.6.8</version>
+        <version>1.6.10</version>
       </dependency>
       <!-- The hubs' HTTP client and Javalin's server must be of one release. -->
       <dependency>
@@ -126,7 +126,7 @@
       <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
-        <version>11.8.1</version>
+        <version>11.14.0</version>
       </dependency>
       <dependency>
         <groupId>org.apache.lucene</groupId>
