@@ -1,7 +1,7 @@
 openapi: "3.1.0"
 info:
   title: Cenotaph
-  version: "0.1.0"
+  version: "v1"
   description: "An operation's tags say which kind of node serves it, and its security which roles may call it. Follow next until it is null; a page may be short or empty before then."
   license: {name: Apache-2.0, identifier: Apache-2.0}
 tags:

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.Release;
 import dev.cenotaph.store.Restore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -34,6 +35,15 @@ class OperationsTest extends SharedCluster {
     for (String file : List.of("examples/prometheus/alerts.yml", "docs/runbook.md")) {
       List<String> named = names(Files.readString(Path.of("../..", file))).toList();
       assertThat(named).hasSizeGreaterThan(10).isSubsetOf(exported);
+    }
+  }
+
+  @Test
+  void everyNodeExportsItsRelease() {
+    for (String node : List.of("authority-0", "ledger-0")) {
+      assertThat(scrape(node))
+          .anyMatch(
+              line -> line.startsWith("cenotaph_build_info{version=\"" + Release.VERSION + "\"}"));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.Release;
 import dev.cenotaph.protocol.config.ClusterFile;
 import java.io.File;
 import java.io.IOException;
@@ -94,6 +95,17 @@ class CenotaphTest {
         .contains("erasure_requested", "write_refused");
     assertThat(run("reopen", subject, "--json").expect(0).json().get("generation").asInt())
         .isEqualTo(3);
+  }
+
+  @Test
+  void theCommandAndTheNodesNameOneRelease() throws Exception {
+    assertThat(Release.VERSION).matches("\\d+\\.\\d+\\.\\d+");
+    assertThat(Cenotaph.commandLine().getCommandSpec().version())
+        .containsExactly("cenotaph " + Release.VERSION);
+    assertThat(run("status").expect(0).out()).contains("\nRelease " + Release.VERSION + "\n");
+    assertThat(run("status", "--json").json().get("releases").get(Release.VERSION))
+        .map(JsonNode::asText)
+        .contains("ledger-0");
   }
 
   @Test

@@ -12,10 +12,12 @@ import dev.cenotaph.proof.CertificateWords;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,6 +39,10 @@ public final class StatusCommand extends ClusterCommand {
       String http,
       boolean serving,
       @Nullable String problem) {}
+
+  private interface Question {
+    JsonNode ask() throws IOException;
+  }
 
   @Parameters(paramLabel = "SUBJECT", arity = "0..1", description = "A subject's id.")
   @Nullable String subject;
@@ -79,10 +85,12 @@ public final class StatusCommand extends ClusterCommand {
   private void showNodes(HttpApi api) {
     List<NodeState> probed =
         clusterFile().nodes().parallelStream().map(node -> probe(api, node)).toList();
-    JsonNode stores = stores(api, probed);
+    JsonNode stores = fromAuthority(probed, api::stores);
+    Map<String, List<String>> releases =
+        byRelease(fromAuthority(probed, () -> api.get("/v1/upgrade").path("nodes")));
     List<NodeState> nodes = probed.stream().map(node -> withFaults(node, stores)).toList();
     print(
-        Map.of("nodes", nodes, "stores", stores),
+        Map.of("nodes", nodes, "stores", stores, "releases", releases),
         nodes.stream()
                 .map(
                     node ->
@@ -92,9 +100,33 @@ public final class StatusCommand extends ClusterCommand {
                                 node.http(),
                                 Objects.requireNonNullElse(node.problem(), "serving")))
                 .collect(Collectors.joining("\n"))
+            + describe(releases)
             + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores))
             + writtenOff(stores)
             + leases(stores));
+  }
+
+  /** The nodes' names, by the release that each last told the authority. */
+  private static Map<String, List<String>> byRelease(JsonNode nodes) {
+    Map<String, List<String>> releases = new TreeMap<>();
+    for (JsonNode node : nodes) {
+      if (node.hasNonNull("release")) {
+        releases
+            .computeIfAbsent(node.get("release").asText(), first -> new ArrayList<>())
+            .add(node.get("name").asText());
+      }
+    }
+    return releases;
+  }
+
+  private static String describe(Map<String, List<String>> releases) {
+    StringBuilder text = new StringBuilder(releases.isEmpty() ? "" : "\n");
+    releases.forEach(
+        (release, names) ->
+            text.append("\nRelease ")
+                .append(release)
+                .append(releases.size() == 1 ? "" : ": " + String.join(", ", names)));
+    return text.toString();
   }
 
   private static String writtenOff(JsonNode stores) {
@@ -138,14 +170,14 @@ public final class StatusCommand extends ClusterCommand {
   }
 
   /**
-   * The stores, or none if the authority does not answer, since that is when the nodes' own states
-   * matter most.
+   * A list, or an empty one if the authority does not answer, since that is when the nodes' own
+   * states matter most.
    */
-  private static JsonNode stores(HttpApi api, List<NodeState> nodes) {
+  private static JsonNode fromAuthority(List<NodeState> nodes, Question question) {
     long serving = nodes.stream().filter(node -> node.store() == null && node.serving()).count();
     long members = nodes.stream().filter(node -> node.store() == null).count();
     try {
-      return serving > members / 2 ? api.stores() : Json.MAPPER.createArrayNode();
+      return serving > members / 2 ? question.ask() : Json.MAPPER.createArrayNode();
     } catch (Failure | IOException e) {
       return Json.MAPPER.createArrayNode();
     }
