@@ -52,3 +52,7 @@ All but one were rejected on paper.
 - **A filter of forgotten keys.** It confirms a guess about an erased subject, and cannot be purged.
 - **Restarting at once,** which was built first. It left the stream's other writes in doubt, and had refused ones audited twice.
 - **A new sender id for a forgotten sender.** Its late writes could then undo newer ones.
+
+## Later
+
+0.4.0 turns away a sender that cannot restart, and `Stragglers` is gone. The senders of `noHistoryWithLateOriginalsStoresAWriteTwice` now restart. See [the oldest client](../oldest-client.md).

@@ -35,3 +35,7 @@ A gRPC writer that names no sender must follow `no_primary`, as the changelog sa
 ## What failed
 
 A header on the write stream was rejected on paper: the frame transport carries no headers.
+
+## Later
+
+0.4.0 removed the client's question, its round trip and `aWriteThatMayBeOnANodeThatKeepsRepeatsIsNotSentAgain`. See [the oldest client](../oldest-client.md).
