@@ -78,7 +78,7 @@ run_stage() {
   # Within a condition, Bash would let a function go on after a failed command.
   set +e
   TIMEFORMAT='%0U + %0S'
-  { time (set -e && "${@:2}" >"$log.log" 2>&1); } 2>"$log.cpu"
+  { time { (set -e && "${@:2}") >"$log.log" 2>&1; }; } 2>"$log.cpu"
   status=$?
   ((status == 0)) || verdict=FAILED
   cpu=$(($(tail -n 1 "$log.cpu")))
