@@ -56,7 +56,8 @@ A new node among old ones waits and does not exit. An operator who goes from hos
 
 **A clean stop did not hand over.** The manual said that it did, and the code for it existed and was tested without servers. But the node closed its ports before its
 copies, and followers answer on those ports. In a real run the stopping primary never logged `Asking ledger-1 to lead`. A follower claimed the shard 29 ms after it saw
-the connection close, as after a crash, and the writes under way had to be sent again. The hand-over now comes first, for all of a node's shards at once. `CleanStopTest` pins it.
+the connection close, as after a crash, and the writes under way had to be sent again. The hand-over now comes first, for all of a node's shards at once. `CleanStopTest` pins that order.
+Its first form only looked for the request in the log, and its mutant survived: with its ports closed, a primary can still ask, if it has not yet seen the followers go.
 
 **A result that came after a node had stopped its HTTP server spun for ever.** A test on a loaded machine wrote 448 MB of log in eight minutes. `Problems.answer` threw on the
 recycled response, and Javalin handed that exception back to it.
@@ -66,7 +67,7 @@ recycled response, and Javalin handed that exception back to it.
 The product has no switch that changes its level. `testing/upgrade/run` copies the checkout, raises `Levels.NEWEST`, adds one command of the new level, and builds that.
 A second copy also drops the old level. With those and a real 0.3.0, `UpgradeCheck` shows:
 
-- Eleven restarts under a steady writer, two of them back to the older build, with every write accepted once and an erasure completed after each.
+- Twelve restarts under a steady writer, two of them back to the older build, with every write accepted once and an erasure completed after each.
 - The new command gets a 409 until the raise, even when every node has the release, and then works.
 - Nodes that are too old or too new exit with their names, both with a saved level and with an empty disk.
 - A new authority node and store node in a cluster of 0.3.0 wait and say why, while the old nodes go on erasing.

@@ -27,9 +27,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Puts a store node together with its gRPC and HTTP servers. */
 public final class StoreServer {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
+
   private StoreServer() {}
 
   /** Starts listening at once. The node catches up in the background, and then is ready. */
@@ -80,6 +84,7 @@ public final class StoreServer {
           HttpServer.start(
               node, () -> NodeStatus.of(store.copies()).notServing() == null, api::routes);
       closer.register(http::close);
+      closer.register(() -> LOG.info("Closing the node's ports"));
       // It runs first, because followers answer on this node's ports.
       closer.register(store::handOver);
       return closer;

@@ -35,7 +35,8 @@ class CleanStopTest {
 
       assertThat(cluster.node(primary).folder().messages())
           .content()
-          .containsPattern("Asking ledger-. to lead shard 0, as this node is stopping");
+          .containsSubsequence(
+              "to lead shard 0, as this node is stopping", "Closing the node's ports");
       writer.awaitMore(100);
       writer.checkAllAreStored();
     }

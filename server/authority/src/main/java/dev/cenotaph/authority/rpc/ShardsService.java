@@ -6,6 +6,7 @@ import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.service.StoreMaps;
 import dev.cenotaph.authority.state.ShardBook;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.SavedAddresses;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -64,7 +65,7 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
   private final Set<Watcher> watchers = ConcurrentHashMap.newKeySet();
   private @Nullable ShardBook book;
   private Map<String, String> registered = Map.of();
-  private Map<String, NodeAddress> addresses = Map.of();
+  private SavedAddresses addresses = SavedAddresses.getDefaultInstance();
 
   /** Replaced on a change, in which an entry that is unchanged stays the same object. */
   private Map<String, StoreShards> stores = Map.of();
@@ -123,7 +124,7 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
       return;
     }
     Map<String, String> described = view.controls().saved().getNewcomersMap();
-    Map<String, NodeAddress> started = view.controls().saved().getAddressesMap();
+    SavedAddresses started = view.controls().saved().getAddresses();
     if (view.shards() == book && described.equals(registered) && started.equals(addresses)) {
       return;
     }

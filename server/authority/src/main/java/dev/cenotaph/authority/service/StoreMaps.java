@@ -52,7 +52,8 @@ public final class StoreMaps {
   /** A node whose very first start was not where it was laid out has moved as well. */
   private static NodeAddress address(View view, NodeSpec node) {
     NodeAddress laidOut = node.address();
-    NodeAddress started = view.controls().saved().getAddressesOrDefault(node.name(), laidOut);
+    NodeAddress started =
+        view.controls().saved().getAddresses().getStartedOrDefault(node.name(), laidOut);
     return started.getVersion() > 0 || started.equals(laidOut)
         ? started
         : started.toBuilder().setVersion(1).build();

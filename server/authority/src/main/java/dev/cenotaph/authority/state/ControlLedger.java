@@ -70,7 +70,7 @@ final class ControlLedger {
   private final LevelLedger levels;
   private final Map<String, Deliveries> deliveries = new TreeMap<>();
   private final Map<String, String> newcomers;
-  private final Map<String, NodeAddress> addresses;
+  private final AddressLedger addresses;
   private final Map<Long, Long> lastTerms;
   private List<RegistryLine> registryLines;
   private final Set<String> unlistedDisks;
@@ -96,7 +96,7 @@ final class ControlLedger {
     tokens = new TokenLedger(saved.getTokenList(), events);
     alerts = new AlertLedger(saved.getAlertsList(), events, new ProgressTable(table), host.log);
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
-    addresses = new TreeMap<>(saved.getAddressesMap());
+    addresses = new AddressLedger(saved.getAddresses());
     newcomers = new TreeMap<>(saved.getNewcomersMap());
     lastTerms = new TreeMap<>(saved.getLastTermsMap());
     registryLines = saved.getRegistryLinesList();
@@ -146,7 +146,7 @@ final class ControlLedger {
               .setReopenings(reopenings)
               .addAllDeliveries(deliveries.values())
               .putAllNewcomers(newcomers)
-              .putAllAddresses(addresses)
+              .setAddresses(addresses.saved())
               .setRecoveredIn(recoveredIn)
               .putAllLastTerms(lastTerms)
               .setElectors(electors)
@@ -222,16 +222,9 @@ final class ControlLedger {
     }
   }
 
-  /**
-   * Takes in where a process has started, in the change that makes this revision. A recovery may
-   * have forgotten that a node has moved, so afterwards every first address counts as a move.
-   */
+  /** Takes in where a process has started, in the change that makes this revision. */
   void startedAt(NodeAddress address, long revision) {
-    NodeAddress known = addresses.get(address.getName());
-    if (known == null || !known.toBuilder().clearVersion().build().equals(address)) {
-      boolean moved = known != null || recoveredIn != 0;
-      addresses.put(
-          address.getName(), address.toBuilder().setVersion(moved ? revision : 0).build());
+    if (addresses.started(address, revision, recoveredIn != 0)) {
       view = null;
     }
   }

@@ -71,7 +71,7 @@ class TopologyStateTest extends CopiesFixture {
   }
 
   private NodeAddress address() {
-    return read(view -> view.controls().saved().getAddressesOrThrow("kv-0"));
+    return read(view -> view.controls().saved().getAddresses().getStartedOrThrow("kv-0"));
   }
 
   private ShardTable table() {
