@@ -1,5 +1,7 @@
 package dev.cenotaph.postgres.fence;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,5 +74,42 @@ class OpenBugsTest extends AttachedBank {
 
     expectedToFail("known-16", () -> assertThat(events).hasSize(2));
     assertThat(events).containsExactly("bo UNVERIFIED 1 1");
+  }
+
+  @Test
+  void aKeepPeriodDoesNotRestartThoughTheAgentsDiskWasLostWithTheDatabase() throws Exception {
+    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"keep\": {\"for\": \"1 year\", \"why\": \"tax\"}}");
+    server.dump();
+    erase("ann");
+    long due = inspect("ann").getRetained(0).getUntilMs();
+    store.close();
+
+    MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    server.restoreDump();
+    open();
+    erase("ann");
+
+    long dueNow = inspect("ann").getRetained(0).getUntilMs();
+    expectedToFail("conn-1", () -> assertThat(dueNow).isEqualTo(due));
+    assertThat(dueNow).isGreaterThan(due);
+  }
+
+  @Test
+  void aLoopOfTwoErasedSubjectsRowsIsSweptThoughTheirSweepsTakeTurns() throws Exception {
+    add(
+        """
+        CREATE TABLE pots (id int PRIMARY KEY, who text, card int); CREATE TABLE cards (id int PRIMARY KEY, who text, pot int);
+        INSERT INTO pots VALUES (1, 'cy', 1); INSERT INTO cards VALUES (1, 'di', 1);
+        ALTER TABLE pots ADD FOREIGN KEY (card) REFERENCES cards; ALTER TABLE cards ADD FOREIGN KEY (pot) REFERENCES pots""",
+        """
+        {"name": "public.pots", "subject": "who"}, {"name": "public.cards", "subject": "who"}""");
+    fence("cy", 2);
+    fence("di", 2);
+
+    long inTurns = sweep("cy", 9) + sweep("di", 9);
+
+    expectedToFail("pg10-1", () -> assertThat(inTurns).isEqualTo(2));
+    assertThat(List.of(left("cy"), left("di"))).containsOnly(1L);
+    assertThat(store.engine().sweep(List.of(all("cy"), all("di")), 9)).containsExactly(1, 1);
   }
 }

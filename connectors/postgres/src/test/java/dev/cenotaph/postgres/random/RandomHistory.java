@@ -11,6 +11,9 @@ import com.google.common.collect.Sets;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.random.RandomWrites.Write;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -204,6 +207,10 @@ abstract class RandomHistory extends AttachedBank {
     }
     if (blocked.isEmpty()) {
       assertThat(errors).as("errors of the last sweep").isEmpty();
+      if (!together && !targets.isEmpty() && hasALoop()) {
+        // The known issue pg10-1: a loop of several subjects' rows goes only in a joint sweep.
+        store.engine().sweep(targets, 1000);
+      }
     } else {
       assertThat(errors)
           .as("errors of a sweep that cannot delete %s", blocked)
@@ -243,6 +250,12 @@ abstract class RandomHistory extends AttachedBank {
 
   final <T> T any(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  private boolean hasALoop() {
+    MutableGraph<Shape> refers = GraphBuilder.directed().build();
+    schema.foreignKeys.forEach(key -> refers.putEdge(key.from(), key.to()));
+    return Graphs.hasCycle(refers);
   }
 
   private String bothSides() throws SQLException {
