@@ -38,7 +38,16 @@ file, which is never trimmed. If the agent's disk is lost together with the data
 Two designs were dropped on paper. Keys under a foreign key are not put back: a restore rewinds sequences, so they would be refused to their next
 holders. A key does not come back with its position, which would give the erased subject the rows of whoever had it in the backup.
 
-## Still open
+## What was left open in 0.3.0
 
 The loss of the agent's disk with the database. `OpenKeyBugsTest.anErasedKeyIsRefusedThoughTheAgentsDiskWasLostWithTheDatabase` is expected to fail, and the lost
 times have no test. No fix was tried. One would keep the keys' hashes and the times at the authority.
+
+## Narrowed in 0.4.0
+
+The late write has ended, since refusing it needs no record of keys. A `keep` period that runs from the erasure still starts again if the
+agents' disks are lost with the database. The rows are then kept longer, and none is lost or shown. A fix would send the erasure's time with
+its fence, which is a change to the fence log's format. It was not tried. The sections above describe the connector before [owners were
+stored on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `LateWritesTest.andAfterARestoreThatLostTheAgentsDiskToo` and `OpenBugsTest.aKeepPeriodDoesNotRestartThoughTheAgentsDiskWasLostWithTheDatabase`.

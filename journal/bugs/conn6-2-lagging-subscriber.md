@@ -41,7 +41,7 @@ A second tester showed two more cases. Clearing a shared row noted the erasure e
 
 A subscribed table with `REPLICA IDENTITY FULL` and no primary key is now a fault if its rows can be shared, and that fault holds back the clearing (`aWaitingUpdateFindsASharedRowByAllItsColumns`). That test then still failed, and showed
 a second cause: PostgreSQL 15 compares the columns that only the subscriber has too, so a generation column made such a table lose updates with no erasure at all. That is the same fault (`aColumnThatTheFenceAddsToSuchATableIsAFaultToo`).
-The fault does not bring those updates back. Still open: a subscriber cannot see that only the publisher's table has that identity, and `evenIfOnlyThePublishersTableSaysSo` is expected to fail. A fault for every table with no key would stop those that are only inserted into.
+The fault does not bring those updates back. Left open in 0.3.0: a subscriber cannot see that only the publisher's table has that identity, and `evenIfOnlyThePublishersTableSaysSo` is expected to fail. A fault for every table with no key would stop those that are only inserted into.
 
 A subscription that had lagged got past only one reused key in about 25 s, since that subject's sweep was by then on its longest retry (brk11-9, by the second tester). The survey now names the fence that stalls the store, and
 failed sweeps are tried again when that changes. `PostgresSubscriberTest` in `system-tests` failed before.
@@ -61,3 +61,11 @@ the subscription, for which the sweep was waiting.
 Asking the publisher for its position would be exact, but only a superuser can read the subscription's connection string. By reading, keepalives can mislead if the sender spends over 30 s on one transaction and sends none of it,
 or if its `wal_sender_timeout` is so short that it pings while it decodes. Also by reading, shared rows are cleared without waiting, so a waiting update
 that finds one by the cleared columns, or fills them in for a new owner, is lost.
+
+## Ended in 0.4.0
+
+A subscriber drops nothing and sweeps no subscribed table. See [how it confirms](../postgres-subscribers.md). The sections above describe
+the connector before [owners were stored on the row](../postgres-stamps.md), and some of their tests have been
+[replaced](../postgres-tests.md).
+
+Tests: `SubscriberTest.oneThatLagsOverAnErasureHidesTheSubjectAndEndsEqual` and `SubscriberTest.aTableWithNoPrimaryKeyLosesNoUpdate`.

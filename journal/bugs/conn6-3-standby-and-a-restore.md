@@ -39,3 +39,10 @@ At first every row of the key table counted for the last number. By reading, an 
 The remainder was looked at again on paper only, because the subscriber's bugs need no restore and came first. The agent could notice that the store has confirmed erasures
 which its own record lacks, but it cannot learn their keys. It could then only refuse every write under a key that has no owner, or stay closed until the other agent
 returns, which may be never.
+
+## Ended in 0.4.0
+
+Refusing a late write needs no record of keys. The sections above describe the connector before [owners were stored on the
+row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `OldBackupTest.keysThatItNeverHadAreRefusedEvenByAnAgentThatWasDownDuringTheSweep`.

@@ -39,3 +39,11 @@ With known-16's fix, by `examples/postgres/bench` against the commit before, as 
 
 A `CHECK` constraint that calls `require_judge` binds every role, and on a real server it did stop a superuser's insert with the triggers off. It also broke ordinary migrations, with errors that name no way on.
 As `NO INHERIT`, it failed `CREATE TABLE (LIKE t INCLUDING ALL) PARTITION BY`. Otherwise it failed `ATTACH PARTITION` and `INHERIT`. So it was left out.
+
+## Narrowed in 0.4.0
+
+A loader's row with no generation or stamp is now refused by a constraint while the triggers are off. The reads remain, for the reason given
+above. The sections above describe the connector before [owners were stored on the row](../postgres-stamps.md), and some of their tests have
+been [replaced](../postgres-tests.md).
+
+Tests: `OpenBugsTest.aLoaderWritesNoUnstampedRowWhileTriggersAreDisabledWithNoEventTrigger`.

@@ -44,6 +44,16 @@ With no agent, an update or delete gets `CE003` where it got `CE002`. With no co
 Rejected on paper: auditing the first row in the policy would name bystanders, and letting the scan run on to the row's trigger would show rows to
 the statement's conditions. Hiding rows from an insert's reads too would turn `CE002` into errors such as a null value.
 
-## Still open
+## What was left open in 0.3.0
 
 Beside the two cases above, an event that names `(unknown)`. `OpenKeyBugsTest.theEventOfAWriteToAClosedDatabaseNamesItsSubject` is expected to fail. Nothing was tried beyond the designs above.
+
+## Narrowed in 0.4.0
+
+A statement on a closed database now has an event for each subject whose rows it met. One that scans many subjects' rows still names
+`(unknown)`, which is a limit: its conditions may not see a row, so nothing says which of them it meant. The two cases of `CE003` remain.
+They are limits of auditing inside the database, by the argument above, and their tests are still expected to fail. The sections above
+describe the connector before [owners were stored on the row](../postgres-stamps.md), and some of their tests have been
+[replaced](../postgres-tests.md).
+
+Tests: `ClosedWritesTest.itNamesEachSubjectWhoseRowsItMet`.

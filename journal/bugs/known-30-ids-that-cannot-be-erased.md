@@ -1,4 +1,4 @@
-# A heading passes for an id, and some ids cannot be erased (open in part)
+# A heading passes for an id, and some ids cannot be erased
 
 ## Found by
 
@@ -26,7 +26,7 @@ turns it back at its edge, so the fence and the sweep compare the stored id, and
 The empty id is `invalid:`. A fence takes the place of a padding row with its id. A database that is not `UTF8` is asked whether it can store the id, since a fence that
 it cannot store would close it.
 
-Still open: a name of over 128 characters, and bytes in a `SQL_ASCII` database that are not UTF-8, which the driver cannot send.
+Left open in 0.3.0: a name of over 128 characters, and bytes in a `SQL_ASCII` database that are not UTF-8, which the driver cannot send.
 
 ## Test
 
@@ -44,3 +44,11 @@ Wider ids were rejected after reading their uses: the fence log, the shard hash,
 but no index leads from it to the rows. Nor can a scan stand in: a fence is installed
 under the stored id, which a database with no such row, as after a restore, could not work out. It would then accept a late write. There are more long ids than names, so
 the fence itself would have to go by hashes, in every policy, trigger and record of the connector. That was not built.
+
+## Ended in 0.4.0
+
+In PostgreSQL, a `CHECK` constraint refuses an id that no request could name, and `attach` refuses a table that holds one. The sections
+above describe the connector before [owners were stored on the row](../postgres-stamps.md), and some of their tests have been
+[replaced](../postgres-tests.md).
+
+Tests: `InvalidIdsTest.oneThatIsTooLongForANameCannotBeStored` and `InvalidIdsTest.bytesThatAreNotUtf8AreNamedAtAttachAndRefusedAfterIt`.

@@ -41,10 +41,18 @@ With the wait it deleted none of 38,415 (`andWhenSeveralComeAtOnce`).
 
 A `BEFORE DELETE` trigger would have made every delete, and every sweep, lock each row first. The condition of an `AFTER` trigger runs as soon as the row is gone, and locks nothing.
 
-## Still open
+## What was left open in 0.3.0
 
 The row still counts as the former holder's in three cases, which the last two tests of `VacantKeysTest` mark as expected to fail.
 
 - A transaction that was writing under that very key rolls back over 500 ms later, or stalls that long in its own judge. Waiting for its end could deadlock with no error.
 - Its transaction has truncated the table, and the holder left in that transaction or since the truncation. Only reading the whole table would say which keys had rows.
 - Its transaction is above `READ COMMITTED` and has locked the whole table, which the second connection then cannot read.
+
+## Ended in 0.4.0
+
+A row has the owner that its key led to when it was written, so there are no former holders. A row under a key that is nobody's is refused.
+The sections above describe the connector before [owners were stored on the row](../postgres-stamps.md), and some of their tests have been
+[replaced](../postgres-tests.md).
+
+Tests: `ReusedKeysTest.aRowUnderAKeyThatIsNobodysIsRefusedUnlessItsWriterSaysSo` and `ReusedKeysTest.aWriteThatIsRolledBackLeavesNoClaimOnTheKey`.

@@ -33,3 +33,11 @@ risk.
 So that is still open, and `AttachLocksTest.noAppIsEndedOnceItInsists` is expected to fail. Failing the attach in place of the longer waits was written and taken back, since it brings this bug back.
 Rejected on paper: a wait of 1.7 s, in which the attach's own check for a deadlock comes first, but only by the milliseconds between the two waits' starts. A second connection
 that cancels the wait has a like race.
+
+## Ended in 0.4.0
+
+`attach` no longer insists on its locks. It gives way, and waits for a long transaction with no app queued behind it. The sections above
+describe the connector before [owners were stored on the row](../postgres-stamps.md), and some of their tests have been
+[replaced](../postgres-tests.md).
+
+Tests: `AttachLocksTest.itWaitsForALongTransactionWithNoAppQueuedBehindIt` and `AttachLocksTest.noAppIsEndedForADeadlock`.

@@ -37,3 +37,10 @@ Each attach reads the fence table once more. A table with a text subject is read
 
 Two designs were dropped before any code. Escaping such ids again gives them a name, but a request for the plain id still hides the other subject.
 Letting the rows decide what a name means changes the answer after a restore, and from one database to the next.
+
+## Ended in 0.4.0
+
+A `CHECK` constraint refuses such ids, and it binds partitions and subscribers too. The sections above describe the connector before [owners
+were stored on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `InvalidIdsTest.norCanOneComeAroundTheFenceOrWithAPartition`.

@@ -30,3 +30,10 @@ One more catalogue query at each survey, and one more table in the schema. A key
 Reusing the list of tables with rows left behind would have made attach search every join of the table, and blame old orphans on the key.
 
 The first version missed `ON UPDATE CASCADE` from a parent's column that can be null, as a second tester showed (brk11-3, `aRowKeepsItsOwnerWhenAKeyCascadesANull`). Such a key now counts too.
+
+## Ended in 0.4.0
+
+`SET NULL` leaves the stamp, and `SET DEFAULT` is refused with `CE006`. The sections above describe the connector before [owners were stored
+on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `LostParentsTest.evenIfTheKeyCameAndWentWhileNoAgentLooked` and `LostParentsTest.aKeyCannotHandRowsToAPlaceholder`.

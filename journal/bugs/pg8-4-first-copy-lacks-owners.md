@@ -46,3 +46,10 @@ Each read of a table that keeps rows with no foreign key makes one more query of
 The first fix of pg8-7 stored such a row without its erased owner. If the join then led to nobody, her data stayed for good, as a second tester showed (brk11-2). Repeating the copy has a bug of its own, which a third tester found (brk13-1): each waiting table keeps a slot on the publisher, and nine leave none for the table that they wait for. The fix stays, since that stall loses nothing and the error names the ways on. The test of pg8-7 marks the kept slot as expected to fail.
 
 Keeping the publisher's stamps was rejected on paper. A stamp says that a row is older than an erasure, but not whether the erased subject had its key.
+
+## Ended in 0.4.0
+
+A first copy brings the stamps, so no table waits for another and no row is in doubt. The sections above describe the connector before
+[owners were stored on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `SubscriberTest.aFirstCopyBringsOwnersThatNoKeyLeadsTo` and `SubscriberTest.noTableWaitsForAnothersCopyAndNothingIsConfirmedMeanwhile`.

@@ -1,4 +1,4 @@
-# A join that was attached after an erasure let stale writes in (narrowed)
+# A join that was attached after an erasure let stale writes in
 
 ## Found by
 
@@ -17,7 +17,7 @@ A joined write had to state its generation only under a key that a sweep had rec
 A join to the subject's id has the same key in every generation, so a write through it now always states a reopened subject's generation. A second tester showed two more cases: the id of a subject who is
 still erased, and an id that is reached through two joins. The id is now followed through any chain, and a row that joins nothing is judged as a write for that id.
 
-Still open: another key that she had before and has again, such as an address. Her old row was deleted before anything joined that column, so nothing is left that tells a reused key from a new one. So is the id of an erased subject in a subscriber's row, if its table has other links or is joined.
+Left open in 0.3.0: another key that she had before and has again, such as an address. Her old row was deleted before anything joined that column, so nothing is left that tells a reused key from a new one. So is the id of an erased subject in a subscriber's row, if its table has other links or is joined.
 
 ## Test
 
@@ -30,3 +30,10 @@ A write that joins a reopened subject by id needs `cenotaph.carry`, or an earlie
 ## What failed
 
 The first version changed only the slow path of the judge, which this write never reached. Two ways to close the rest were rejected on paper. Demanding a generation under every key would refuse, for good, the ordinary writes of apps that give a returning customer new keys. Hashing every column of every swept row, in case it is joined one day, would keep a trace of all erased data.
+
+## Ended in 0.4.0
+
+A key that leads nowhere is refused, and a reopened subject's reused key needs `cenotaph.carry`. The sections above describe the connector
+before [owners were stored on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `LateWritesTest.andOnceSheIsBackUnderTheSameKeys`.

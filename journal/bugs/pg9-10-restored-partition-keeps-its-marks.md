@@ -29,6 +29,13 @@ One more scan of such a partition, if any row of its table has been anonymized. 
 
 Nothing.
 
-## Still open
+## What was left open in 0.3.0
 
 With no event trigger, only the agent can drop the marks. `StampsTest.itShowsNothingMeanwhileWithNoEventTrigger` is expected to fail.
+
+## Ended in 0.4.0
+
+A restored row has its old stamp, so reads do not show it, with or without an event trigger. The sections above describe the connector
+before [owners were stored on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `OwedRowsTest.itShowsNothingMeanwhileWithNoEventTrigger`.

@@ -1,4 +1,4 @@
-# After a change of subject id, rows under former keys outlasted the erasure (narrowed)
+# After a change of subject id, rows under former keys outlasted the erasure
 
 ## Found by
 
@@ -28,6 +28,13 @@ Such an update looks up the old id in each of those tables.
 
 Following every change of a subject column was rejected on paper. A guest's cart that passes to Bob would have given him all her former rows.
 
-## Still open
+## What was left open in 0.3.0
 
 The keys stay with the old id if no index makes the column unique, and `itFollowsAnIdThatNoIndexMakesUnique` is expected to fail. By reading, they also stay if nothing joins the last account to change, or the update moves it to another partition.
+
+## Ended in 0.4.0
+
+An id changes only through `cenotaph.rename`, which changes every stamp. The sections above describe the connector before [owners were
+stored on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `ChangedIdsTest.aRenameTakesEveryRowAlong`.

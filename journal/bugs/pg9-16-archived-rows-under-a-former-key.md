@@ -1,4 +1,4 @@
-# An archived partition brought back rows under an erased subject's former key (narrowed)
+# An archived partition brought back rows under an erased subject's former key
 
 ## Found by
 
@@ -28,6 +28,13 @@ The agent reads such a partition once for each join that has no foreign key, and
 
 Hiding the rows, as after a subscriber's first copy, was rejected on paper. One stray row in a load would then hide every ownerless row of the table, and fail apps that insert a row before its owner's.
 
-## Still open
+## What was left open in 0.3.0
 
 The rows show while the fault stands, so the tester's script still fails. The first test marks that as expected to fail.
+
+## Ended in 0.4.0
+
+The rows of a partition that returns still carry their erased owner. The sections above describe the connector before [owners were stored on
+the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `LoadedPartitionsTest.anArchivedPartitionBringsNoErasedRowIntoViewUnderAnyKey`.

@@ -1,4 +1,4 @@
-# Late writes were stored if the app had deleted the account before its erasure (narrowed)
+# Late writes were stored if the app had deleted the account before its erasure
 
 ## Found by
 
@@ -32,7 +32,14 @@ A few more look-ups for each row with no owner, and one for each table of accoun
 
 Recording every key that a subject had left was rejected on paper, since it brings back [conn2-6](conn2-6-former-holders.md): a phone number that she gave up would refuse its next user's rows.
 
-## Still open
+## What was left open in 0.3.0
 
 The agent forgets a key with no rows ten minutes after it was left. If the erasure comes later, a write under a key other than the id is stored unless it carries its generation, and `evenLongBefore` is expected to fail.
 Keeping those keys until an erasure comes would keep every deleted account's address for good. A row that comes under such a key between the deletion and the erasure is nobody's too.
+
+## Ended in 0.4.0
+
+A write whose key leads nowhere is refused with `CE005`, however long ago the account was deleted. The sections above describe the connector
+before [owners were stored on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `LateWritesTest.theyAreRefusedThoughTheAppDeletedTheAccountFirst`.

@@ -1,4 +1,4 @@
-# Renaming an enum's value showed erased rows (narrowed)
+# Renaming an enum's value showed erased rows
 
 ## Found by
 
@@ -28,6 +28,13 @@ Two more event triggers. A team adds a value and updates its rows, in place of a
 
 The first version noted the new label of an unwatched rename, so renaming it back was a fault too. Hashing by oid was rejected on paper, since a dump changes it.
 
-## Still open
+## What was left open in 0.3.0
 
 With no event trigger, the kept rows show while the fault stands. The second test marks that as expected to fail.
+
+## Ended in 0.4.0
+
+No key is recorded, so a label means nothing to the fence. The sections above describe the connector before [owners were stored on the
+row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `ReusedKeysTest.norDoesANewNameForAValueOfAnEnum`.

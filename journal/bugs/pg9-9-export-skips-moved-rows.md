@@ -24,7 +24,14 @@ It reads all partitions of a table from one held copy, if the subject has at mos
 
 The server counts and copies those rows for the first page. Such an export fails if its agent is replaced meanwhile, and gives shared rows as they were when the copy was made.
 
-## Still open
+## What was left open in 0.3.0
 
 A larger subject is paged by key as before, and so is a table with no partitions, where an update of the primary key moves a row. `evenOfASubjectWithTooManyToCopy` is expected to fail.
 A copy of any size could outlast the call for its page, and such a subject could then never be exported. The limit is an estimate. A snapshot that stays open between pages needs a connection for each export, and was not tried.
+
+## Ended in 0.4.0
+
+An export reads one snapshot, through a cursor that the server holds. The sections above describe the connector before [owners were stored
+on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
+
+Tests: `MovingRowsExportTest.evenOfASubjectWithTooManyToCopyAtOnce`.

@@ -110,6 +110,20 @@ class RenamedColumnsTest extends AttachedBank {
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
   }
 
+  @Test
+  void aColumnThatIsPutAsideForOneOfItsNameLosesNoReopenedRow() throws Exception {
+    add("CREATE TABLE gifts (n int, sender text, receiver text)", GIFTS.formatted("sender", "receiver"));
+    reopenCy();
+    sql(app, "INSERT INTO gifts VALUES (1, 'cy', NULL, 3, 1), (2, NULL, 'cy', 1, 3)");
+
+    migrate(
+        "ALTER TABLE gifts RENAME receiver TO was; ALTER TABLE gifts ADD receiver text; UPDATE gifts SET receiver = was",
+        "",
+        true);
+
+    assertCyHasTwoGifts();
+  }
+
   private void addTrades() throws Exception {
     add(
         """

@@ -134,8 +134,8 @@ final class OwnershipModel {
     Row before = row.copy();
     row.values.put(column, value);
     for (Link link : row.table.links) {
-      if (link.kind() != Kind.REFERRER && !Objects.equals(row.key(link), before.key(link))) {
-        relink(row, link);
+      if (link.kind() != Kind.REFERRER && (column.equals(link.column()) || column.equals(link.condition()))) {
+        relink(row, link, before.key(link) != null);
       } else if (link.kind() != Kind.REFERRER && link.kind() != Kind.PARENT) {
         requireGenerations(live(row.owners(link)));
       }
@@ -200,13 +200,13 @@ final class OwnershipModel {
     }
   }
 
-  private void relink(Row row, Link link) {
+  private void relink(Row row, Link link, boolean hadAKey) {
     Set<Owner> old = row.owners(link);
     boolean owesAnErasure = !dead(old).isEmpty();
     if (row.values.get(link.column()) == null
         || (link.condition() != null && row.values.get(link.condition()) == null)) {
       requireGenerations(link.kind() == Kind.SUBJECT ? old : Set.of());
-      row.stamp(link, row.table.moves ? dead(old) : old);
+      row.stamp(link, row.table.moves && hadAKey ? dead(old) : old);
     } else if (link.toParent() && !joined(row, link).isEmpty() && hasTheSameOwners(row, link)) {
       unpredictable |= old.isEmpty() && joined(row, link).get(0).anonymized;
     } else {
