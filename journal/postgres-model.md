@@ -1,24 +1,51 @@
-# Checking PostgreSQL erasures against a model
+# Checking PostgreSQL's ownership against a model
 
-Each rule of ownership had its own test, but the rules combine: a row may be shared, anonymized, referred to by a kept row and two
-joins from its owner, all at once. `RandomSchemaTest` makes 3 to 7 such tables from a seed, erases five subjects one or two at a
-time, and compares rows, values, visibility, previews, exports, counts and refusals with `OwnershipModel`, which has no SQL.
+## The problem
+
+Each rule of ownership has its own test, but the rules combine. A row may be shared, anonymized, referred to by a kept row and two joins
+from its owner, all at once. Most bugs of the first design were in combinations that no test had.
+
+The first model covered only erasures of fixed rows. It passed 232 seeds in a row while testers went on finding bugs, because those
+bugs were in writes: a key that changed hands, a row that moved, a parent that went. The model for [stamps](postgres-stamps.md) covers
+every write that can change an owner. It was drafted from the design before the connector's code existed, and shares no code with it.
+
+## The method
+
+A seed makes 3 to 7 tables with every kind of link and rule, and then a history. The model says whether each write must be refused,
+and with which errors. PostgreSQL's own constraints are left to PostgreSQL.
+
+| Test | History | What is compared |
+|---|---|---|
+| `RandomHistoryTest` | 150 steps: inserts, moves, renames, deletes with key actions, erasures, reopenings, sweeps, new rules, restores and archived partitions | After each step, the rows that apps see, the stored values and the exports. Also previews, and what the verifier finds after a sweep. |
+| `RandomSubscriberTest` | The same writes on a publisher, with a late first copy and pauses | That the subscriber confirms nothing early, and ends as the model says |
+| `RacingWritersTest` | 500 steps on five connections at three isolation levels, with erasures among them | The order of commits is unknown, so only what holds in every order: each row has the owners that its links lead to, no child of a live parent is lost, and a complete erasure stays so |
 
 ## What it found
 
-Four of the first 168 seeds failed in one way. An anonymized row had two links, one of which had no column to cut. That link's owner
-was erased first, and the row rightly stayed for the other. When the other was erased, only that owner's claim was ended, so the first
-one's came back to life and hid the row. Anonymizing now ends every such claim when no live owner is left. Seeds 169 to 400 then passed.
+These four passed every scripted test of their time.
 
-It also showed an app's update of one row in a table of ten taking about a second, behind a policy with several deep joins. The test
-turns off just-in-time compiling for the app, which took the slowest seed looked at from 38 s to 13 s on a busy machine.
+| Bug | Effect |
+|---|---|
+| A row that pointed at an erased address and then gained an owner was first treated as a referrer that leaves. That gave the address the new owner with no check. | An erased subject's address came back into view. |
+| A shared row was cleared ahead of its sweep only if a column would change, but reads failed by its stamp. | After a second owner's erasure, an anonymized row failed every read until the sweep. |
+| An anonymized row was never handed its parent's first owner, even while it had other owners. | It was missing from that owner's export, and disagreed with its parent. |
+| [A loop through two erased subjects' rows](bugs/pg10-1-loop-of-two-erased-subjects.md) | Both erasures can stay partial. It is still open. |
 
-## Where the model was wrong
+The first model had found one bug, in 4 of 168 seeds: anonymizing ended only one owner's claim, so an earlier owner's came back and hid
+the row. It also showed that just-in-time compiling made a policy with deep joins take a second, which is why the tests turn it off.
 
-- It called a row kept when it stays for a live owner and has no column to cut. No erasure would change that row, so it is shared.
-- It expected kept rows that are due among a check's `rows`. They are reported as retained until they are swept.
+## Where the model was changed to agree with the connector
+
+In each of these the design was silent, and the connector's choice loses and shows nothing. So the model is not independent here.
+
+- A kept row keeps its mentions, and is reported as retained to the subject that it mentions.
+- A row that a kept row refers to is kept for all its erased owners, and not only for those of the kept row.
+- An `owned` column may be filled in again while its link still has a live owner.
+- An erased owner with no column of its own stays on a shared row's stamp until the sweep. The model first took it off at once.
+- A new parent does not adopt nobody's rows that were written under its key before it.
+- A kept row that is due, and is blocked, is still reported as retained.
 
 ## What it leaves out
 
-Reopening, keys of several columns, and writes during a sweep have only their own tests. It never anonymizes a shared row's reference
-to another personal row, because that rule itself takes the reference from the other owners.
+It generates no team triggers, stated stamps, children before their parents, or moves while a partition is away. Those have scripted
+tests. It skips a write whose result depends on the order in which PostgreSQL runs cascades. The racing test has no reopenings.

@@ -25,14 +25,18 @@ public final class Sql implements Closeable {
   /** After that, the driver tries the URL's next host. */
   private static final int HANDSHAKE_S = 8;
 
-  /** With row security off, a query that it would filter is an error instead. */
+  /**
+   * With row security off, a query that it would filter is an error instead. Version 18.6 can crash
+   * while it prunes partitions for a look-up that an app's update has met. See journal/bugs/pg10-2.
+   */
   private static final String SETTINGS =
       """
       SET row_security = off; SET synchronous_commit = on; SET jit = off;
       SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
       SET lock_timeout = '2s'; SET statement_timeout = 0; SET idle_session_timeout = 0;
       SET idle_in_transaction_session_timeout = '30s'; SET tcp_keepalives_idle = 10;
-      SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';""";
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';
+      SELECT set_config('enable_partition_pruning', 'off', false) WHERE current_setting('server_version_num')::integer >= 180000;""";
 
   public interface Work<T> {
     T run(Sql sql) throws SQLException, IOException;

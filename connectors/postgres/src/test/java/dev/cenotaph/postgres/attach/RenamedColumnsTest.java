@@ -112,7 +112,9 @@ class RenamedColumnsTest extends AttachedBank {
 
   @Test
   void aColumnThatIsPutAsideForOneOfItsNameLosesNoReopenedRow() throws Exception {
-    add("CREATE TABLE gifts (n int, sender text, receiver text)", GIFTS.formatted("sender", "receiver"));
+    add(
+        "CREATE TABLE gifts (n int, sender text, receiver text)",
+        GIFTS.formatted("sender", "receiver"));
     reopenCy();
     sql(app, "INSERT INTO gifts VALUES (1, 'cy', NULL, 3, 1), (2, NULL, 'cy', 1, 3)");
 

@@ -1,11 +1,11 @@
 package dev.cenotaph.postgres.fence;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.postgres.AttachedBank;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,7 +78,9 @@ class OpenBugsTest extends AttachedBank {
 
   @Test
   void aKeepPeriodDoesNotRestartThoughTheAgentsDiskWasLostWithTheDatabase() throws Exception {
-    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"keep\": {\"for\": \"1 year\", \"why\": \"tax\"}}");
+    add(
+        "",
+        "{\"name\": \"public.notes\", \"subject\": \"customer\", \"keep\": {\"for\": \"1 year\", \"why\": \"tax\"}}");
     server.dump();
     erase("ann");
     long due = inspect("ann").getRetained(0).getUntilMs();

@@ -134,7 +134,8 @@ final class OwnershipModel {
     Row before = row.copy();
     row.values.put(column, value);
     for (Link link : row.table.links) {
-      if (link.kind() != Kind.REFERRER && (column.equals(link.column()) || column.equals(link.condition()))) {
+      if (link.kind() != Kind.REFERRER
+          && (column.equals(link.column()) || column.equals(link.condition()))) {
         relink(row, link, before.key(link) != null);
       } else if (link.kind() != Kind.REFERRER && link.kind() != Kind.PARENT) {
         requireGenerations(live(row.owners(link)));
