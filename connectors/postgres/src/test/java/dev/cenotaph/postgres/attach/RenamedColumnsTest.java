@@ -123,6 +123,8 @@ class RenamedColumnsTest extends AttachedBank {
         "",
         true);
 
+    assertThatIOException().isThrownBy(() -> store.engine().sweep(List.of(new Target("cy", 2)), 9));
+    server.sql("SELECT cenotaph.rows_are_new('gifts', 'cy')");
     assertCyHasTwoGifts();
   }
 
