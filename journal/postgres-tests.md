@@ -19,6 +19,10 @@ Its set-up may have gained a unique key, `owned`, `reused` or a stated stamp.
 | `JoinedRowsTest.aSharedParentGoesWithItsLastOwner` | A row counted for one of two erased owners | For both | Each sweep takes its own owner off. |
 | `OldBackupTest.aReopenedSubjectsWriteDoesNotReviveRowsThatAreYetToBeSweptAgain` | `CE004` until the sweep | The write is accepted, and the old row stays hidden | The old row has its own generation. |
 | `ReopeningTest.aHistoryTriggerThatCopiesWholeRowsGoesOnWorking` | `OLD.*, now()` | `now(), OLD.*` | `attach` refuses the first. |
+| `AttachLocksTest.itGetsTwoTablesThatAreEachAlwaysBeingRead` | Readers let go after `attach` had waited 0.9 s | After 60 ms | **This is weaker.** `attach` no longer makes apps wait that long, so slow reads with no gap now keep it waiting. |
+| `MigrationTest` | A late write under a swept key got `CE001` | `CE005` | As above |
+| `DiscoveryTest` | Tables with two links to subjects were guessed | They are left undecided | A mention must not pass for an owner. |
+| A column that is put aside for one of its name, in `RenamedColumnsTest` | A reopened subject's rows stayed in view | They are undated until someone calls them new | It is a new link. Nothing is lost. |
 | `SchemaTest.planChangesNothingAndAttachRewritesNothing` | It ran the plan as a script | It runs `attach` | An attach now takes many transactions. |
 
 The mutants of key history went with it: `postgres-certifies-left-rows`, `-drain-skips-joins`, `-drain-trusts-snapshots`,

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.attach;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.AttachedBank;
