@@ -60,7 +60,7 @@ class OldDisksTest {
     }
   }
 
-  /** The nodes that missed the erasure return first. */
+  /** The nodes that missed the erasure return first, with or without a restart. */
   @Test
   void disksThatLackAnErasureServeNobody() {
     for (long seed = 1; seed <= SEEDS; seed++) {
@@ -69,7 +69,13 @@ class OldDisksTest {
       run.cluster().authorities().takeImages();
       List<StoreHost> stores = run.cluster().stores();
       List<StoreHost> away = some(run, stores.size() / 2);
-      away.forEach(node -> node.crash(DOWN_FOR_GOOD));
+      for (StoreHost node : away) {
+        if (world.chance(0.5)) {
+          node.crash(DOWN_FOR_GOOD);
+        } else {
+          node.process().pause(Duration.ofSeconds(2));
+        }
+      }
       assertThat(erased(run, "ann")).as("seed %d", seed).isPresent();
 
       run.history().expectAlarm();
