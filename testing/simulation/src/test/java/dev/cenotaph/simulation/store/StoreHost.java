@@ -205,6 +205,8 @@ public final class StoreHost extends Host {
   }
 
   public void wipe(Duration downtime) {
+    // A rebuilt copy's log begins at its data, and so is lost with it.
+    shard().ifPresent(own -> own.observer().tamperedWith(this));
     rewind(downtime);
     disks.replaceData(original, new SimDisk());
     disks.fences = new SimDisk();
