@@ -13,7 +13,7 @@ joins, from the last holders of keys that had been left, and from hashes of eras
 The goals were that no table is locked for over a second, that no row is lost, shown or given to another owner, and that a run which
 is cut short can be repeated.
 
-All times here are from one run each on PostgreSQL 15.18, on a 32-core VM at load averages of 50 to 150. They show proportions only.
+All times here are from one run each on PostgreSQL 15.18, on a 32-core VM at load averages of 50 to 160. They show proportions only.
 
 ## Locks
 
@@ -29,8 +29,8 @@ Our first design prepared the tables one by one, and then put all rules in force
 
 | | One transaction | Table by table |
 |---|---|---|
-| Two tables under pgbench, with transactions that take them in opposite orders | 8 s of tries, with waits of up to 397 ms | Not yet measured |
-| 100 empty tables | Locked for 1.2 s at a first attach, and 1.4 s at a later one | Locked for one table at a time |
+| Two tables and 10 million rows under pgbench, with transactions that take them in opposite orders | 8 s of tries, with waits of up to 397 ms | Under 1 s, with waits of up to 20 ms |
+| 100 empty tables | Locked for 1.2 s at a first attach, and 1.4 s at a later one | Each locked for 39 ms on average, and 70 ms at most |
 
 While attach waits for its first table, any transaction that holds the second and wants the first queues behind it. The try is then
 lost, and under load nearly every try is. No policy reads another table any more, so nothing needs the tables together. Now each step
@@ -52,7 +52,7 @@ An older snapshot sees the rows without their stamps, which the policy takes for
 build to outlast such snapshots. We build the indexes first, because a row that waits for its parent is found through one at commit.
 So the wait is a step of its own.
 
-The cost is WAL: 8.8 GB for 10 million rows, against 6.6 GB in the upgrade, which builds the stamp's index afterwards. The two also
+Attaching took 370 s, of which 356 s were the back-fill. The cost is WAL: 8.5 GB for 10 million rows, against 6.6 GB in the upgrade, which builds the stamp's index afterwards. The two also
 differ in locking each parent, so that is not the index's share alone.
 
 ## Changing an attached table's links

@@ -54,7 +54,8 @@ final class RowCheck {
 
   /** For a table whose stamps will be filled in from its joins. */
   void requireFit() throws SQLException {
-    requireFitForUpgrade();
+    requireFitIds();
+    requireNoColumnsLeft();
     if (!proven) {
       new BackFill(change, table).requireNoOrphansAhead(sql, missing);
     }
@@ -65,6 +66,16 @@ final class RowCheck {
   void requireFitForUpgrade() throws SQLException {
     requireFitIds();
     requireNoColumnsLeft();
+    List<Link> links = table.owningLinks();
+    // Formats 1 and 2 forgot the owner of a row whose only link a foreign key set to null.
+    if (change.format() < 3
+        && change.anyErased()
+        && !change.accepts(table)
+        && !table.anonymizes()
+        && links.size() == 1
+        && LinkCheck.isClearedByAKey(sql, links.get(0))) {
+      refuseAny("NOT " + links.get(0).present("t"), CLEARED, links.get(0));
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Reuse;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Refuses an upgrade that would have to guess, before anything is changed. */
@@ -51,6 +52,11 @@ final class Obstacles {
       SELECT relation::text FROM cenotaph.attached WHERE id IN (SELECT attached FROM cenotaph.taken_in)
         AND EXISTS (SELECT FROM cenotaph.fence WHERE generation > 2)""";
 
+  private static final String CUT_LOOSE =
+      """
+      SELECT relation::text FROM cenotaph.attached WHERE id IN (SELECT attached FROM cenotaph.left_behind WHERE nulled
+        UNION SELECT attached FROM cenotaph.cleared UNION SELECT attached FROM cenotaph.unvouched) ORDER BY 1""";
+
   private Obstacles() {}
 
   static void requireNone(Sql sql, int format, List<OldTable> tables) throws SQLException {
@@ -76,6 +82,19 @@ final class Obstacles {
           "%s has rows that the older release's agent has yet to look at. Let it run, and then upgrade");
     }
     refuseAny(sql, SUBSCRIBED, REPLICATED);
+  }
+
+  /** The new format has no such faults, so they would end with nothing mended. */
+  static void requireNoRowsCutLoose(Sql sql, int format, List<String> accept) throws SQLException {
+    if (format > 2) {
+      List<String> tables = new ArrayList<>(sql.texts(CUT_LOOSE));
+      tables.removeAll(accept);
+      checkArgument(
+          tables.isEmpty(),
+          "The older release has found rows in %s that have lost their owners. Mend them as its"
+              + " doctor says, and attach with it. If they are no erased subject's, name the table in \"accept\"",
+          String.join(", ", tables));
+    }
   }
 
   private static void refuseAny(Sql sql, String query, String problem) throws SQLException {

@@ -56,6 +56,7 @@ public final class Upgrade {
     this.format = format;
     this.schema = schema;
     List<OldTable> old = OldTable.all(sql, format);
+    Obstacles.requireNoRowsCutLoose(sql, format, accept);
     undated =
         format == 1 ? List.of() : sql.texts("SELECT DISTINCT attached::text FROM cenotaph.dating");
     List<Mapping> mappings = new ArrayList<>();

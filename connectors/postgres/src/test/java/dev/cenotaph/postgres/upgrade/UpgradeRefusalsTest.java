@@ -155,6 +155,18 @@ class UpgradeRefusalsTest extends OldShop {
   }
 
   @Test
+  void rowsThatAForeignKeyCutLooseWithNoRecordOfTheirOwner() throws Exception {
+    load(2);
+    underTheOldFence("DELETE FROM orders WHERE id = 1");
+    assertRefused("public.tickets", "earlier erasure");
+
+    load(3);
+    server.sql(
+        "INSERT INTO cenotaph.cleared SELECT id, 'person' FROM cenotaph.attached WHERE relation = 'orders'::regclass");
+    assertRefused("public.orders", "lost their owners");
+  }
+
+  @Test
   void aNewOwningLink() throws Exception {
     load(3);
     config =
