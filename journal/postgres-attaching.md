@@ -36,6 +36,9 @@ While attach waits for its first table, any transaction that holds the second an
 lost, and under load nearly every try is. No policy reads another table any more, so nothing needs the tables together. Now each step
 locks one. The one transaction remains for repairs, renames and `detach`, where part of the fence must come off everywhere at once.
 
+The goal is still missed for a table with many partitions, which must all be locked to get their parent's triggers. One with 500 was
+held for 2.1 s.
+
 Going table by table showed a leak. A first attach sets a flag that excuses writers from the lease, since no agent runs yet. A
 `REPEATABLE READ` snapshot from before the flag was cleared went on seeing it, and so went on showing rows after their erasure. The
 flag now counts only until an agent has published its first fences, which a sequence shows to every snapshot.
