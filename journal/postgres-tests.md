@@ -23,6 +23,10 @@ Its set-up may have gained a unique key, `owned`, `reused` or a stated stamp.
 | `MigrationTest` | A late write under a swept key got `CE001` | `CE005` | As above |
 | `DiscoveryTest` | Tables with two links to subjects were guessed | They are left undecided | A mention must not pass for an owner. |
 | A column that is put aside for one of its name, in `RenamedColumnsTest` | A reopened subject's rows stayed in view | They are undated until someone calls them new | It is a new link. Nothing is lost. |
+| Refills of an anonymized row, in `BooksTest` | The event named the erased subject | It names `(unknown)`, unless the write names them | **The audit says less.** No table leads from an anonymized row to its subject any more. |
+| `FenceTest.aReopenedSubjectTakesOnlyItsNewGenerationAndALateSweepSparesIt` | A null generation was refused as missing | A generation of 0 is | A null now means that none is stated, which is refused for a reopened subject too. |
+| `IndirectWritesTest.aKeyThatAReopenedSubjectTakesBackNeedsItsGeneration` | An older snapshot got `CE001` | `40001`, and `CE001` at its retry | Its parent has gone since the snapshot. |
+| An open `DELETE`, in `LongWritersTest` | The sweep named its process | The row still counts, so the erasure stays partial | A delete brings no data. |
 | `SchemaTest.planChangesNothingAndAttachRewritesNothing` | It ran the plan as a script | It runs `attach` | An attach now takes many transactions. |
 
 The mutants of key history went with it: `postgres-certifies-left-rows`, `-drain-skips-joins`, `-drain-trusts-snapshots`,
