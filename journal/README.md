@@ -14,6 +14,7 @@ describes the product as it is.
 - [Holding 40M tombstones on every node](fence-log.md)
 - [A thousand nodes: pacing, a hedge or a relay](many-nodes.md)
 - [A silent peer, and TCP's back-off](silent-peers.md)
+- [Every change names the one generation that it ends](naming-a-generation.md)
 
 ## The saga
 
@@ -41,6 +42,9 @@ describes the product as it is.
 - [Store nodes witness the authority's history](witnesses.md)
 - [Copying holds to the audit log](audited-controls.md)
 - [A Bloom filter that outgrew its cache](progress-table-filters.md)
+- [Witness before answering, and check before serving](witness-before-answering.md)
+- [An erasure's id is never given twice](erasure-ids.md)
+- [A recovery asks, and infers no order](recovery-plan.md)
 
 ## Proof
 
@@ -62,6 +66,7 @@ describes the product as it is.
 - [Job ids](job-ids.md)
 - [A torn tail, or damage](torn-or-damaged.md)
 - [Repair, and knowing a disk](repair-and-disk-identity.md)
+- [One budget for every step on a shared thread](work-budgets.md)
 
 ## Three copies
 
@@ -76,6 +81,7 @@ describes the product as it is.
 - [Storing a resent write once](writes-stored-once.md)
 - [Rebuilding a copy, and going on after a loss](rebuilding-and-loss.md)
 - [Simulating a shard with three copies](copies-in-the-simulation.md)
+- [When a primary gives way to a follower](leaving-a-slow-disk.md)
 
 ## External stores
 
@@ -89,6 +95,20 @@ describes the product as it is.
 - [Two agents for one store, and shutting out earlier writers](two-agents.md)
 - [Putting a broken fence back](postgres-repair.md)
 - [Rows whose age or owner PostgreSQL cannot tell](postgres-undated-rows.md)
+- [PostgreSQL: the owner is stored on the row](postgres-stamps.md)
+- [Attaching and upgrading while apps write](postgres-attaching.md)
+- [PostgreSQL: how a logical subscriber confirms an erasure](postgres-subscribers.md)
+- [PostgreSQL: what became of each test when stamps replaced key history](postgres-tests.md)
+- [Redis trusts no clock by default](redis-barrier.md)
+- [Hubs: hundreds of services on a few nodes](hub.md)
+- [The libraries for services, and `check-service`](service-libraries.md)
+
+## Growing a cluster
+
+- [Upgrading while the cluster serves](feature-levels.md)
+- [Topology as replicated state](topology-as-state.md)
+- [A model of moves and splits](move-model.md)
+- [Renewing certificates with no restart](renewing-certificates.md)
 
 ## Operators' tools
 
@@ -99,6 +119,7 @@ describes the product as it is.
 - [Ids in paths, and bounds, on Javalin and Jetty](http-server.md)
 - [Starting 17 JVMs on one machine](node-start-up.md)
 - [Sharing a node among its callers](sharing-a-node.md)
+- [Running a node in a container](foreground-nodes.md)
 
 ## Speed
 
@@ -129,6 +150,7 @@ describes the product as it is.
 
 - [Grouping the modules, and cutting the manual](layout-and-manual.md)
 - [Giving the participant a structure](participant-structure.md)
+- [The oldest client, and one true version](oldest-client.md)
 
 ## Measurements
 

@@ -2,7 +2,7 @@ package dev.cenotaph.core;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-/** Marks the check of a bug that is still open, and is in the README's known issues. */
+/** Marks the check of a bug that is still open, and is in docs/known-issues.md. */
 public final class KnownBug {
   private KnownBug() {}
 
