@@ -3,20 +3,12 @@ package dev.cenotaph.postgres.agent;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.catalog.UndatedRows;
-import dev.cenotaph.postgres.fence.SharedRowGuard;
-import dev.cenotaph.postgres.model.Column;
-import dev.cenotaph.postgres.model.Owners;
-import dev.cenotaph.postgres.model.PersonalTable;
-import dev.cenotaph.postgres.model.Quote;
-import dev.cenotaph.postgres.model.Template;
 import dev.cenotaph.postgres.sweep.Counts;
-import dev.cenotaph.postgres.sweep.OwnedRows;
+import dev.cenotaph.postgres.sweep.ExportQuery;
 import dev.cenotaph.postgres.sweep.Targets;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.Row;
@@ -45,31 +37,6 @@ final class RowReader implements Closeable {
 
   private static final int PAGE_BYTES = 4 << 20;
   private static final int INLINE_BYTES = 8 << 20;
-  private static final String KEY_COLUMNS =
-      """
-      SELECT quote_ident(attname), format_type(atttypid, atttypmod),
-        (SELECT opcnamespace::regnamespace FROM pg_opclass WHERE oid = indclass[n - 1])
-      FROM pg_index, unnest(indkey) WITH ORDINALITY k (number, n), pg_attribute
-      WHERE indrelid = ?::bigint AND indisprimary AND n <= indnkeyatts AND attrelid = indrelid AND attnum = number
-      ORDER BY n""";
-  private static final String ROWS =
-      """
-      (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", (to_jsonb(t." row") - ARRAY[${added}] - t." others")::text,
-        t." sharers"
-      FROM w, LATERAL (${rows}) t WHERE ${condition} ORDER BY ${key})""";
-
-  /** A row that also has one of the subject's earlier generations is the newest one's. */
-  private static final String FIELDS =
-      """
-      ${key}, CASE WHEN ${is_whole} THEN t.*::${table} END AS " row", ${sharers} AS " sharers", ${others} AS " others",
-      (SELECT max(cenotaph_private.generation_of(" o")) FROM unnest(${owners}) " o"
-        WHERE cenotaph_private.subject_of(" o") = w.subject) AS " generation"\
-      """;
-
-  /** {@code schema} is where its operators are. */
-  private record KeyPart(String name, String type, String schema) {}
-
-  private static final List<KeyPart> BY_PLACE = List.of(new KeyPart("ctid", "tid", "pg_catalog"));
 
   private final HeldRows held = new HeldRows();
   private final LargeListings large;
@@ -114,14 +81,14 @@ final class RowReader implements Closeable {
       throws SQLException, IOException {
     UndatedRows.requireNone(sql, subject);
     Sql.Reader<Boolean> add = found -> page.add(row(subject, found));
-    Sql.Work<String> rest = each -> everyRow(each) + " WHERE key <> ?";
+    Sql.Work<String> rest = each -> ExportQuery.everyRow(each) + " WHERE key <> ?";
     if (Counts.exceeds(sql, Schema.read(sql), Targets.allOf(subject), MOST_ROWS_AT_ONCE)) {
       return Page.yetToCome(
           probe
               ? List.of("", "", subject)
               : List.of(large.begin(subject, rest, List.of(givenKey)).name(), "0"));
     } else if (probe) {
-      Targets.allOf(subject).query(sql, everyRow(sql) + " LIMIT 1", add);
+      Targets.allOf(subject).query(sql, ExportQuery.everyRow(sql) + " LIMIT 1", add);
       return page.build(List.of("", page.full() ? page.rows.getRows(0).getKey() : "", subject));
     }
     HeldRows.Place from = held.hold(sql, subject, rest.run(sql), List.of(givenKey));
@@ -133,25 +100,10 @@ final class RowReader implements Closeable {
     return link.acrossTables(
         sql -> {
           UndatedRows.requireNone(sql, subject);
-          Schema schema = Schema.read(sql);
-          Table table =
-              Table.all(sql, schema).stream()
-                  .filter(each -> each.name().equals(parts.get(0)))
-                  .findAny()
-                  .orElseThrow(
-                      () ->
-                          new IllegalArgumentException("No fenced table is named " + parts.get(0)));
-          List<KeyPart> columns = keyOf(sql, table);
-          checkArgument(parts.size() == columns.size() + 1, "That is no key of %s", table.name());
-          String hasKey =
-              Quote.all(
-                  columns,
-                  part -> "t.%s OPERATOR(%s.=) ?::%s".formatted(part.name, part.schema, part.type));
           List<Row> rows = new ArrayList<>();
-          OwnedRows.followIndexes(sql, table.root());
           Targets.allOf(subject).stream(
               sql,
-              query(schema, table, columns, hasKey),
+              ExportQuery.oneRow(sql, parts.get(0), parts.size() - 1),
               found -> rows.add(row(subject, found)),
               List.copyOf(parts.subList(1, parts.size())));
           return rows.stream().findFirst();
@@ -175,76 +127,6 @@ final class RowReader implements Closeable {
   @Override
   public void close() {
     large.close();
-  }
-
-  private static String everyRow(Sql sql) throws SQLException {
-    Schema schema = Schema.read(sql);
-    List<String> queries =
-        new ArrayList<>(
-            List.of("(SELECT '' AS key, 0::bigint, '', NULL::text[] AS sharers WHERE false)"));
-    List<Table> tables = Table.all(sql, schema);
-    for (Table table : Multimaps.index(tables, each -> each.root().id).values()) {
-      queries.add(query(schema, table, keyOf(sql, table), "true"));
-    }
-    sql.followIndexes(true);
-    return "SELECT * FROM (" + String.join(" UNION ALL ", queries) + ") every_row";
-  }
-
-  private static List<KeyPart> keyOf(Sql sql, Table table) throws SQLException {
-    List<KeyPart> key =
-        sql.list(
-            KEY_COLUMNS,
-            row -> new KeyPart(row.getString(1), row.getString(2), row.getString(3)),
-            table.oid());
-    return key.isEmpty() ? BY_PLACE : key;
-  }
-
-  private static String query(Schema schema, Table table, List<KeyPart> key, String condition) {
-    PersonalTable root = table.root();
-    String order = Quote.list(key, part -> "t." + part.name);
-    String fields =
-        Template.of(FIELDS)
-            .with("key", order)
-            .with("sharers", sharers(root))
-            .with("others", othersColumns(root))
-            .with("is_whole", SharedRowGuard.check(schema, root))
-            .with("table", table.name())
-            .with("owners", Owners.of(root, "t"))
-            .sql();
-    return Template.of(ROWS)
-        .with("name", Quote.text(table.name()))
-        .with("key_texts", Quote.list(key, part -> "t." + part.name + "::text COLLATE \"C\""))
-        .with("added", Quote.list(root.rule.addedColumns(), Quote::text))
-        .with("rows", OwnedRows.owned(root, "ONLY " + table.name(), fields))
-        .with("condition", condition)
-        .with("key", order)
-        .sql();
-  }
-
-  /** The names of the columns of the row {@code t} that are someone else's alone. */
-  private static String othersColumns(PersonalTable table) {
-    List<Column> owned =
-        table.links.stream().flatMap(link -> link.owned().stream()).distinct().toList();
-    return "array_remove(ARRAY[%s]::text[], NULL)"
-        .formatted(
-            Quote.list(
-                owned,
-                column ->
-                    "CASE WHEN NOT %s THEN %s END"
-                        .formatted(
-                            OwnedRows.has(
-                                table.links.stream()
-                                    .filter(link -> link.owned().contains(column))
-                                    .toList()),
-                            Quote.text(column.name()))));
-  }
-
-  /** The live owners whose erasure would change the row {@code t}. */
-  private static String sharers(PersonalTable table) {
-    return !SharedRowGuard.guards(table)
-        ? Owners.NOBODY
-        : "cenotaph_private.minus(%1$s, cenotaph_private.erased(%1$s))"
-            .formatted(Owners.of(SharedRowGuard.clearing(table), "t"));
   }
 
   /** A page of an earlier snapshot must not show an owner who has been erased since. */

@@ -49,13 +49,6 @@ public record ForeignKey(
         && joins(link, childColumns, parentColumns);
   }
 
-  /** Whether it makes the same join the other way round. */
-  public boolean opposes(Link.Join link) {
-    return parent == link.table()
-        && child == link.target()
-        && joins(link, parentColumns, childColumns);
-  }
-
   private static boolean joins(Link.Join link, List<String> own, List<String> other) {
     return link.pairs().stream()
         .allMatch(

@@ -96,11 +96,4 @@ public record ValueType(String name, String schema, String blindCollation) {
   public String idOf(String target) {
     return target + (NUMBERS.contains(name) || name.equals("uuid") ? ".as_" + name : ".subject");
   }
-
-  /** Whether every value of an earlier type is still one of this, with the same text. */
-  public boolean includes(ValueType earlier) {
-    return name.equals(earlier.name)
-        || (isText() && earlier.holdsIds())
-        || (name.equals("numeric") && NUMBERS.contains(earlier.name));
-  }
 }

@@ -23,7 +23,7 @@ final class Clearing {
   private static final String UPDATE =
       """
       WITH given AS MATERIALIZED (
-        SELECT place, owner, ARRAY[${clears}]::boolean[] AS clears
+        SELECT given.place, given.owner, ARRAY[${clears}]::boolean[] AS clears
         FROM unnest(?::text[]::tid[], ?::text[]) given (place, owner), LATERAL (
           SELECT * FROM ONLY ${table} t WHERE t.ctid = given.place OFFSET 0) t)
       UPDATE ONLY ${table} t SET ${changes} FROM given WHERE ${at_places} AND t.ctid = given.place

@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * The SQL that finds the rows {@code t} whose links name the subject {@code w}. It joins nothing.
  */
-public final class OwnedRows {
+final class OwnedRows {
   /**
    * One place in a row where the subject can stand, and how an index finds such rows.
    *
@@ -33,12 +33,12 @@ public final class OwnedRows {
   private OwnedRows() {}
 
   /** A query for each of the subject's own rows, once. The fields are of {@code t}. */
-  public static String owned(PersonalTable table, String relation, String fields) {
+  static String owned(PersonalTable table, String relation, String fields) {
     return select(table.owningLinks(), relation, fields, "true");
   }
 
   /** The same, with the rows that only mention the subject. */
-  public static String named(PersonalTable table, String fields) {
+  static String named(PersonalTable table, String fields) {
     return select(table.links, table.name, fields, "true");
   }
 
@@ -59,12 +59,12 @@ public final class OwnedRows {
   }
 
   /** That one of these links of the row {@code t} names the subject. */
-  public static String has(List<Link> links) {
+  static String has(List<Link> links) {
     return Quote.any(ways(links), Way::has);
   }
 
   /** For the rest of the transaction. Only a bitmap scan can use the index of a shared stamp. */
-  public static void followIndexes(Sql sql, PersonalTable table) throws SQLException {
+  static void followIndexes(Sql sql, PersonalTable table) throws SQLException {
     sql.followIndexes(table.links.stream().anyMatch(Link::many));
   }
 

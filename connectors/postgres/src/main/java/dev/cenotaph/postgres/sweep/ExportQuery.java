@@ -1,0 +1,141 @@
+package dev.cenotaph.postgres.sweep;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Multimaps;
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.Table;
+import dev.cenotaph.postgres.fence.SharedRowGuard;
+import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Template;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The queries for the rows of the subject {@code w}, as an export gives them. Each row has a {@code
+ * key}, a generation, its columns as JSON, and the {@code sharers} whose erasure would change it.
+ */
+public final class ExportQuery {
+  private static final String KEY_COLUMNS =
+      """
+      SELECT quote_ident(attname), format_type(atttypid, atttypmod),
+        (SELECT opcnamespace::regnamespace FROM pg_opclass WHERE oid = indclass[n - 1])
+      FROM pg_index, unnest(indkey) WITH ORDINALITY k (number, n), pg_attribute
+      WHERE indrelid = ?::bigint AND indisprimary AND n <= indnkeyatts AND attrelid = indrelid AND attnum = number
+      ORDER BY n""";
+  private static final String ROWS =
+      """
+      (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", (to_jsonb(t." row") - ARRAY[${added}] - t." others")::text,
+        t." sharers"
+      FROM w, LATERAL (${rows}) t WHERE ${condition} ORDER BY ${key})""";
+
+  /** A row that also has one of the subject's earlier generations is the newest one's. */
+  private static final String FIELDS =
+      """
+      ${key}, CASE WHEN ${is_whole} THEN t.*::${table} END AS " row", ${sharers} AS " sharers", ${others} AS " others",
+      (SELECT max(cenotaph_private.generation_of(" o")) FROM unnest(${owners}) " o"
+        WHERE cenotaph_private.subject_of(" o") = w.subject) AS " generation"\
+      """;
+
+  /** {@code schema} is where its operators are. */
+  private record KeyPart(String name, String type, String schema) {}
+
+  private static final List<KeyPart> BY_PLACE = List.of(new KeyPart("ctid", "tid", "pg_catalog"));
+
+  private ExportQuery() {}
+
+  /** Its parameters are the parts of the row's key. */
+  public static String oneRow(Sql sql, String tableName, int keyParts) throws SQLException {
+    Schema schema = Schema.read(sql);
+    Table table =
+        Table.all(sql, schema).stream()
+            .filter(each -> each.name().equals(tableName))
+            .findAny()
+            .orElseThrow(
+                () -> new IllegalArgumentException("No fenced table is named " + tableName));
+    List<KeyPart> key = keyOf(sql, table);
+    checkArgument(keyParts == key.size(), "That is no key of %s", tableName);
+    OwnedRows.followIndexes(sql, table.root());
+    return query(
+        schema,
+        table,
+        key,
+        Quote.all(
+            key, part -> "t.%s OPERATOR(%s.=) ?::%s".formatted(part.name, part.schema, part.type)));
+  }
+
+  public static String everyRow(Sql sql) throws SQLException {
+    Schema schema = Schema.read(sql);
+    List<String> queries =
+        new ArrayList<>(
+            List.of("(SELECT '' AS key, 0::bigint, '', NULL::text[] AS sharers WHERE false)"));
+    List<Table> tables = Table.all(sql, schema);
+    for (Table table : Multimaps.index(tables, each -> each.root().id).values()) {
+      queries.add(query(schema, table, keyOf(sql, table), "true"));
+    }
+    sql.followIndexes(true);
+    return "SELECT * FROM (" + String.join(" UNION ALL ", queries) + ") every_row";
+  }
+
+  private static List<KeyPart> keyOf(Sql sql, Table table) throws SQLException {
+    List<KeyPart> key =
+        sql.list(
+            KEY_COLUMNS,
+            row -> new KeyPart(row.getString(1), row.getString(2), row.getString(3)),
+            table.oid());
+    return key.isEmpty() ? BY_PLACE : key;
+  }
+
+  private static String query(Schema schema, Table table, List<KeyPart> key, String condition) {
+    PersonalTable root = table.root();
+    String order = Quote.list(key, part -> "t." + part.name);
+    String fields =
+        Template.of(FIELDS)
+            .with("key", order)
+            .with("sharers", sharers(root))
+            .with("others", othersColumns(root))
+            .with("is_whole", SharedRowGuard.check(schema, root))
+            .with("table", table.name())
+            .with("owners", Owners.of(root, "t"))
+            .sql();
+    return Template.of(ROWS)
+        .with("name", Quote.text(table.name()))
+        .with("key_texts", Quote.list(key, part -> "t." + part.name + "::text COLLATE \"C\""))
+        .with("added", Quote.list(root.rule.addedColumns(), Quote::text))
+        .with("rows", OwnedRows.owned(root, "ONLY " + table.name(), fields))
+        .with("condition", condition)
+        .with("key", order)
+        .sql();
+  }
+
+  /** The names of the columns of the row {@code t} that are someone else's alone. */
+  private static String othersColumns(PersonalTable table) {
+    List<Column> owned =
+        table.links.stream().flatMap(link -> link.owned().stream()).distinct().toList();
+    return "array_remove(ARRAY[%s]::text[], NULL)"
+        .formatted(
+            Quote.list(
+                owned,
+                column ->
+                    "CASE WHEN NOT %s THEN %s END"
+                        .formatted(
+                            OwnedRows.has(
+                                table.links.stream()
+                                    .filter(link -> link.owned().contains(column))
+                                    .toList()),
+                            Quote.text(column.name()))));
+  }
+
+  /** The live owners whose erasure would change the row {@code t}. */
+  private static String sharers(PersonalTable table) {
+    return !SharedRowGuard.guards(table)
+        ? Owners.NOBODY
+        : "cenotaph_private.minus(%1$s, cenotaph_private.erased(%1$s))"
+            .formatted(Owners.of(SharedRowGuard.clearing(table), "t"));
+  }
+}
