@@ -71,7 +71,7 @@ Moving 200,000 children took 2.9 s, and sweeping them 0.5 s.
 | Who is erased | A table of dead owners | The existing table of fences. One table cannot disagree with itself, and older snapshots already have a way to meet its newest rows. |
 | A row with two erased owners | The first sweep deletes it | Each sweep takes its own owner off, and the last one deletes. Each erasure then counts its own rows, with no record of credits between them. |
 | Rows that kept rows refer to | Anonymized at once | Unchanged until the kept rows go, as in 0.3.0. An upgrade must not clear a name that a kept ledger was relying on. |
-| Settling pending rows | One function looks at every link of the database, once for each pending row | Each table settles its own and its ancestors', once for each batch of pending rows. |
+| Settling pending rows | It finds them by the index on the stamp | By each row's place. See below. |
 | Stating a generation in an update | Only `cenotaph.carry` | The column works too, as released programs use it. |
 | Undated rows | None: attach asks | Attach cannot ask, because only the agent learns who was reopened. A small form stays: the agent looks once, after a table's first attach. Without it, a first attach would sweep a reopened customer's live rows. |
 | `cenotaph.rename` | Any role | Only a role that may update a subject column. Any role could otherwise give someone's rows to an id that is about to be erased. |
@@ -91,11 +91,71 @@ A row that outlives an owner keeps whatever nobody thought to clear. So such a t
 `"owned": {}`. Only a change to a column of the team's holds back the acknowledgement or fails a read. The 200,000 entries of a
 joint account, whose stamps alone change, wait for the sweep.
 
+The first version let an owner leave a link and leave those columns behind. In a trial schema, a guarantor was taken off a loan,
+her income stayed, and her erasure completed. There were three ways to mend that:
+
+| Option | Why not, or why |
+|---|---|
+| Set the columns to null when the owner leaves | It destroys a live person's data, which nobody asked for. |
+| Keep the former owner in the stamp | She would get the row in her export, and keep it alive after its real owners. |
+| **Refuse the write unless the columns go or change too** | It loses nothing, and one check in the judge covers a move, a parent's move and a referrer that leaves. |
+
 ## Guards fail closed
 
 `hides_kept` answered false when its query failed, so that a broken fence would not stop a restore. After a column was renamed,
 `TRUNCATE` and `DROP TABLE` destroyed kept rows. A restore runs as a role that the guard exempts anyway, so that exception
 protected nothing. A failed check now counts every row as kept. `DROP SCHEMA` and `DROP OWNED` are checked like `DROP TABLE`.
+
+## What the connector costs
+
+These are microseconds of server CPU for a transaction, as **unfenced / this design / 0.3.0**. Each is the median of three 1 s runs
+of pgbench, taken in turn on one PostgreSQL 15 server, with one client, prepared statements, 100,000 rows at the start, 100,000
+tombstones and no synced commits. The lease was set by hand, with no agent. The 100 rows of a batch have different subjects. The
+machine had 32 cores and a load average of about 30, and the same unfenced read took from 21 to 55 µs in different sittings. So only
+large differences count.
+
+| Table | Insert 1 | Insert 100 | Update 1 | Read 1 |
+|---|---|---|---|---|
+| Subject column | 75 / 145 / 169 | 782 / 2,997 / 3,072 | 97 / 318 / 323 | 55 / 59 / 73 |
+| One join, and a parent itself | 81 / 214 / 538 | 664 / 4,562 / 21,915 | 86 / 368 / 475 | 47 / 78 / 90 |
+| Two joins | 54 / 178 / 186 | 680 / 5,130 / 7,752 | 73 / 266 / 485 | 45 / 71 / 101 |
+| Two owners | 64 / 177 / 170 | 1,089 / 5,824 / 5,156 | 56 / 289 / 271 | 38 / 133 / 119 |
+
+Joined tables got cheaper, and the others cost about what they did. The goals are 1.7 times an unfenced table for one inserted row,
+3 times for 100, and 1.6 times for a read. Inserts miss them, reads are about there, and reads of a table with two owners are far off.
+The connector has what the prototype left out: a second policy, the audit of closed writes, and announcements by subject.
+
+The first build made updates dearer than 0.3.0's. The server prepares a policy up to three times for each update, and parses each
+CHECK constraint anew for each statement. Each step was measured in a sitting of its own, so compare within a cell:
+
+| Step | Update, subject column | Update, two owners |
+|---|---|---|
+| The first build | 76 / 308 / 225 | 45 / 443 / 279 |
+| A policy's rare cases in one function, and one question for each statement in the guard of shared rows | 121 / 387 / 287 | 82 / 375 / 320 |
+| A subject link's owner by a call, and not by an expression | 49 / 195 / 164 | 44 / 289 / 282 |
+| The CHECK on ids as one call | 51 / 177 / 175 | not run |
+
+The policies were only half the answer for the table with a subject column. `perf` then showed 5.8% of the time in `pg_strtok`,
+against 1.6% in 0.3.0, which pointed at the long expression of the CHECK.
+
+One run on tables of 400,000 rows, at a load average of about 70, swept a subject of 200,000 rows in 2.6 s by a subject column, 2.3 s
+by a parent, and 6.3 to 7.6 s by a shared stamp. The last rebuilds a GIN bitmap for each batch, so it grows faster than the rows do.
+
+## Other things that went wrong
+
+- **Pending rows were found by their index.** A GIN index keeps an entry for each row that was ever pending until a vacuum, so each
+  sign-up with an address would have scanned all the earlier ones. This was seen by reading, and not measured. The deferred trigger
+  now settles its own row by its place, and the rows that it joins first.
+- **Every change of a stamp dropped the session's cached plans**, as setting `session_replication_role` does. A trigger now sets it
+  only if the table has partitions, or a trigger or a rule of the team's.
+- **One snapshot for an export made its first page slow**: 0.9 to 1.5 s for 200,000 rows, as the server copies the whole result. At
+  that rate a subject of 2M rows would outlast the caller. A large listing is now copied on a connection of its own, and its pages are
+  empty meanwhile. A snapshot can also be older than a co-owner's erasure, so each later page checks the fences of its shared rows.
+- **`cenotaph.restamp` could not mend a row whose parent was already erased**, since it only added live owners. That erasure would
+  have stayed partial for good.
+- **A column named `owner` or `place` made a sweep fail.** `AwkwardNamesTest` now gives tables the names that the generated SQL uses.
+- **The code did not shrink.** The estimate was 12,000 lines, and it has about 17,200, against 16,500. Inferring owners is gone,
+  but attaching online and upgrading three older formats took its place.
 
 ## What got worse
 
@@ -105,5 +165,5 @@ protected nothing. A failed check now counts every row as kept. `DROP SCHEMA` an
 - A refused refill of an anonymized row names `(unknown)` unless the write names a subject. 0.3.0 kept a table from each such row
   to the erased id, which undid part of the anonymizing.
 - Stamps are changed with `session_replication_role = replica`, so that the team's triggers do not fire. That needs a grant, and
-  each change of that setting drops the session's cached plans.
-- An export reads one snapshot, through a cursor that the server holds. The first page of a huge subject waits for all of it.
+  on a table with triggers each such change drops the session's cached plans.
+- An export reads one snapshot, through a cursor that the server holds. It must start again if its agent is replaced.
