@@ -2,6 +2,7 @@ package dev.cenotaph.http;
 
 import dev.cenotaph.protocol.capacity.ClientConnection;
 import dev.cenotaph.protocol.capacity.OverloadedException;
+import dev.cenotaph.protocol.capacity.ResourcePool;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.capacity.ResourcePool.Size;
 import io.javalin.http.Context;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -24,7 +26,6 @@ public final class Exchange {
   private static final String ATTRIBUTE = Exchange.class.getName();
 
   private final ClientConnection connection;
-  private final Admission.Pools pools;
   private final ReadAhead request;
   private final WriteBehind response;
   private final HangUp hangUp;
@@ -42,7 +43,6 @@ public final class Exchange {
       String token,
       Admission.Pools pools) {
     this.connection = connection;
-    this.pools = pools;
     Claim input = pools.capacity().buffers().claim(connection, connection);
     Claim output = pools.capacity().buffers().claim(connection, connection);
     handler = pools.handlers().claim(connection, token);
@@ -65,14 +65,21 @@ public final class Exchange {
    * there is room, and a long one never takes the threads that small calls need.
    */
   public static io.javalin.http.Handler costing(long bytes, io.javalin.http.Handler handler) {
+    return costing(exchange -> CompletableFuture.completedFuture(null), bytes, handler);
+  }
+
+  static io.javalin.http.Handler costing(
+      Function<Exchange, CompletableFuture<Void>> first,
+      long bytes,
+      io.javalin.http.Handler handler) {
     Size size = Size.ofBytes(bytes);
     return context -> {
       Exchange exchange = of(context);
       context.future(
           () ->
-              exchange
-                  .memory
-                  .await(bytes, size)
+              first
+                  .apply(exchange)
+                  .thenCompose(ready -> exchange.memory.await(bytes, size))
                   .thenCompose(held -> exchange.sender.await(1, size))
                   .whenCompleteAsync(
                       (held, failure) -> {
@@ -117,13 +124,11 @@ public final class Exchange {
     ended.whenComplete((sent, failure) -> step.run());
   }
 
-  /**
-   * A 429 for a limit that belongs to the route. It also has stalled callers disconnected, as they
-   * may be what fills the limit.
-   */
-  public Problem tooMany(String detail) {
-    pools.senders().makeRoom();
-    return new Problem(429, detail);
+  /** The call keeps its place until it ends. */
+  CompletableFuture<Void> awaitPlaceIn(ResourcePool pool) {
+    Claim place = pool.claimLike(memory);
+    whenEnded(place::close);
+    return place.await(1, Size.SMALL);
   }
 
   CompletableFuture<Void> ended() {

@@ -95,6 +95,18 @@ class AdmissionTest {
   }
 
   @Test
+  void aLimitedRouteServesOtherTokensAndCutsOffItsStalledCallers() throws Exception {
+    start();
+    for (int i = 0; i < 3; i++) {
+      send(head("GET /long-export", "other", 0));
+    }
+    waiting.acquire(3);
+
+    assertThat(call("GET /export", "")).startsWith("HTTP/1.1 200");
+    assertThat(answer(send(head("GET /export", "other", 0)))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void idleConnectionsMakeWay() throws Exception {
     capacity = Capacity.of(1 << 30, 128);
     start();
@@ -197,6 +209,14 @@ class AdmissionTest {
         "/long",
         Exchange.costing(Capacity.SMALL_BYTES + 1, call -> call.result(page)),
         Role.WRITER);
+    RouteLimit exports = new RouteLimit("place", 3);
+    Handler longExport =
+        call -> {
+          waiting.release();
+          Download.to(call).write(page, 0, page.length);
+        };
+    routes.get("/long-export", exports.costing(Capacity.SMALL_BYTES + 1, longExport), Role.WRITER);
+    routes.get("/export", exports.costing(1, call -> call.result("{}")), Role.WRITER);
     Handler block =
         call -> {
           waiting.release();

@@ -5,8 +5,8 @@ import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.http.Download;
-import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Problem;
+import dev.cenotaph.http.RouteLimit;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.Limits;
@@ -22,7 +22,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 
 /**
  * Streams one subject's rows from every registered store as JSON Lines, each page read through its
@@ -30,7 +29,7 @@ import java.util.concurrent.Semaphore;
  * status before the first bytes have left and a cut connection after.
  */
 final class Export implements Handler {
-  private static final int MAX_AT_ONCE = 16;
+  private static final int AT_ONCE_PER_TOKEN = 16;
 
   /** An export holds one of a store's pages at a time. */
   private static final int PAGE_BYTES = 5 << 20;
@@ -38,7 +37,7 @@ final class Export implements Handler {
   private final Authority authority;
   private final RegisteredStores stores;
   private final AuditLog audit;
-  private final Semaphore running = new Semaphore(MAX_AT_ONCE);
+  private final RouteLimit running = new RouteLimit("place for an export", AT_ONCE_PER_TOKEN);
 
   Export(Authority authority, RegisteredStores stores, AuditLog audit) {
     this.audit = audit;
@@ -49,27 +48,19 @@ final class Export implements Handler {
   @Override
   public void handle(Context context) throws Exception {
     Download.requireChunks(context);
-    Exchange.costing(PAGE_BYTES, this::export).handle(context);
+    running.costing(PAGE_BYTES, this::export).handle(context);
   }
 
   private void export(Context context) throws IOException, InterruptedException {
     String subject = Calls.subject(context);
-    if (!running.tryAcquire()) {
-      throw Exchange.of(context)
-          .tooMany("This node is already running " + MAX_AT_ONCE + " exports");
-    }
-    try {
-      SubjectState before = Calls.await(authority.subject(subject));
-      // The export is audited before the first row is sent, so one that cannot be audited does not
-      // happen.
-      String by = Routes.caller(context).name();
-      Calls.await(audit.record(Action.of("subject_exported", by).subject(subject)));
-      context.contentType("application/x-ndjson");
-      if (!before.getErased()) {
-        copyAll(before, Download.to(context));
-      }
-    } finally {
-      running.release();
+    SubjectState before = Calls.await(authority.subject(subject));
+    // The export is audited before the first row is sent, so one that cannot be audited does not
+    // happen.
+    String by = Routes.caller(context).name();
+    Calls.await(audit.record(Action.of("subject_exported", by).subject(subject)));
+    context.contentType("application/x-ndjson");
+    if (!before.getErased()) {
+      copyAll(before, Download.to(context));
     }
   }
 

@@ -13,7 +13,7 @@ import dev.cenotaph.authority.audit.Notes;
 import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.http.Download;
-import dev.cenotaph.http.Exchange;
+import dev.cenotaph.http.RouteLimit;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck.Point;
@@ -22,7 +22,6 @@ import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * now and the checkpoints as they were signed, so an export shows up any change made in between.
  */
 final class AuditExport implements Handler {
-  private static final int MAX_AT_ONCE = 4;
+  private static final int AT_ONCE_PER_TOKEN = 4;
   private static final int PIECE_ENTRIES = 5000;
 
   /** Roughly the size of the pieces that are rendered ahead of sending. */
@@ -49,7 +48,7 @@ final class AuditExport implements Handler {
   private final AuditTrail trail;
   private final Keys keys;
   private final Checkpointer checkpointer;
-  private final Semaphore running = new Semaphore(MAX_AT_ONCE);
+  private final RouteLimit running = new RouteLimit("place for an audit export", AT_ONCE_PER_TOKEN);
 
   AuditExport(String clusterId, AuditTrail trail, Keys keys, Checkpointer checkpointer) {
     this.clusterId = clusterId;
@@ -61,7 +60,7 @@ final class AuditExport implements Handler {
   @Override
   public void handle(Context context) throws Exception {
     Download.requireChunks(context);
-    Exchange.costing(HELD_BYTES, this::export).handle(context);
+    running.costing(HELD_BYTES, this::export).handle(context);
   }
 
   private void export(Context context) throws IOException {
@@ -73,15 +72,7 @@ final class AuditExport implements Handler {
         after != null && after >= 0 && after <= newest,
         "\"after\" must be a checkpoint's number, from 0 to %s",
         newest);
-    if (!running.tryAcquire()) {
-      throw Exchange.of(context)
-          .tooMany("This node is already running " + MAX_AT_ONCE + " audit exports");
-    }
-    try {
-      export(context, after == 0 ? Checkpoint.getDefaultInstance() : checkpointAfter(after - 1));
-    } finally {
-      running.release();
-    }
+    export(context, after == 0 ? Checkpoint.getDefaultInstance() : checkpointAfter(after - 1));
   }
 
   private void export(Context context, Checkpoint start) throws IOException {
