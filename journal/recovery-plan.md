@@ -26,7 +26,7 @@ Since [erasures are witnessed](witness-before-answering.md), histories fork only
 
 ## What it gained, and what it did not
 
-The estimate was 800 lines fewer. **That was wrong.** The four classes had 818 lines, and the new ones have about as many. The package still has 3,800 lines, with an overview and the new ids and flags.
+The estimate was 800 lines fewer. **That was wrong.** The four classes had 818 lines, and the five that replace them have 762. The package is no smaller than it was.
 What went is the inference, and the order in which the steps had to run. Most of the package was never about order: reading disks, telling committed commands from discarded ones, and merging tokens, stores and audit logs. Those parts still change the working copy directly.
 
 The old classes are in release 0.3.0.

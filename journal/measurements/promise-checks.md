@@ -70,7 +70,7 @@ The [simulation](../../docs/testing.md#the-simulation) also checks the five prom
 | | A transfer of a snapshot that is cut short costs only time | Every violation, with the sender killed, and with the receiver's power cut | None |
 | | A slow transfer does not start again | `SlowTransferTest` | Test only |
 | | A torn last entry is fetched again | `CrashedLogTest` | Test only |
-| [Recovery](../../docs/runbook.md#recovering-the-authority) | It keeps every tombstone | The five promises' violations, with three of five disks wiped under load, and `recover` | None |
+| [Recovery](../../docs/recovery.md) | It keeps every tombstone | The five promises' violations, with three of five disks wiped under load, and `recover` | None |
 | | Nobody is erased until the holds are confirmed | Erase before and after `hold confirm` | Held |
 | | A restore keeps later tombstones and revocations, and makes a new key | Wipe all five disks, and `restore` from an older backup | Held |
 | | Logs that disagree | `OldAuthorityDisksTest` | Test only |

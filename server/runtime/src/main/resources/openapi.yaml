@@ -1108,12 +1108,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, caught_up, leader]
+                required: [node, caught_up, leader, not_serving]
                 additionalProperties: false
                 properties:
                   node: {type: string}
                   caught_up: {type: boolean}
                   leader: {type: [string, "null"]}
+                  not_serving: {type: [string, "null"], description: "Why it serves nothing: its disks are old, or the store nodes have yet to vouch for them"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/csv/read:
     post:

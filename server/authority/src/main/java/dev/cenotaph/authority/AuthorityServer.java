@@ -116,7 +116,7 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new ConsoleFiles())
                 .andThen(new CsvRoutes())
                 .andThen(new UpgradeRoutes(config.cluster(), authority.controls(), levels))
-                .andThen(new ClusterRoute(config.name(), replication.fence()))
+                .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
                 .andThen(nodeRoutes(config, logic, peers))
                 .andThen(new BackupRoute(config, replication, audit))));
     StateMeters.bind(fences, node.meters());

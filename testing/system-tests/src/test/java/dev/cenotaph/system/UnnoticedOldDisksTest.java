@@ -31,6 +31,7 @@ class UnnoticedOldDisksTest extends RecoveryFixture {
     soon()
         .until(() -> ask("/v1/subjects/ann").body().contains("more than half of the store nodes"));
     cluster.rows(LEDGER, "ann").expect(503);
+    assertThat(Hosts.command(Map.of(), 0, dir, "status")).contains("cenotaph hold confirm");
     assertThat(
             Json.MAPPER.readTree(ask("/v1/holds/counts").body()).path("confirmed").asBoolean(true))
         .isFalse();
@@ -71,6 +72,7 @@ class UnnoticedOldDisksTest extends RecoveryFixture {
     for (String status : List.of("cluster", "nodes", "me", "holds?unchecked=true")) {
       ask("/v1/" + status).expect(200);
     }
+    assertThat(Hosts.command(Map.of(), 0, dir, "status")).contains("cenotaph recover");
     assertThat(Path.of(backup())).exists();
   }
 

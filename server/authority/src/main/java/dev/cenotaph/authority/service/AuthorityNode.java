@@ -5,6 +5,7 @@ import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One authority node's logic, assembled. It starts to work as soon as its group has caught up. */
@@ -24,17 +25,20 @@ public final class AuthorityNode {
   private final Participants participants;
   private final Authority operations;
   private final Access access;
+  private final Replica replica;
+  private final RollbackCheck check;
 
   /** {@code peers} are all the other authority nodes. */
   public AuthorityNode(
       ClusterMap cluster, SealKey configuredKey, Replica replica, List<Peer> peers, Loops loops) {
+    this.replica = replica;
     Leases leases = new Leases(loops.changes);
     disclosure = new Disclosure(loops.changes, replica, peers, leases);
     Proposer proposer =
         new Proposer(loops.changes, replica.group(), disclosure.applied::await, replica.level());
     Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster, configuredKey);
     presence = new Presence(loops.changes);
-    RollbackCheck check = new RollbackCheck(loops.changes, replica, peers);
+    check = new RollbackCheck(loops.changes, replica, peers);
     barriers = new Barriers(loops.changes, replica, check, leases, presence, disclosure::refresh);
     witnesses = new Witnesses(loops.changes, replica, check, presence, cluster.id());
     access =
@@ -71,6 +75,11 @@ public final class AuthorityNode {
     return witnesses;
   }
 
+  /** Why a node that has caught up serves nothing, if that is so. Any thread may call. */
+  public Optional<String> notServing() {
+    return replica.read(check::objection).flatMap(why -> why);
+  }
+
   /** Fails while the authority's disks are, or may be, old. Any thread may call. */
   public CompletableFuture<?> checkCurrent() {
     return access.checkCurrent();
@@ -79,7 +88,7 @@ public final class AuthorityNode {
   /** What this process has heard from the store nodes. */
   public Sightings sightings() {
     return Sightings.newBuilder()
-        .setReady(operations.ready())
+        .setReady(operations.ready() && notServing().isEmpty())
         .addAllCopies(presence.sightings())
         .build();
   }

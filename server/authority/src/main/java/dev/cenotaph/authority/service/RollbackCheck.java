@@ -39,6 +39,11 @@ final class RollbackCheck {
   /** Running store nodes find a member that has just become ready well within this. */
   static final Duration FIRST_CONTACT = Duration.ofMillis(500);
 
+  private static final String WAITING =
+      "The whole authority has started, and serves nothing until more than half of the store"
+          + " nodes have shown that its disks are not old. Start them. If you cannot, and you"
+          + " know that no disk was put back, run \"cenotaph hold confirm\"";
+
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_WAITING_BYTES = 32 << 20;
   private static final int OVERHEAD_BYTES = 1024;
@@ -68,12 +73,7 @@ final class RollbackCheck {
     this.replica = replica;
     this.peers = peers;
     countSoon = Replica.coalesced(loop, this::count);
-    settled =
-        new Watermark(
-            loop,
-            "The whole authority has started, and serves nothing until more than half of the store"
-                + " nodes have shown that its disks are not old. Start them. If you cannot, and you"
-                + " know that no disk was put back, run \"cenotaph hold confirm\"");
+    settled = new Watermark(loop, WAITING);
   }
 
   /** For when the node has caught up. */
@@ -110,7 +110,7 @@ final class RollbackCheck {
   /** Why nothing may be served from a state, if that is so. Any thread may call. */
   Optional<String> objection(View view) {
     Optional<String> rollback = view.controls().holds().rollback();
-    return cleared ? rollback : rollback.or(() -> Optional.of("The authority is being recovered"));
+    return cleared ? rollback : rollback.or(() -> Optional.of(WAITING));
   }
 
   /** Proposes a change at once, or once it is safe to. Any thread may call. */

@@ -188,6 +188,7 @@ public final class StatusCommand extends ClusterCommand {
     try {
       if (node.store() == null) {
         api.checkReady(node.name());
+        problem = api.memberStatus(node.name()).path("not_serving").textValue();
       } else {
         problem = api.storeStatus(node.name()).path("not_serving").textValue();
       }

@@ -162,6 +162,11 @@ public final class HttpApi {
     json(places.call(node, at -> send(at, "GET", "/readyz", STATUS_TIMEOUT)));
   }
 
+  /** What one authority node says of itself. */
+  public JsonNode memberStatus(String node) throws IOException {
+    return json(places.call(node, at -> send(at, "GET", "/v1/cluster", STATUS_TIMEOUT)));
+  }
+
   /** The authority node that leads the fence log. Each knows only whether it does itself. */
   public String leader() throws IOException {
     return askEach(node -> Optional.of(node.name()).filter(name -> leads(node)), refusal -> {})
