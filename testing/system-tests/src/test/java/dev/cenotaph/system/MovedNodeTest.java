@@ -70,6 +70,8 @@ class MovedNodeTest {
     assertThat(cluster.look("/v1/subjects/ann/export").expect(200).body()).contains("\"notes\"");
     Path dir = cluster.layout.dir();
     Run.cenotaph(dir, List.of("backup", "notes-0", "--dir", dir.toString())).expect(0);
+    assertThat(Run.cenotaph(dir, List.of("status", "--dir", dir.toString())).expect(0))
+        .containsPattern("notes-0 +http://" + NEW_HOST + ":[0-9]+ +serving");
     cluster.awaitComplete(cluster.erase("ann"));
   }
 

@@ -195,6 +195,7 @@ public final class StatusCommand extends ClusterCommand {
     } catch (Failure | IOException e) {
       problem = e.getMessage();
     }
-    return new NodeState(node.name(), node.store(), node.http(), problem == null, problem);
+    return new NodeState(
+        node.name(), node.store(), api.addressOf(node.name()), problem == null, problem);
   }
 }

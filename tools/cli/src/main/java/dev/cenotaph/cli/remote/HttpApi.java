@@ -208,6 +208,11 @@ public final class HttpApi {
     return json(askStore(node, at -> send(at, "POST", path, NO_TIMEOUT, body, null)));
   }
 
+  /** The base URL at which the node was last called. */
+  public String addressOf(String node) {
+    return places.first(node).http();
+  }
+
   /** The node, or an {@link IllegalArgumentException} if it is no store's. */
   public NodeSpec storeNode(String name) {
     NodeSpec node = places.first(name);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -24,6 +25,7 @@ final class NodePlaces {
 
   private final ClusterMap file;
   private final Supplier<Map<String, NodeSpec>> registered;
+  private final Map<String, NodeSpec> moved = new ConcurrentHashMap<>();
 
   NodePlaces(ClusterMap file, Shards shards) {
     this.file = file;
@@ -32,9 +34,8 @@ final class NodePlaces {
 
   /** Where to try first. Throws {@link IllegalArgumentException} if no node has the name. */
   NodeSpec first(String name) {
-    return file.nodes().stream()
-        .filter(node -> node.name().equals(name))
-        .findFirst()
+    return Optional.ofNullable(moved.get(name))
+        .or(() -> file.nodes().stream().filter(node -> node.name().equals(name)).findFirst())
         .or(() -> Optional.ofNullable(registered.get().get(name)))
         .orElseGet(() -> file.node(name));
   }
@@ -50,6 +51,7 @@ final class NodePlaces {
       if (now == null || now.http().equals(first.http())) {
         throw e;
       }
+      moved.put(name, now);
       return call.apply(now);
     }
   }
