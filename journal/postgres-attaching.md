@@ -122,6 +122,12 @@ itself lists the rows that it showed an app, and the upgraded database must show
 We also prepared the upgrade first, and then ran that whole history under the live agents of 0.2.0 and 0.3.0. Every row came out as it
 does from the dumps.
 
+As a one-off, we dumped 50 of the random schemas that 0.3.0's own model test makes, each after some erasures, and upgraded them with
+every table accepted. They had keys of six kinds and of two columns, partitions, and kept, shared and anonymized rows. We gave every
+referrer a foreign key, since the upgrade refuses one without. In the 23 that had been swept, apps and exports saw exactly the same rows
+afterwards. In the 27 with an erasure still to sweep, we checked only that no visible row was lost. We then erased everyone under both
+releases, in the 45 where the old test had got that far, and the same rows were left with the same values cleared.
+
 On 10 million rows under pgbench, with 0.3.0 erasing 49 subjects meanwhile, the upgrade took 691 s. Of that, 118 s went on the check
 that no row is in doubt, 521 s on stamping, and 24 s on catching up. No transaction failed, the longest lock wait was 205 ms, and every
 stamp matched its parent.

@@ -85,7 +85,11 @@ final class Planner {
     if (steps.size() > eventTriggers(change.schema()).size()) {
       steps.add(outlastSnapshots());
     }
-    return new Plan(steps, withProofs(Switch.steps(sql, change), change.schema()), List.of(), true);
+    return new Plan(
+        steps,
+        withProofs(Switch.steps(sql, change), change.schema()),
+        unkept(change.schema()),
+        true);
   }
 
   /** A table that the older release did not have is attached afterwards. */
@@ -142,12 +146,26 @@ final class Planner {
     return new Plan(
         steps,
         withProofs(List.of(replace), schema),
-        upgrade.notes(sql),
+        Stream.concat(upgrade.notes(sql).stream(), unkept(schema).stream()).toList(),
         known.size() == config.tables().size());
   }
 
   private List<Step> withProofs(List<Step> enforce, Schema schema) throws SQLException {
     return Stream.concat(enforce.stream(), Preparation.validations(sql, schema).stream()).toList();
+  }
+
+  /** A team that keeps a record may expect its parts to be kept with it. */
+  private static List<String> unkept(Schema schema) {
+    return schema.tables.stream()
+        .filter(table -> table.keep() == null && !table.anonymizes())
+        .flatMap(table -> table.parentLinks().stream())
+        .filter(link -> link.owns() && link.target().keep() != null)
+        .map(
+            link ->
+                "An erasure keeps the rows of %s, and deletes their rows in %s at once. Give that table a \"keep\" too if they must stay"
+                    .formatted(link.target().name, link.table().name))
+        .distinct()
+        .toList();
   }
 
   private Plan undo(Change change, String script) throws SQLException {

@@ -142,6 +142,23 @@ class AttachChecksTest extends AttachedBank {
   }
 
   @Test
+  void thePlanSaysThatTheRowsBelowAKeptOneAreNotKept() throws Exception {
+    server.sql(
+        "CREATE TABLE checks (id int PRIMARY KEY, who text); CREATE TABLE pages (check_id int)");
+    String keep = ", \"keep\": {\"for\": \"5 years\", \"why\": \"AML\"}";
+    String entries =
+        """
+        {"name": "public.checks", "subject": "who"%s},
+        {"name": "public.pages", "via": {"table": "public.checks", "on": {"check_id": "id"}}%s}""";
+
+    assertThat(new Attachment(listing(entries.formatted(keep, ""))).plan())
+        .startsWith(
+            "-- Check: An erasure keeps the rows of public.checks, and deletes their rows in public.pages");
+    assertThat(new Attachment(listing(entries.formatted(keep, keep))).plan())
+        .doesNotContain("-- Check:");
+  }
+
+  @Test
   void keptRowsNeedEventTriggers() throws Exception {
     server.sql("DROP EVENT TRIGGER cenotaph; CREATE TABLE checks (who text)");
 
