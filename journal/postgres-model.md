@@ -29,7 +29,7 @@ These four passed every scripted test of their time.
 | A row that pointed at an erased address and then gained an owner was first treated as a referrer that leaves. That gave the address the new owner with no check. | An erased subject's address came back into view. |
 | A shared row was cleared ahead of its sweep only if a column would change, but reads failed by its stamp. | After a second owner's erasure, an anonymized row failed every read until the sweep. |
 | An anonymized row was never handed its parent's first owner, even while it had other owners. | It was missing from that owner's export, and disagreed with its parent. |
-| [A loop through two erased subjects' rows](bugs/pg10-1-loop-of-two-erased-subjects.md) | Both erasures can stay partial. It is still open. |
+| [A loop through two erased subjects' rows](bugs/pg10-1-loop-of-two-erased-subjects.md) | Both erasures stayed partial. It is still open where no key of the loop can be null. |
 
 The first model had found one bug, in 4 of 168 seeds: anonymizing ended only one owner's claim, so an earlier owner's came back and hid
 the row. It also showed that just-in-time compiling made a policy with deep joins take a second, which is why the tests turn it off.

@@ -24,5 +24,5 @@ The sweep has the same shape of query, so the setting is not limited to the back
 ## Cost
 
 On version 18, each of those look-ups probes every partition's index. That was not measured. Apps' sessions are unchanged, and the
-fence's triggers look up one row in each statement. If the guess is right, one case is still exposed: a row with two pending links,
-whose parents are partitioned and are updated as its transaction commits.
+fence's triggers look up one row in each statement. Two of the fence's functions make several such look-ups in one statement: the one
+that settles a row with several links, and `cenotaph.restamp`. They turn pruning off too, as a precaution. No crash was seen there.

@@ -170,6 +170,7 @@ final class Followers {
     return Scripts.template("settle", table)
         .with("settle", table.object("settle"))
         .with("settle_row", table.object("settle_row"))
+        .with("may_prune", table.joins().size() == 1)
         .with("settle_joined", Quote.join(table.joins(), "", Followers::settleJoined))
         .with("settled_stamps", Quote.join(table.joins(), ",\n      ", Followers::settledStamp))
         .sql();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * One batch of a sweep, inside the caller's transaction.
@@ -187,7 +188,11 @@ final class Sweeper {
       String free = Blockers.noStrayChild(schema, way.link().table());
       rows.addAll(lock(way, goes(way) + " AND " + free, "true", target -> Long.MAX_VALUE));
     }
-    CycleRemoval.delete(sql, schema, rows).forEach(this::count);
+    List<LockedRow> gone = CycleRemoval.delete(sql, schema, rows);
+    gone.forEach(this::count);
+    Set<String> goneIds = gone.stream().map(LockedRow::id).collect(Collectors.toSet());
+    LoopOpening.open(
+        sql, schema, rows.stream().filter(row -> !goneIds.contains(row.id())).toList());
   }
 
   private static String goes(OwnedRows.Way way) {

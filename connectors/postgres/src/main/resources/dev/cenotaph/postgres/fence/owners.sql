@@ -184,8 +184,9 @@ CREATE OR REPLACE FUNCTION cenotaph_private.renamed() RETURNS jsonb STABLE
 RETURN coalesce(nullif(current_setting('cenotaph.renamed', true), ''), '{}')::jsonb;
 
 -- For the agent's role. It gives each row that disagrees with its parent that parent's owners, and counts them.
+-- Version 18.6 can crash while it prunes the parents' partitions. See journal/bugs/pg10-2.
 CREATE OR REPLACE FUNCTION cenotaph.restamp(relation regclass) RETURNS bigint LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+SET search_path = pg_catalog, pg_temp SET row_security = off SET enable_partition_pruning = off AS $$
 DECLARE
   attached integer := (SELECT m.id FROM cenotaph.member m WHERE m.relation = restamp.relation);
   changed bigint;

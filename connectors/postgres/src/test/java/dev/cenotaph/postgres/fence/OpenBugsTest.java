@@ -97,10 +97,11 @@ class OpenBugsTest extends AttachedBank {
   }
 
   @Test
-  void aLoopOfTwoErasedSubjectsRowsIsSweptThoughTheirSweepsTakeTurns() throws Exception {
+  void aLoopOfTwoErasedSubjectsRowsIsSweptInTurnsThoughNoKeyCanBeNull() throws Exception {
     add(
         """
-        CREATE TABLE pots (id int PRIMARY KEY, who text, card int); CREATE TABLE cards (id int PRIMARY KEY, who text, pot int);
+        CREATE TABLE pots (id int PRIMARY KEY, who text, card int NOT NULL);
+        CREATE TABLE cards (id int PRIMARY KEY, who text, pot int CHECK (pot IS NOT NULL));
         INSERT INTO pots VALUES (1, 'cy', 1); INSERT INTO cards VALUES (1, 'di', 1);
         ALTER TABLE pots ADD FOREIGN KEY (card) REFERENCES cards; ALTER TABLE cards ADD FOREIGN KEY (pot) REFERENCES pots""",
         """
@@ -108,7 +109,7 @@ class OpenBugsTest extends AttachedBank {
     fence("cy", 2);
     fence("di", 2);
 
-    long inTurns = sweep("cy", 9) + sweep("di", 9);
+    long inTurns = sweep("cy", 9) + sweep("di", 9) + sweep("cy", 9);
 
     expectedToFail("pg10-1", () -> assertThat(inTurns).isEqualTo(2));
     assertThat(List.of(left("cy"), left("di"))).containsOnly(1L);

@@ -208,7 +208,7 @@ abstract class RandomHistory extends AttachedBank {
     if (blocked.isEmpty()) {
       assertThat(errors).as("errors of the last sweep").isEmpty();
       if (!together && !targets.isEmpty() && hasALoop()) {
-        // The known issue pg10-1: a loop of several subjects' rows goes only in a joint sweep.
+        // The known issue pg10-1: a loop with no key that can be null needs a joint sweep.
         store.engine().sweep(targets, 1000);
       }
     } else {

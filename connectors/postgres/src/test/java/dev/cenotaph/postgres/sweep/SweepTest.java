@@ -197,4 +197,22 @@ class SweepTest extends AttachedBank {
     server.sql("COMMIT PREPARED 'p'");
     assertThat(sweep("ann", 100)).isEqualTo(63);
   }
+
+  @Test
+  void aLoopOfTwoErasedSubjectsRowsIsSweptThoughTheirSweepsTakeTurns() throws Exception {
+    add(
+        """
+        CREATE TABLE pots (id int PRIMARY KEY, who text, card int); CREATE TABLE cards (id int PRIMARY KEY, who text, pot int);
+        INSERT INTO pots VALUES (1, 'cy', 1), (2, 'ed', 2); INSERT INTO cards VALUES (1, 'di', 1), (2, 'ed', 2);
+        ALTER TABLE pots ADD FOREIGN KEY (card) REFERENCES cards; ALTER TABLE cards ADD FOREIGN KEY (pot) REFERENCES pots""",
+        """
+        {"name": "public.pots", "subject": "who"}, {"name": "public.cards", "subject": "who"}""");
+    fence("cy", 2);
+    fence("di", 2);
+
+    assertThat(List.of(sweep("cy", 9), sweep("di", 9), sweep("cy", 9))).containsExactly(0L, 1L, 1L);
+
+    assertThat(server.sql("SELECT card FROM pots UNION ALL SELECT pot FROM cards"))
+        .containsExactly("2", "2");
+  }
 }

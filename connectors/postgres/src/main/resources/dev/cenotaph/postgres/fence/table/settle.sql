@@ -15,8 +15,9 @@ BEGIN
   END IF;
 END ${quote};
 
+-- It may look up several parents in one statement, where version 18.6 can crash while it prunes their partitions.
 CREATE OR REPLACE FUNCTION ${settle}() RETURNS trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_partition_pruning = ${may_prune} AS ${quote}
 BEGIN
   IF NOT cenotaph_private.replicating() THEN
     PERFORM ${settle_row}(TG_RELID, NEW.ctid);
