@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
@@ -88,7 +89,8 @@ final class Planner {
     return new Plan(
         steps,
         withProofs(Switch.steps(sql, change), change.schema()),
-        unkept(change.schema()),
+        Stream.concat(unkept(change.schema()).stream(), unmatched(change.schema()).stream())
+            .toList(),
         true);
   }
 
@@ -166,6 +168,23 @@ final class Planner {
                     .formatted(link.target().name, link.table().name))
         .distinct()
         .toList();
+  }
+
+  /** A misspelt value would leave all the rows that it was meant for to nobody. */
+  private List<String> unmatched(Schema schema) throws SQLException {
+    List<String> notes = new ArrayList<>();
+    for (Link.Join link : schema.joins()) {
+      String table = link.table().name;
+      if (!link.via().where().isEmpty()
+          && sql.holdsPlain(
+              "SELECT EXISTS (SELECT FROM %1$s) AND NOT EXISTS (SELECT FROM %1$s t WHERE %2$s)"
+                  .formatted(table, link.applies("t")))) {
+        notes.add(
+            "No row of %s has %s, so none is linked to %s. See that its \"where\" is spelt as the column prints"
+                .formatted(table, link.via().where(), link.target().name));
+      }
+    }
+    return notes;
   }
 
   private Plan undo(Change change, String script) throws SQLException {

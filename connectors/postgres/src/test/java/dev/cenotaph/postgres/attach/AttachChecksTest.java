@@ -159,6 +159,20 @@ class AttachChecksTest extends AttachedBank {
   }
 
   @Test
+  void aConditionThatNoRowMeetsIsPointedOut() throws Exception {
+    server.sql(
+        "CREATE TABLE remarks (kind text, target text); INSERT INTO remarks VALUES ('Account', 'ann')");
+    String entry =
+        """
+        {"name": "public.remarks", "via": {"table": "public.accounts", "on": {"target": "customer"}, "where": {"kind": "%s"}}}""";
+
+    assertThat(new Attachment(listing(entry.formatted("account"))).plan())
+        .startsWith("-- Check: No row of public.remarks has {kind=account}");
+    assertThat(new Attachment(listing(entry.formatted("Account"))).plan())
+        .doesNotContain("-- Check:");
+  }
+
+  @Test
   void keptRowsNeedEventTriggers() throws Exception {
     server.sql("DROP EVENT TRIGGER cenotaph; CREATE TABLE checks (who text)");
 
