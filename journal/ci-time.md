@@ -1,0 +1,69 @@
+# The time that CI takes
+
+## The problem
+
+`.ci/run` took 31 to 45 minutes on 32 cores, and recorded no stage's time. It ran Maven with four threads, where the system tests waited for the tests of every
+module beneath them, and then seven scripts one after another. A mutant that no longer applied showed only in the last of those. 48 commits had had to edit
+mutants, many only because a file had moved. The goal was 15 minutes, with no check dropped.
+
+## The design
+
+**One build, installed in a private repository.** Maven 3.8 cannot test a module without running the life cycle of those that it depends on, unless they are installed.
+After one install, each module's tests are a Maven of their own, and wait for nothing. Whatever needs another build, such as the linters, the release's Javadoc and
+the older releases, builds in a copy of the sources. Otherwise it would rewrite classes under running tests.
+
+**Stages with budgets.** A stage states its cores, and starts when that many are free. The same file therefore runs on 2 cores, in turns. Stages that only compute run under `nice`.
+
+**Ports by range.** The launcher's search for free ports overlapped the system tests' lanes. That was harmless while they never ran together. Side by side, the search could
+take the ports of a node that a test had stopped, so the lanes moved.
+
+**Mutants by name.** A mutant names a class and a method, and javac's parser finds them. White space is ignored. Checking all 241 takes 3 s, and comes first. The conversion
+was checked by comparing each mutated source with what the old script made: all 241 were the same.
+
+## Measurements
+
+Each row is a single run on 32 virtual cores. CPU time counts only processes that a stage waited for, so it leaves out PostgreSQL's servers.
+
+| Run | Machine | Wall, s | System tests, CPU s | Test mutants, CPU s | Simulation mutants, CPU s |
+|---|---|--:|--:|--:|--:|
+| 1. Stages, with 4 mutants of each kind at once | Shared, load 50 to 125 | 1,454 | 5,177 | 3,066 | 2,271 |
+| 2. More at once; mutants on the quick compiler alone, with 4 threads in the simulation | Quiet | 1,023 | 7,057 | 3,106 | 4,149 |
+
+Run 2 lacks the compatibility check, since its checkout had no history. It had three tests and one mutant failing for reasons of their own, and that mutant tried 41 seeds in 41 JVMs.
+
+## What we guessed wrong
+
+**That CI was mostly waiting.** It had been. Once the stages ran together, all 32 cores were busy from the second minute to the twelfth, and the run used 24,400 CPU-seconds.
+From there only less work helps, and most of the work is starting JVMs.
+
+| CPU-seconds to start and erase one subject | Store node | Authority node |
+|---|--:|--:|
+| Quick compiler alone | 3.9 to 4.3 | 6.7 to 7.7 |
+| With an archive of the JDK's classes | 3.8 to 4.1 | 6.3 to 7.1 |
+| The same, without bytecode verification | 3.2 to 3.4 | 5.5 to 6.1 |
+| With an archive of all classes (chosen) | 2.5 to 2.7 | 4.5 to 5.0 |
+
+An archive serves only a class path that begins with its own jars, and Surefire's begins with a folder. So the system tests put the jars first. At first they left the
+same jars further down too. Logback then printed a warning about two configuration files, and a test that parses a node's output caught it.
+
+**That the quick compiler and more threads would make the mutants cheap.** Alone, the quick compiler ran 10 seeds in 10 CPU-seconds against 17, 100 seeds in 28 against 47, and
+400 in 106 against 123. The mutants of the tests gained nothing that run 2 could show. Four threads made those of the simulation dearer: half of them fall to one of the first ten
+seeds, and the other threads' seeds are wasted in a cold JVM. They are back to two.
+
+## Not taken
+
+- **Dropping the second, unmutated run of a mutant's test.** It would save about 1,300 CPU-seconds, by estimate. But that run shows that the test passes under the mutants' own
+  launcher and class path. Without it, a test that always failed there would seem to catch every mutant.
+- **Remembering the seed that last caught a mutant.** Any change to the simulation or to the code that it runs moves the seeds, so the hint would be stale just when CI runs.
+- **Pinning each stage to its cores.** Tests start many JVMs at once and then wait, so fixed shares would leave cores idle.
+
+## The tests of one change
+
+`bin/test-changes` has `jdeps` list which class uses which, and runs the test classes from which a changed class can be reached. Selecting by module was simpler, but a change
+to one route of the authority would run all of its 67 classes. Nearly every class can be reached from the system tests, so they run only for a change of their own.
+
+## Two cores
+
+`mvn -B verify` would take hours on 2 cores, so it was tried in pieces. The linted build, each module's tests and each class of the system tests ran with their default options,
+pinned with `taskset` to 2 cores of their own on a quiet machine. Of 82 pieces, 80 passed. `LeaseTest` failed on the order of a list, as it did on 32 cores. PostgreSQL's module was stopped
+after 690 s, with 25 classes passed and none failed. The linted build took 311 s. The machine had 128 GiB, so this says nothing of a small memory.
