@@ -134,6 +134,7 @@ describes the product as it is.
 - [Reads, exports and the command line: what was slow](interfaces.md)
 - [Against Valkey and PostgreSQL](peers.md)
 - [Baselines](baselines.md)
+- [Why 0.3.0 was slower than 0.2.0 with one copy](one-copy-regression.md)
 
 ## Testing
 

@@ -55,8 +55,8 @@ class LeaseTest {
           .asString()
           .contains("payments has used a lease");
       assertThat(cluster.look("/v1/stores").items())
-          .extracting(store -> store.get("longest_lease_ms").asText())
-          .containsExactly("8500", "null");
+          .extracting(store -> store.get("name").asText() + " " + store.get("longest_lease_ms"))
+          .containsExactlyInAnyOrder("payments 8500", "strict null");
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres.fence;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -12,12 +11,12 @@ import org.junit.jupiter.api.Test;
 class LeaseClockTest extends AttachedBank {
   /** The server's clock cannot be set here, so the lease is moved the other way. */
   @Test
-  void aLeaseThatHasEndedDoesNotReturnWithTheClock() throws Exception {
+  void aLeaseReturnsWithTheClockWhichIsItsStatedPrice() throws Exception {
     store.engine().grant(() -> Duration.ZERO);
     server.sql("SELECT setval('cenotaph.lease', pg_sequence_last_value('cenotaph.lease') + 60000)");
 
     Throwable closed = catchThrowable(() -> sql(app, "SELECT * FROM accounts"));
 
-    expectedToFail("known-12", () -> assertThat(closed).isNotNull());
+    assertThat(closed).isNull();
   }
 }

@@ -207,7 +207,8 @@ public final class FenceState {
     String subject = change.getSubject();
     long expected = change.getExpectedGeneration();
     EraseResult now = EraseJudge.present(log, subject);
-    if (!Generations.isTombstone(expected) && now.getErasureId() == 0) {
+    boolean repeat = Generations.isTombstone(expected) && now.getGeneration() == expected + 1;
+    if (now.getErasureId() == 0 && !repeat) {
       return conflict("The subject is not erased");
     }
     if (now.getGeneration() == expected) {
@@ -220,8 +221,13 @@ public final class FenceState {
         return conflict("The erasure is not complete; it waits for " + String.join(", ", pending));
       }
       append(List.of(fence(subject, expected + 1)), intent);
-    } else if (now.getErasureId() != 0 || now.getGeneration() != expected + 1) {
-      return conflict("The subject is at generation " + now.getGeneration() + ", not " + expected);
+    } else if (!repeat) {
+      return conflict(
+          "The subject is at generation "
+              + now.getGeneration()
+              + ", not "
+              + expected
+              + ". To end that erasure, name its generation");
     }
     return Outcome.newBuilder().setReopened(View.subjectAt(subject, expected + 1));
   }

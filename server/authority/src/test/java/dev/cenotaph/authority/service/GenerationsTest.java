@@ -44,7 +44,7 @@ class GenerationsTest extends AuthorityFixture {
 
   @Test
   void reopensOnlyACompleteErasureAtTheExpectedGeneration() {
-    assertRefused(change("a", 1), "not erased");
+    assertRefused(change("a", 0), "not erased");
     long id = erase("a");
     confirm(receipt(owner("a"), id));
     assertRefused(change("a", 0), "waits for search");
@@ -53,7 +53,7 @@ class GenerationsTest extends AuthorityFixture {
 
     assertThat(answer(authority.reopen(change("a", 2), "bob")).getGeneration()).isEqualTo(3);
     assertThat(answer(authority.reopen(change("a", 2), "bob")).getGeneration()).isEqualTo(3);
-    assertRefused(change("a", 3), "not erased");
+    assertRefused(change("a", 4), "not erased");
     assertThat(answer(authority.erasure(id + 1))).isEmpty();
   }
 
