@@ -81,6 +81,9 @@ The saga repeats a failed batch in halves, to find one bad subject. Against a se
 Treating every failure as a fault of the whole store would let a few bad subjects stop the rest. So `Breaker` lets 24 failures in a row through, which is enough to single out one subject, and then five a second. After a timeout
 it fails the rest of the pass at once, and later sends that call's subjects alone.
 
+Reading the code again found two holes in that. The patrol never sends a subject alone, so one timeout would have stopped it for good, and a suspicion now ends after a minute. And a service that always answers `more` failed
+no check at all, so its sweep ran for ever with no error. `LongSweeps` now counts a subject's rows after 8 chunks, 16, 32 and so on, and demands that they fall.
+
 The hub uses Jetty's HTTP client. It bounds an answer's total time and its size, for which the JDK's client needs code of our own.
 
 ## Measurements
@@ -98,6 +101,10 @@ work, and each figure is from one run. So the CPU times and the memory mean some
 
 A hub peaked at 540 MB and 450 threads. One erasure costs a hub about 0.9 ms for each of its services, which is three HTTP calls. It costs each authority node 0.3 ms for each service's receipt.
 That is the next bottleneck: at this rate every authority node spends over half a core on 2,000 receipts a second. One receipt for all of a hub's stores is the remedy.
+
+A second run had 10 million tombstones and the default heap, and all 400 services joined at once. A hub peaked at 1.89 GB with 580 threads, also after it had taken over half of a dead hub's services. The goal was 2 GB.
+The joins never ended in that run, since they are 4 billion counts, and they took all the CPU that the hubs could get. Meanwhile new erasures took 2.7 to 3.5 s at the median, and the gate passed a tenth as many writes.
+Nothing paces a hub's backlogs against each other yet. So the latencies with 10 million tombstones and no backlog are not measured.
 
 ## Not done
 

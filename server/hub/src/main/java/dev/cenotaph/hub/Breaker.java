@@ -2,9 +2,9 @@ package dev.cenotaph.hub;
 
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +25,9 @@ final class Breaker {
 
   private static final int MOST_SUSPECTS = 1024;
 
+  /** The patrol never sends a subject alone, so a suspicion must also end by itself. */
+  private static final long SUSPECT_NANOS = Duration.ofMinutes(1).toNanos();
+
   interface Call<T> {
     T call() throws StoreFailure;
   }
@@ -34,7 +37,7 @@ final class Breaker {
   /**
    * Subjects of calls that timed out. One may be the cause, so each is sent alone until it passes.
    */
-  private final Set<String> suspects = new HashSet<>();
+  private final Map<String, Long> suspectedAt = new HashMap<>();
 
   private @Nullable StoreFailure last;
   private int failures;
@@ -58,22 +61,26 @@ final class Breaker {
   }
 
   private synchronized void admit(List<String> subjects) throws StoreFailure {
-    boolean mixed = subjects.size() > 1 && subjects.stream().anyMatch(suspects::contains);
-    if (last != null && (mixed || nanos.getAsLong() - closedUntil < 0)) {
+    long now = nanos.getAsLong();
+    suspectedAt.values().removeIf(at -> now - at >= SUSPECT_NANOS);
+    boolean mixed = subjects.size() > 1 && subjects.stream().anyMatch(suspectedAt::containsKey);
+    if (last != null && (mixed || now - closedUntil < 0)) {
       throw last;
     }
   }
 
   private synchronized void succeeded(List<String> subjects) {
     failures = 0;
-    subjects.forEach(suspects::remove);
+    subjects.forEach(suspectedAt::remove);
   }
 
   private synchronized void failed(List<String> subjects, StoreFailure failure) {
     last = failure;
     if (failure.timedOut()) {
       closedUntil = nanos.getAsLong() + AFTER_TIMEOUT_NANOS;
-      subjects.stream().limit(MOST_SUSPECTS - suspects.size()).forEach(suspects::add);
+      subjects.stream()
+          .limit(MOST_SUSPECTS - suspectedAt.size())
+          .forEach(subject -> suspectedAt.put(subject, nanos.getAsLong()));
     } else if (++failures >= FAILURES_IN_A_ROW) {
       closedUntil = nanos.getAsLong() + PACE_NANOS;
     }

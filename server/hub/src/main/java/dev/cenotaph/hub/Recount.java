@@ -16,7 +16,8 @@ import java.util.stream.LongStream;
  * around the guard. One row stands for all of a subject's.
  */
 record Recount(Sweeper sweeper, FenceLog fences, LongSupplier horizon) implements RowScan {
-  private static final int ROWS_PER_SWEEP = 1024;
+  private static final int ROWS_PER_SWEEP = 16_384;
+  private static final int LEAST_ROWS_PER_SUBJECT = 128;
   private static final int MOST_FENCES = 512;
 
   @Override
@@ -37,6 +38,7 @@ record Recount(Sweeper sweeper, FenceLog fences, LongSupplier horizon) implement
   public long remove(List<RowScan.Row> rows) throws IOException {
     List<Target> targets =
         rows.stream().map(row -> new Target(row.subject(), row.generation())).toList();
-    return LongStream.of(sweeper.sweep(targets, ROWS_PER_SWEEP)).filter(gone -> gone > 0).count();
+    int limit = Math.max(LEAST_ROWS_PER_SUBJECT, ROWS_PER_SWEEP / Math.max(1, targets.size()));
+    return LongStream.of(sweeper.sweep(targets, limit)).filter(gone -> gone > 0).count();
   }
 }

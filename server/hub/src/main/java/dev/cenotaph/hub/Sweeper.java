@@ -45,6 +45,7 @@ final class Sweeper implements RemoteEngine, Verifier {
 
   private final Setting setting;
   private final MarkedStore store;
+  private final LongSweeps longSweeps = new LongSweeps();
 
   Sweeper(Setting setting, MarkedStore store) {
     this.setting = setting;
@@ -93,6 +94,14 @@ final class Sweeper implements RemoteEngine, Verifier {
     }
     erase(kept, 0);
     Map<String, Long> removed = erase(old, limit);
+    for (Erased one : all) {
+      if (removed.getOrDefault(one.subject(), 0L) < limit) {
+        longSweeps.finished(one.subject());
+      } else {
+        longSweeps.removedChunk(
+            one.subject(), subject -> requireNonNull(look(List.of(one)).get(subject)).rows());
+      }
+    }
     return targets.stream()
         .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
         .toArray();

@@ -49,4 +49,12 @@ class BreakerTest {
 
     assertThat(sent).containsExactly(List.of("ann", "bo"), List.of("ann"), List.of("ann", "cy"));
   }
+
+  @Test
+  void aBatchThatTimedOutIsSentWholeAgainAfterAMinute() {
+    call(new StoreFailure("slow", true), "ann", "bo");
+    nanos = Duration.ofMinutes(1).toNanos();
+    call(null, "ann", "bo");
+    assertThat(sent).hasSize(2);
+  }
 }

@@ -129,4 +129,23 @@ class SweeperTest {
     assertThat(store.rows).containsEntry("bo", 2L);
     assertThat(store.guards).containsEntry("bo", 3L);
   }
+
+  @Test
+  void aHugeSubjectIsSweptToItsEndUnlessItsCountStopsFalling() throws StoreFailure {
+    fence("whale", "stuck");
+    store.rows.put("whale", 100L);
+    for (int chunk = 0; chunk < 100; chunk++) {
+      assertThat(sweeper.sweep(targets("whale"), 1)).containsExactly(1);
+    }
+    assertThat(sweeper.sweep(targets("whale"), 1)).containsExactly(0);
+
+    assertThatThrownBy(
+            () -> {
+              for (int chunk = 0; chunk < 100; chunk++) {
+                store.rows.put("stuck", 5L);
+                sweeper.sweep(targets("stuck"), 1);
+              }
+            })
+        .hasMessageContaining("does not fall");
+  }
 }

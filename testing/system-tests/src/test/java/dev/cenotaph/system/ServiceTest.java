@@ -330,6 +330,7 @@ class ServiceTest {
                 "found 5 rows"),
             Fault.on("huge", "/count", 200, " ".repeat(9 << 20), "over 8 MiB"),
             Fault.on("broken", "/erase", 500, "", "answered 500"),
+            new Fault("endless", "does not fall", (path, honest) -> neverDone(honest.get())),
             new Fault("locked", "token", (path, honest) -> new MemoryService.Reply(401, "")),
             Fault.on(
                 "forgetful",
@@ -408,6 +409,12 @@ class ServiceTest {
           (path, honest) ->
               path.equals(call) ? new MemoryService.Reply(status, body) : honest.get());
     }
+  }
+
+  private static MemoryService.Reply neverDone(MemoryService.Reply honest) {
+    String body =
+        honest.body().replace("\"done\"", "\"more\"").replace("\"removed\":0", "\"removed\":99999");
+    return new MemoryService.Reply(honest.status(), body);
   }
 
   private static MemoryService.Reply hang(CountDownLatch until) {
