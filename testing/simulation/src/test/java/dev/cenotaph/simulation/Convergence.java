@@ -89,13 +89,21 @@ final class Convergence {
     long deadline = world.now() + PATIENCE.toNanos();
     for (Optional<String> what = amiss.get(); what.isPresent(); what = amiss.get()) {
       world.require(world.now() < deadline, promise, "After %s: %s", PATIENCE, what.get());
-      if (deadline - world.now() < PATIENCE.toNanos() / 2 && aMarkWasLost()) {
+      if (deadline - world.now() < PATIENCE.toNanos() / 2
+          && noMemberIsCleared()
+          && aMarkWasLost()) {
+        world.note("state: operator stands in for a lost mark");
         Control.Builder confirm = Control.newBuilder().setConfirmHolds(true);
         operator.ask(authority -> authority.controls().change(confirm, Operator.NAME), done -> {});
       }
       world.pass(RETRY);
     }
     world.throwIfBroken();
+  }
+
+  private boolean noMemberIsCleared() {
+    return run.cluster().authorities().hosts().stream()
+        .noneMatch(host -> host.program().node().witnesses().cleared());
   }
 
   /**

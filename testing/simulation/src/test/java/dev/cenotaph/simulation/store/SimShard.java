@@ -35,7 +35,7 @@ public final class SimShard {
     /** A process has started. */
     void opened(StoreHost copy, boolean withLog);
 
-    /** A fault has emptied the disk of its log, or put an old one back. */
+    /** A fault has emptied the disk of its log, put an old one back, or left the log no data. */
     void tamperedWith(StoreHost copy);
   }
 

@@ -205,8 +205,10 @@ public final class StoreHost extends Host {
   }
 
   public void wipe(Duration downtime) {
-    // A rebuilt copy's log begins at its data, and so is lost with it.
-    shard().ifPresent(own -> own.observer().tamperedWith(this));
+    // A rebuilt copy's log begins at its data. Until that has a backup, the log is lost with it.
+    if (!formerLogs.isEmpty() && disks.backups.isEmpty()) {
+      shard.observer().tamperedWith(this);
+    }
     rewind(downtime);
     disks.replaceData(original, new SimDisk());
     disks.fences = new SimDisk();
