@@ -100,6 +100,9 @@ class RandomSourcesTest {
       }
       Result result = recover(found, names, earlier, spare);
 
+      if (earlier == null) {
+        assertThat(doubted).as("no doubt without a cause").allMatch(this::historiesDisagreeOn);
+      }
       checkFences(result.state().view(), spare);
       checkHolds(result.state().view(), earlier == null);
       assertThat(events(result.audit().trail())).doesNotHaveDuplicates().containsAll(events);
@@ -205,6 +208,12 @@ class RandomSourcesTest {
                     .isEmpty());
   }
 
+  /** Whether the two histories differ in their erasures and reopenings of the subject. */
+  private boolean historiesDisagreeOn(String subject) {
+    View fork = sources.getOrDefault(FORK, trunk).view();
+    return !fork.history(subject).equals(trunk.view().history(subject));
+  }
+
   private void checkFences(View result, Set<String> spare) {
     List<Act> trunkActs = trunk.view().acts(0, 999);
     assertThat(result.acts(0, trunkActs.size())).isEqualTo(trunkActs);
@@ -226,10 +235,20 @@ class RandomSourcesTest {
       } else if (spare.contains(subject)) {
         assertThat(!erased && waits(result, subject)).as("%s is spared", subject).isTrue();
       } else {
-        assertThat(generation(result, subject)).isGreaterThanOrEqualTo(highest);
+        assertThat(generation(result, subject)).isBetween(highest, highest + highest % 2);
         assertThat(erased || waits(result, subject)).as("%s is erased, or held", subject).isTrue();
+        assertThat(!erased || highest % 2 == 0 || !heldAt(highest, subject))
+            .as("%s, who is held after the last reopening, is not erased", subject)
+            .isTrue();
       }
     }
+  }
+
+  private boolean heldAt(long generation, String subject) {
+    return tips()
+        .map(Timeline::view)
+        .anyMatch(
+            tip -> generation(tip, subject) == generation && !reasons(tip, subject).isEmpty());
   }
 
   private void checkHolds(View result, boolean firstRecovery) {

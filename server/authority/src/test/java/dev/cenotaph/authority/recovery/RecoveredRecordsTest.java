@@ -72,6 +72,16 @@ class RecoveredRecordsTest {
   }
 
   @Test
+  void theIdOfASparedErasureDoesNotPassToTheNext() throws IOException {
+    found.mirrors.add(new RebuildTest.Database(now.copy().erase("ann").erase("bo").view()));
+
+    View recovered = found.disk("a", now.hold("ann")).ruling(false, "ann").recover().state().view();
+
+    assertThat(recovered.history("bo").get(0).position()).isOne();
+    assertThat(recovered.ids().positionOf(1)).isZero();
+  }
+
+  @Test
   void aSecondRecoveryKeepsTheIdsOfTheFirst() throws IOException {
     found.mirrors.add(new RebuildTest.Database(now.copy().erase("ann").erase("bo").view()));
     Survivors.Result first = found.disk("a", now.hold("ann")).ruling(false, "ann").recover();
