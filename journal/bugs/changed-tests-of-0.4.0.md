@@ -30,3 +30,9 @@ seeds that were run.
 - CI's test nodes use the quick compiler alone, so only the bench, the demo and the examples run optimized code.
 - The simulation does not count a restored older data folder as a lost log, though it can cost a rebuilt copy its log in the same
   way. No seed has shown it, but one that stops a shard like that would fail the check wrongly.
+
+## A mutant that the simulation no longer catches
+
+`start-answers-before-applying` lets a starting member answer before it has applied the best log. After [witnessing](../witness-before-answering.md) came in, the
+simulation searched for over 12 minutes and broke no promise with it. The likely reason is that such a member must now also wait to be cleared, and has applied the log by then.
+That was not confirmed. The safeguard still stands, so the mutant now names `StartupGateTest`. A scripted simulation that holds back the member's apply would be stronger.
