@@ -43,7 +43,18 @@ In each of these the design was silent, and the connector's choice loses and sho
 - An `owned` column may be filled in again while its link still has a live owner.
 - An erased owner with no column of its own stays on a shared row's stamp until the sweep. The model first took it off at once.
 - A new parent does not adopt nobody's rows that were written under its key before it.
+- A row that changes its pointer leaves the old row before it claims the new one. So it can get `CE006` for `owned` columns further down
+  that it would have reached again.
 - A kept row that is due, and is blocked, is still reported as retained.
+
+## Runs
+
+On the code as it landed, 18.6 passed 25 racing seeds, 20 histories and 8 subscriber seeds. On 15.18,
+11 of 12 further histories passed, and the twelfth showed the model's mistake about pointers.
+
+The racing test then failed once on a seed that had passed before. By the stored rows, its plan had supposed that an earlier rename would commit, so it called
+`cenotaph.rename` and updated no subject column. The children then disagreed with their parents, and the sweep rightly left them. The test
+now updates every subject column by value. The connector does not refuse such half a rename at the commit, and should.
 
 ## What it leaves out
 

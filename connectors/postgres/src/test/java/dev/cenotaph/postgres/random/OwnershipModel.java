@@ -293,10 +293,10 @@ final class OwnershipModel {
             && link.target() == row.table
             && (ownersChanged
                 || !Objects.equals(before.values.get(pointer), row.values.get(pointer)))) {
-          rows(each -> each.table == table && each.joins(link, row))
-              .forEach(each -> claim(each, link, row));
           rows(each -> each.table == table && each.joins(link, before) && !each.joins(link, row))
               .forEach(each -> leave(each, link));
+          rows(each -> each.table == table && each.joins(link, row))
+              .forEach(each -> claim(each, link, row));
         }
       }
     }

@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.Json;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -27,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +91,7 @@ class RacingWritersTest extends RandomHistory {
           "BEGIN ISOLATION LEVEL "
               + level
               + pause
-              + String.join(";", write.statements())
+              + withWholeRenames(write.statements())
               + pause
               + "COMMIT";
       List<Row> added =
@@ -105,6 +107,25 @@ class RacingWritersTest extends RandomHistory {
         model = write.outcome();
       }
     }
+  }
+
+  /** The plan may be wrong about which rows have the old id, and a rename must update them all. */
+  private String withWholeRenames(List<String> statements) {
+    List<String> whole = new ArrayList<>(statements);
+    Matcher rename =
+        Pattern.compile("rename\\(('.*?'), ('.*?')\\)").matcher(String.join(";", statements));
+    if (rename.find()) {
+      for (Shape table : schema.tables) {
+        table.links.stream()
+            .filter(link -> link.kind() == Shape.Kind.SUBJECT)
+            .map(
+                link ->
+                    "UPDATE %1$s SET %2$s = %3$s WHERE %2$s = %4$s"
+                        .formatted(table, link.column(), rename.group(2), rename.group(1)))
+            .forEach(whole::add);
+      }
+    }
+    return String.join(";", whole);
   }
 
   private void race() throws Exception {
