@@ -146,6 +146,7 @@ describes the product as it is.
 - [Checking PostgreSQL erasures against a model](postgres-model.md)
 - [Running the real write log in the simulation](log-in-the-simulation.md)
 - [Checking the API against the release, and one failover](api-compatibility.md)
+- [The time that CI takes](ci-time.md)
 
 ## The code's shape
 

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.fence;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -45,6 +46,13 @@ class OpenBugsTest extends AttachedBank {
     unwatched("ALTER TABLE notes DISABLE TRIGGER USER");
 
     assertFails("23502", connect("loader"), "INSERT INTO notes VALUES ('ann')");
+  }
+
+  @Test
+  void aRenameThatLeavesTheSubjectColumnsAsTheyWereDoesNotCommit() {
+    Throwable refused = catchThrowable(() -> server.sql("SELECT cenotaph.rename('ann', 'anna')"));
+
+    expectedToFail("pg10-3", () -> assertThat(refused).isNotNull());
   }
 
   @Test
