@@ -66,6 +66,26 @@ class SagaTest extends Scenario {
   }
 
   @Test
+  void aStoreThatReturnsToThousandsOfFailedErasuresGetsThemInFewCalls() {
+    for (int i = 1; i <= 9000; i++) {
+      sweeperFailsOn.add("s" + i);
+      authority.fence("s" + i);
+    }
+    pass(2000);
+    assertThat(node.status().exceptions()).isGreaterThan(8000);
+    authority.directives = Directives.newBuilder().setVersion(1).setPaused(true).build();
+    pass(30_000);
+    sweeperFailsOn.clear();
+    sweepCalls = 0;
+
+    authority.directives = Directives.newBuilder().setVersion(2).build();
+    pass(5000);
+
+    assertThat(authority.confirmed).isEqualTo(Positions.range(1, 9000));
+    assertThat(sweepCalls).isBetween(1, 30);
+  }
+
+  @Test
   void norDoMoreFailingSubjectsThanTheNodeKeepsInMemory() {
     int failing = 100_500;
     for (int i = 1; i <= failing; i++) {

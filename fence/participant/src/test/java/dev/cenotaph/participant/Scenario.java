@@ -76,6 +76,7 @@ abstract class Scenario {
   final Set<String> sweeperFailsOn = new HashSet<>();
   Duration failedSweepTakes = Duration.ZERO;
   int failedSweeps;
+  int sweepCalls;
   int failedSweepsAtFirstCount = -1;
   Positions progress = Positions.NONE;
   Settings settings = Settings.DEFAULT;
@@ -148,6 +149,7 @@ abstract class Scenario {
   private final class ListEngine implements Engine {
     @Override
     public long[] sweep(List<Target> targets, int limit) throws IOException {
+      sweepCalls++;
       if (targets.stream().anyMatch(target -> sweeperFailsOn.contains(target.subject()))) {
         failedSweeps++;
         loop.spend(failedSweepTakes);

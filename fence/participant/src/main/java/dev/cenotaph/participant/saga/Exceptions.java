@@ -31,6 +31,9 @@ final class Exceptions {
   private static final Logger LOG = LoggerFactory.getLogger(Exceptions.class);
   private static final int BATCH = 64;
 
+  /** Retries that succeed double their batch up to this, so a store that returns gets few calls. */
+  private static final int MOST_RETRIES_AT_ONCE = 512;
+
   /** Each failing subject costs two calls, which those that are getting on have to wait for. */
   private static final int FAILING_BATCH_WHILE_OTHERS_WAIT = 4;
 
@@ -73,6 +76,10 @@ final class Exceptions {
   private boolean roundWentLast;
   private boolean gettingOnWentLast;
   private int uncommittedWithdrawals;
+  private int retriesAtOnce = BATCH;
+
+  /** Whether the last retries filled their batch, and nothing has failed since. */
+  private boolean recovering;
 
   /** {@code withdrawn} is told of stuck erasures once their withdrawal is committed. */
   Exceptions(
@@ -157,6 +164,7 @@ final class Exceptions {
         due.add(gettingOn.remove());
       }
     } else {
+      retriesAtOnce = recovering ? Math.min(2 * retriesAtOnce, MOST_RETRIES_AT_ONCE) : BATCH;
       if (isDue(mostFailed) && failing.remove(mostFailed)) {
         due.add(requireNonNull(mostFailed));
       }
@@ -166,12 +174,13 @@ final class Exceptions {
       if (due.contains(mostFailed)) {
         mostFailed = null;
       }
+      recovering = due.size() == retriesAtOnce;
     }
     return due;
   }
 
   private int failingBatch() {
-    return gettingOn.isEmpty() ? BATCH : FAILING_BATCH_WHILE_OTHERS_WAIT;
+    return gettingOn.isEmpty() ? retriesAtOnce : FAILING_BATCH_WHILE_OTHERS_WAIT;
   }
 
   /** A huge or untried subject goes to the back of its line, and a failing one backs off. */
@@ -202,6 +211,8 @@ final class Exceptions {
           worthLogging.error);
     }
     if (sweeps.stream().anyMatch(sweep -> sweep.error != null)) {
+      recovering = false;
+      retriesAtOnce = BATCH;
       receipts.flush();
     }
   }
