@@ -232,7 +232,12 @@ public abstract class AttachedBank {
     server.sql("SET cenotaph.changing = on; " + statements);
   }
 
-  private void shipIfAble() {
+  /** Returns once no refusal is being taken, so none that is made afterwards is. */
+  public final synchronized void stopShipping() {
+    shipping = false;
+  }
+
+  private synchronized void shipIfAble() {
     try {
       if (shipping) {
         var unused = ship();

@@ -125,7 +125,7 @@ class RestoreTest extends AttachedBank {
   /** The server cancels the first of two deadlocked statements that has waited for so long. */
   @Test
   void theAgentGivesWayToATruncateOfItsTablesBeforeTheDeadlockCheck() throws Exception {
-    shipping = false;
+    stopShipping();
     ship();
     Connection restorer = connect("postgres");
     sql(restorer, "SET deadlock_timeout = '1min'; BEGIN; TRUNCATE cenotaph.refusal");

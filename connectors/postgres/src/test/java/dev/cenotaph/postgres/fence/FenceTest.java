@@ -117,7 +117,7 @@ class FenceTest extends AttachedBank {
   @Test
   void aRefusalIsNotCalledOneWhileARestoreCouldStillTakeIt() throws Exception {
     fence("ann", 2);
-    shipping = false;
+    stopShipping();
 
     assertFails("CE003", app, "INSERT INTO notes VALUES ('ann', 'x')");
     store.engine().revoke();
@@ -249,7 +249,7 @@ class FenceTest extends AttachedBank {
     server.sql("UPDATE cenotaph_link.login SET password = 'wrong'");
     assertFails("CE001", app, "INSERT INTO notes VALUES ('bo', 'x', 3)");
     assertThat(refusals()).containsExactly("bo FUTURE_GENERATION 1 3");
-    shipping = false;
+    stopShipping();
 
     assertFails("CE003", app, "INSERT INTO notes VALUES ('bo', 'x', 3)");
     assertFails("CE003", app, "INSERT INTO notes VALUES ('ann', 'x')");

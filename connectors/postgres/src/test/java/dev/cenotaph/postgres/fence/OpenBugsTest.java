@@ -59,7 +59,7 @@ class OpenBugsTest extends AttachedBank {
   void aRefusalThatNoAgentHasTakenOutlivesARestore() throws Exception {
     fence("ann", 2);
     server.dump();
-    shipping = false;
+    stopShipping();
     assertFails("CE003", app, "INSERT INTO notes VALUES ('ann')");
     server.restoreDump();
     open();
@@ -75,7 +75,7 @@ class OpenBugsTest extends AttachedBank {
         """
         DO $$ BEGIN EXECUTE format('ALTER ROLE %I CONNECTION LIMIT 0', (SELECT role FROM cenotaph_link.login)); END $$""");
     store.engine().revoke();
-    shipping = false;
+    stopShipping();
     assertFails("CE003", app, "INSERT INTO notes VALUES ('bo')");
     assertFails("CE003", app, "INSERT INTO notes VALUES ('bo')");
     List<String> events = refusals();
