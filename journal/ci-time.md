@@ -29,11 +29,12 @@ Each row is a single run on 32 virtual cores. CPU time counts only processes tha
 | 1. Stages, with 4 mutants of each kind at once | Shared, load 50 to 125 | 1,454 | 5,177 | 3,066 | 2,271 |
 | 2. More at once; mutants on the quick compiler alone, with 4 threads in the simulation | Quiet | 1,023 | 7,057 | 3,106 | 4,149 |
 | 3. With the class-data archive, and the tests and mutants of the hub, the libraries and the new PostgreSQL fence | Quiet | Over 930 | 5,674 | 3,850 | |
+| 4. All 42 stages, with their tools already installed | Nearly quiet | 865 | 4,828 | 3,104 | 2,687 |
 
 Run 2 lacks the compatibility check, since its checkout had no history. It had three tests and one mutant failing for reasons of their own, and that mutant tried 41 seeds in 41 JVMs.
 
 Run 3 lacks the compatibility and upgrade checks, for the same reason. It was stopped at 930 s, with five stages still running and 23,100 CPU-seconds used by 900 s.
-**So the goal of 15 minutes is not met.** By estimate a whole run takes 17 to 19. The cores are busy throughout, so the next gains must come from less work: the mutants start
+That suggested 17 to 19 minutes for a whole run. Run 4, on another machine, took 14.4, with one test failing in each of two stages. **So the goal is met only narrowly, and not on every machine.** The cores are busy throughout, so the next gains must come from less work: the mutants start
 at least three JVMs each, and could share one compiler.
 
 ## What we guessed wrong
