@@ -260,7 +260,8 @@ final class Member implements Group, AutoCloseable {
         Io.run(running::close);
         if (gate.mayPart()) {
           long term = Math.max(gate.votingTerm(), running.term());
-          ShutdownHandoff.leave(memberConfig, peers, new Floor(term, running.boundOfLog()));
+          LogPosition end = running.boundOfLog(memberConfig.folder());
+          ShutdownHandoff.leave(memberConfig, peers, new Floor(term, end));
         }
       }
     }
