@@ -84,6 +84,7 @@ it fails the rest of the pass at once, and later sends that call's subjects alon
 The test of a MySQL service's outage then failed in two runs of CI, with 432 and 433 calls to `/erase` where it allows 200. The first guess was that the outage had lasted longer, but 12 s more
 gave 42 calls. What mattered was whether the hub had the store open when the service went down. Then all 9,000 erasures failed once, and failed ones were retried 64 at a time, at three calls a pass.
 A batch of retries that succeeds now doubles the next, up to 512, and any failure sets it back to 64. With the store held open, one run made 423 calls before the change and 105 after it.
+That run also had the longer outage, and [a later one without it made 409](bugs/hub-1-backlog-in-small-batches.md).
 
 Reading the code again found two holes in that. The patrol never sends a subject alone, so one timeout would have stopped it for good, and a suspicion now ends after a minute. And a service that always answers `more` failed
 no check at all, so its sweep ran for ever with no error. `LongSweeps` now counts a subject's rows after 8 chunks, 16, 32 and so on, and demands that they fall.
