@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,9 +119,9 @@ final class Report {
     put("burst_writes_per_s", run.meters.bursts.stream().map(BurstMeter::writesPerS).toList());
   }
 
-  void addDisk(long bytesWritten, Meters meters) {
+  void addDisk(OptionalLong bytes, Meters meters) {
     long writes = meters.acknowledged.sum();
-    put("disk_bytes_per_write", writes == 0 ? null : bytesWritten / writes);
+    put("disk_bytes_per_write", writes == 0 || bytes.isEmpty() ? null : bytes.getAsLong() / writes);
   }
 
   void addCpu(String whose, Duration cpu, Meters meters) {

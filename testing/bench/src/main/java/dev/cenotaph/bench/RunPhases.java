@@ -27,13 +27,20 @@ import dev.cenotaph.bench.load.Run;
 import dev.cenotaph.bench.load.WorkerTraffic;
 import dev.cenotaph.bench.load.WriteTraffic;
 import dev.cenotaph.bench.load.Writer;
+import dev.cenotaph.bench.measure.DiskMeter;
 import dev.cenotaph.bench.measure.ProcessMeter;
+import dev.cenotaph.bench.measure.ThreadMeter;
+import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.launcher.LocalNode;
+import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -175,13 +182,37 @@ final class RunPhases {
     progress.say("measuring for " + run.workload.durationS() + " s");
     Duration own = ownCpu();
     Duration servers = processes == null ? Duration.ZERO : processes.cpu();
-    long written = processes == null ? 0 : processes.bytesWritten();
+    DiskMeter disk = DiskMeter.start(environment.folder());
+    ThreadMeter threads = new ThreadMeter(roleByPid());
     run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));
     report.addCpu("bench", ownCpu().minus(own), run.meters);
     if (processes != null) {
       report.addCpu("server", processes.cpu().minus(servers), run.meters);
-      report.addDisk(processes.bytesWritten() - written, run.meters);
+      report.addDisk(disk.bytesSinceStart(), run.meters);
     }
+    report.put("threads", threads.sinceStart());
+  }
+
+  private Map<Long, String> roleByPid() {
+    Map<Long, String> roles = new HashMap<>(Map.of(ProcessHandle.current().pid(), "bench"));
+    Machine machine = environment.machine();
+    if (machine != null) {
+      for (LocalNode node : machine.cluster().nodes()) {
+        node.pid().ifPresent(pid -> roles.put(pid, role(machine.cluster().layout(), node.name())));
+      }
+    }
+    return roles;
+  }
+
+  private static String role(Layout layout, String node) {
+    NodeSpec spec = layout.spec(node);
+    if (spec.hub()) {
+      return "hub";
+    }
+    if (spec.store() == null) {
+      return "authority";
+    }
+    return layout.cluster().map().store(spec.store()).primary() == null ? "store" : "replica";
   }
 
   private void keepPurging(int everyS) throws InterruptedException {

@@ -18,7 +18,6 @@ public final class ProcessMeter {
 
   private final List<LocalNode> nodes;
   private final Map<Long, Duration> cpuByPid = new HashMap<>();
-  private final Map<Long, Long> writtenByPid = new HashMap<>();
   private final Map<String, Long> peakRssMb = new LinkedHashMap<>();
 
   public ProcessMeter(List<LocalNode> nodes) {
@@ -38,12 +37,6 @@ public final class ProcessMeter {
     return cpuByPid.values().stream().reduce(Duration.ZERO, Duration::plus);
   }
 
-  /** The bytes that the same processes have sent to disks so far, as the kernel counts them. */
-  public synchronized long bytesWritten() {
-    sample();
-    return writtenByPid.values().stream().mapToLong(Long::longValue).sum();
-  }
-
   public synchronized Map<String, Long> peakRssMb() {
     sample();
     return new LinkedHashMap<>(peakRssMb);
@@ -59,15 +52,14 @@ public final class ProcessMeter {
     ProcessHandle.of(pid)
         .flatMap(process -> process.info().totalCpuDuration())
         .ifPresent(cpu -> cpuByPid.put(pid, cpu));
-    figure(pid, "status", "VmHWM:").ifPresent(kib -> peakRssMb.merge(node, kib >> 10, Math::max));
-    figure(pid, "io", "write_bytes:").ifPresent(bytes -> writtenByPid.merge(pid, bytes, Math::max));
+    peakRssKib(pid).ifPresent(kib -> peakRssMb.merge(node, kib >> 10, Math::max));
   }
 
   /** Empty if the process has ended, which leaves the previous sample in place. */
-  private static OptionalLong figure(long pid, String file, String label) {
+  private static OptionalLong peakRssKib(long pid) {
     try {
-      return Files.readAllLines(Path.of("/proc/" + pid, file)).stream()
-          .filter(line -> line.startsWith(label))
+      return Files.readAllLines(Path.of("/proc/" + pid, "status")).stream()
+          .filter(line -> line.startsWith("VmHWM:"))
           .mapToLong(line -> Long.parseLong(CharMatcher.inRange('0', '9').retainFrom(line)))
           .findFirst();
     } catch (IOException ended) {
