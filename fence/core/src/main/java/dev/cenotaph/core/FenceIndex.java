@@ -24,6 +24,7 @@ final class FenceIndex implements AutoCloseable {
   private static final int TABLES = 256;
 
   private final Part[] parts = new Part[TABLES];
+  private final FenceFilter filter = new FenceFilter();
 
   /**
    * A table, and the lock that keeps it from being changed or freed under a look-up. Whoever holds
@@ -103,9 +104,15 @@ final class FenceIndex implements AutoCloseable {
   synchronized void load(List<Stretch> stretches) {
     tables(stretches.size() > 1)
         .forEach(which -> stretches.forEach(each -> parts[which].load(each.byTable[which])));
+    for (Stretch stretch : stretches) {
+      if (!filter.passesAll()) {
+        Arrays.stream(stretch.byTable).flatMapToLong(Arrays::stream).forEach(filter::add);
+      }
+    }
   }
 
   synchronized void add(long hash, long position) {
+    filter.add(hash);
     Part part = parts[tableOf(hash)];
     FenceTable table = part.withRoomFor(1);
     long stamp = part.lock.writeLock();
@@ -126,6 +133,9 @@ final class FenceIndex implements AutoCloseable {
 
   /** The candidate positions, ascending. */
   long[] candidates(long hash) {
+    if (!filter.mayHold(hash)) {
+      return FenceTable.NO_POSITIONS;
+    }
     Part part = parts[tableOf(hash)];
     long stamp = part.lock.readLock();
     try {
@@ -137,6 +147,7 @@ final class FenceIndex implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    filter.passAll();
     for (Part part : parts) {
       part.replace(null);
     }
@@ -156,6 +167,10 @@ final class FenceIndex implements AutoCloseable {
   }
 
   static long hash(byte[] id) {
-    return Hashing.farmHashFingerprint64().hashBytes(id).asLong();
+    return hash(id, 0, id.length);
+  }
+
+  static long hash(byte[] bytes, int from, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, from, length).asLong();
   }
 }

@@ -88,11 +88,20 @@ public final class FenceLog implements AutoCloseable {
 
   /** The subject's current generation. */
   public long generation(String subject) {
-    return generation(subject, FenceIndex.hash(subject));
+    return generation(subject, index.candidates(FenceIndex.hash(subject)));
   }
 
-  private long generation(String subject, long hash) {
-    long[] candidates = index.candidates(hash);
+  /**
+   * The same for an id that lies in an array. It makes no string unless the id may have a fence.
+   */
+  public long generation(byte[] bytes, int from, int length) {
+    long[] candidates = index.candidates(FenceIndex.hash(bytes, from, length));
+    return candidates.length == 0
+        ? Generations.FIRST
+        : generation(new String(bytes, from, length, StandardCharsets.ISO_8859_1), candidates);
+  }
+
+  private long generation(String subject, long[] candidates) {
     for (int i = candidates.length - 1; i >= 0; i--) {
       Fence fence = get(candidates[i]);
       if (fence.getSubject().equals(subject)) {
@@ -186,7 +195,7 @@ public final class FenceLog implements AutoCloseable {
 
   private void addToIndex(Fence fence, long hash) {
     checkState(
-        fence.getGeneration() == generation(fence.getSubject(), hash) + 1,
+        fence.getGeneration() == generation(fence.getSubject(), index.candidates(hash)) + 1,
         "The fence at %s does not follow its subject's last",
         indexed + 1);
     if (!Generations.isTombstone(fence.getGeneration())) {

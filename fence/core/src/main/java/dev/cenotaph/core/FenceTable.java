@@ -21,7 +21,7 @@ final class FenceTable {
   /** Longer tables go off the heap, so all the tables together take at most 4 MiB of it. */
   private static final int LONGEST_ON_HEAP = 2048;
 
-  private static final long[] NO_POSITIONS = {};
+  static final long[] NO_POSITIONS = {};
 
   private final @Nullable ByteBuf memory;
   private final LongBuffer slots;

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -46,6 +47,25 @@ class FenceLogTest {
       assertThat(log.latest(uuid)).isEqualTo(5);
       assertThat(log.latest("../X")).isZero();
     }
+  }
+
+  @Test
+  void findsAnIdAmongOtherBytes() {
+    byte[] bytes = "joanna".getBytes(StandardCharsets.US_ASCII);
+    try (FenceLog log = open()) {
+      log.append(List.of(fence("ann", 2)));
+      assertThat(log.generation(bytes, 2, 3)).isEqualTo(2);
+      assertThat(log.generation(bytes, 2, 4)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aFullFilterStillPassesEveryHashThatItWasGiven() {
+    var filter = new FenceFilter();
+    new SplittableRandom(1).longs(100_000).forEach(filter::add);
+    assertThat(new SplittableRandom(2).longs(10_000).filter(filter::mayHold)).hasSizeLessThan(200);
+    new SplittableRandom(3).longs(1_100_000).forEach(filter::add);
+    assertThat(new SplittableRandom(3).longs(1_100_000).allMatch(filter::mayHold)).isTrue();
   }
 
   @Test
