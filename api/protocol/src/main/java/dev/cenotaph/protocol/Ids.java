@@ -19,8 +19,7 @@ public final class Ids {
       return "must have 1 to " + MAX_LENGTH + " characters, not " + id.length();
     }
     for (int i = 0; i < id.length(); i++) {
-      char c = id.charAt(i);
-      if (c <= ' ' || c > '~') {
+      if (!isAllowed(id.charAt(i))) {
         return String.format(
             Locale.ROOT,
             "must be printable ASCII with no space, but character %d is U+%04X",
@@ -29,6 +28,23 @@ public final class Ids {
       }
     }
     return null;
+  }
+
+  /** Whether these bytes are a valid id or key. */
+  public static boolean isValid(byte[] bytes, int from, int length) {
+    if (length == 0 || length > MAX_LENGTH) {
+      return false;
+    }
+    for (int i = from; i < from + length; i++) {
+      if (!isAllowed(bytes[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isAllowed(int character) {
+    return character > ' ' && character <= '~';
   }
 
   /** Returns a valid subject id, or throws {@link IllegalArgumentException} naming the cause. */

@@ -2,6 +2,7 @@ package dev.cenotaph.store.api;
 
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Settings;
+import dev.cenotaph.protocol.PackedWrites;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.capacity.ResourcePool.Size;
 import dev.cenotaph.protocol.rpc.CallCosts;
@@ -106,7 +107,8 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   }
 
   @Override
-  public void onNext(WriteBatch batch) {
+  public void onNext(WriteBatch sent) {
+    WriteBatch batch = sent.toBuilder().addAllWrites(PackedWrites.unpack(sent.getPacked())).build();
     if (closingError != null) {
       return;
     }

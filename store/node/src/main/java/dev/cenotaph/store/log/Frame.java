@@ -12,14 +12,29 @@ import java.util.Set;
  *
  * @param after the last offset of the frame before
  * @param fencePosition the highest at which any of the records was admitted
+ * @param lowestFencePosition the lowest at which any was, or {@link Long#MAX_VALUE} if none needed
+ *     the gate. A log's files do not keep it, so it may be {@link #UNKNOWN}.
  */
-public record Frame(long after, long last, long fencePosition, ByteString records) {
+public record Frame(
+    long after, long last, long fencePosition, ByteString records, long lowestFencePosition) {
+  public static final long UNKNOWN = -1;
+
+  public Frame(long after, long last, long fencePosition, ByteString records) {
+    this(after, last, fencePosition, records, UNKNOWN);
+  }
+
   public static Frame from(LogFrame sent) {
-    return new Frame(sent.getAfter(), sent.getLast(), sent.getFencePosition(), sent.getRecords());
+    return new Frame(
+        sent.getAfter(),
+        sent.getLast(),
+        sent.getFencePosition(),
+        sent.getRecords(),
+        sent.hasLowestFencePosition() ? sent.getLowestFencePosition() : UNKNOWN);
   }
 
   public LogFrame toMessage() {
     return LogFrame.newBuilder()
+        .setLowestFencePosition(lowestFencePosition)
         .setAfter(after)
         .setLast(last)
         .setFencePosition(fencePosition)
