@@ -50,3 +50,19 @@ on a path that the barrier keeps it off. Instead each authority node vouches for
 ## Open
 
 The modes were compared at 5,000 writes/s only, and the blackout was `lease-blackout.json`'s, not the one at 200,000/s.
+
+## Changing a lease while the store serves
+
+Choosing a lease meant editing a topology, running `init`, copying bundles and restarting every node of the store. Nobody does that to a payments store during an incident, so `store lease` now does it in one call.
+
+| Option | Why not, or why |
+|---|---|
+| Each copy restarts itself with the new terms. | It reuses the start's record of the lease, but costs a takeover for each shard. |
+| The order rides the directives, and the node just starts to claim. | An authority node forgets its grants when it restarts, and assumes only the leases that starts have recorded. It would acknowledge an erasure that a holder lacks. |
+| **The same, but the state first records the lease for every copy.** | Chosen. Copies that join later get the record too. |
+
+The record is a change of its own, which is witnessed before the order is sent. With one change, a node could hold a lease that an authority on slightly older disks knew nothing of.
+
+A round that left before the order claimed nothing, so the lease begins with the next round. Ending or shortening a lease drops it at once. The node goes on reporting each fence promptly, because the authority still counts its last grant.
+
+`LeaseOrdersTest` changes leases at random under the simulation's faults. It passed at its first run, so it has found nothing; the two mutants are caught by scripted tests.

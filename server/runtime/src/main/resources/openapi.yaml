@@ -806,6 +806,26 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/lease:
+    post:
+      operationId: leaseStore
+      tags: [authority]
+      summary: "Let a built-in store ride out an outage of the authority; null ends its lease"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seconds]
+              additionalProperties: false
+              properties:
+                seconds: {type: [integer, "null"], minimum: 1, maximum: 60}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/retire:
     post:
       operationId: retireStore
@@ -1701,6 +1721,7 @@ components:
       required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes, written_off_disks, longest_lease_ms]
       additionalProperties: false
       properties:
+        ordered_lease_s: {type: [integer, "null"], description: "The lease that an operator last set; 0 for none, and null if the nodes go by their files."}
         longest_lease_ms: {type: [integer, "null"], description: The longest lease that a copy has ever claimed}
         name: {type: string}
         kind: {type: [string, "null"]}

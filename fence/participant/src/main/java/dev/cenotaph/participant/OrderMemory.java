@@ -8,8 +8,8 @@ import dev.cenotaph.protocol.v1.KnownDisk;
 import java.util.List;
 
 /**
- * The last pause and limit that a copy has heard of, its store's disks, and a hub's stores, for a
- * recovery of the authority.
+ * The last pause, limit and lease that a copy has heard of, its store's disks, and a hub's stores,
+ * for a recovery of the authority.
  */
 final class OrderMemory {
   static final Remembered.Kind<Directives> KIND =
@@ -37,22 +37,21 @@ final class OrderMemory {
           now.getHostedList().stream()
               .map(store -> store.toBuilder().clearDirectives().clearJoining().build())
               .toList();
-      orders.set(
+      Directives.Builder kept =
           Directives.newBuilder()
-              .setVersion(now.getVersion())
+              .setVersion(old.getVersion())
               .setPaused(now.getPaused())
               .setRowsPerS(now.getRowsPerS())
               .setPauseChangedAtMs(now.getPauseChangedAtMs())
               .setLimitChangedAtMs(now.getLimitChangedAtMs())
+              .setLongestLeaseMs(Math.max(old.getLongestLeaseMs(), now.getLongestLeaseMs()))
               .addAllDisks(disks)
-              .addAllHosted(hosted)
-              .build(),
-          !disks.equals(old.getDisksList())
-              || !hosted.equals(old.getHostedList())
-              || now.getPaused() != old.getPaused()
-              || now.getRowsPerS() != old.getRowsPerS()
-              || now.getPauseChangedAtMs() != old.getPauseChangedAtMs()
-              || now.getLimitChangedAtMs() != old.getLimitChangedAtMs());
+              .addAllHosted(hosted);
+      if (now.hasLease()) {
+        kept.setLease(now.getLease());
+      }
+      boolean changed = !kept.build().equals(old);
+      orders.set(kept.setVersion(now.getVersion()).build(), changed);
     }
   }
 }

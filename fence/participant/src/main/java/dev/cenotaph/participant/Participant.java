@@ -236,7 +236,7 @@ public final class Participant implements FenceSource {
         .setOrders(parts.orders.known())
         .setBootId(parts.bootId)
         .setMark(parts.witness.mark())
-        .setLeaseMs(parts.lease.lengthMs())
+        .setLeaseMs(parts.lease.longestMs())
         .build();
   }
 

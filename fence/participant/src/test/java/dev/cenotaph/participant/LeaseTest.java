@@ -3,6 +3,8 @@ package dev.cenotaph.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.LeaseOrder;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,46 @@ class LeaseTest extends Scenario {
 
     assertThat(batch.admitted).containsExactly(new Row("live", 1));
     assertThat(batch.refused).hasSize(1);
+  }
+
+  @Test
+  void anOperatorsOrderBeginsAndEndsALeaseWithNoRestart() {
+    order(1, 5);
+    Arrays.fill(authority.silent, true);
+    Batch during = write(new Row("a", 1));
+    pass(250);
+    assertThat(during.admitted).hasSize(1);
+
+    Arrays.fill(authority.silent, false);
+    order(2, 0);
+    Arrays.fill(authority.silent, true);
+    Batch after = write(new Row("b", 1));
+    pass(1000);
+    assertThat(after.admitted).isEmpty();
+  }
+
+  @Test
+  void theRoundThatBringsTheOrderGivesNoLease() {
+    authority.holdsReplies = true;
+    order(1, 5);
+    Arrays.fill(authority.silent, true);
+    authority.holdsReplies = false;
+    assertThat(authority.heldReplies).isNotEmpty();
+    authority.heldReplies.forEach(Runnable::run);
+    pass(10);
+
+    Batch batch = write(new Row("a", 1));
+    pass(1000);
+    assertThat(batch.admitted).isEmpty();
+  }
+
+  private void order(long version, int seconds) {
+    authority.directives =
+        Directives.newBuilder()
+            .setVersion(version)
+            .setLease(LeaseOrder.newBuilder().setSeconds(seconds))
+            .build();
+    pass(600);
   }
 
   private void lease(Lease.Use use) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +58,17 @@ class LeaseTest {
       assertThat(cluster.look("/v1/stores").items())
           .extracting(store -> store.get("name").asText() + " " + store.get("longest_lease_ms"))
           .containsExactlyInAnyOrder("payments 8500", "strict null");
+
+      cluster.operate("POST", "/v1/stores/strict/lease", Map.of("seconds", 5)).expect(400);
+      cluster.operate("POST", "/v1/stores/payments/lease", Map.of("seconds", 61)).expect(400);
+      cluster.operate("POST", "/v1/stores/payments/lease", Map.of("seconds", 60)).expect(200);
+      cluster.put("payments-0", "other", 1, "brings the order").expect(200);
+      cluster.put("payments-0", "other", 1, "claims the lease").expect(200);
+      AUTHORITY.forEach(node -> cluster.node(node).pause());
+      // This refusal takes longer than the lease in the files.
+      cluster.put("strict-0", "other", 1, "during").expect(503);
+      cluster.put("payments-0", "other", 1, "during").expect(200);
+      AUTHORITY.forEach(node -> cluster.node(node).resume());
     }
   }
 

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -177,6 +178,7 @@ class OpenApiTest {
       post("/v1/stores/search/" + verb, Map.of(), 200);
     }
     post("/v1/stores/search/limit", Map.of("rows_per_s", 100), 200);
+    post("/v1/stores/search/lease", Collections.singletonMap("seconds", null), 200);
     post("/v1/stores/search/retire", Map.of("reason", "Switched off"), 200);
     get("/v1/audit");
   }

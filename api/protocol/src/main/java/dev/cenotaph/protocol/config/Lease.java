@@ -34,6 +34,10 @@ public record Lease(int seconds, Use use) {
     checkArgument(use != null, "a lease needs a use: outage or always");
   }
 
+  public static Lease forOutage(int seconds) {
+    return new Lease(seconds, Use.OUTAGE);
+  }
+
   /** How long the fences may be trusted, counted from the sending of a barrier. */
   public Duration length() {
     return RENEWAL.plusSeconds(seconds);

@@ -101,8 +101,7 @@ public final class Barrier {
     this.listener = listener;
     quorum = new Quorum(fences, link.members());
     timer = new BarrierTimer(loop, pacer, this::sendIfDue);
-    // A lease is valid only if the authority itself answered, so its holder cannot use a relay.
-    proof = link.hasRelay() && lease.lengthMs() == 0 ? new RelayProof(link.members()) : null;
+    proof = link.hasRelay() ? new RelayProof(link.members()) : null;
     router = new BarrierRouter(loop, link, quorum, proof != null);
   }
 
@@ -239,7 +238,7 @@ public final class Barrier {
     }
     riders.board(request);
     lease.sending(request);
-    router.send(request.build(), isHedge);
+    router.send(request.build(), isHedge, lease.lengthMs() > 0);
     // This sets the timer for the round's hedge.
     sendIfDue();
   }
@@ -295,6 +294,9 @@ public final class Barrier {
     riders.endorsed(number, reply);
     if (reply.getDirectives().getVersion() > directives.getVersion()) {
       directives = reply.getDirectives();
+      if (directives.hasLease() && lease.obey(directives.getLease())) {
+        requestOfAll();
+      }
     }
     if (reply.hasShard()) {
       listener.heard(reply.getShard());
@@ -310,7 +312,7 @@ public final class Barrier {
         requestOfAll();
       }
     }
-    if (fences.position() > held && lease.lengthMs() > 0) {
+    if (fences.position() > held && lease.longestMs() > 0) {
       // The erasure is not acknowledged until this lease holder reports that it has the fence.
       requestOfAll();
     }

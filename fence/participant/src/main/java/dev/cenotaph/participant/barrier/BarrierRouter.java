@@ -67,12 +67,15 @@ final class BarrierRouter {
     return sentAt + (lastWasRelayed ? RelayRoute.PATIENCE_NANOS : HEDGE_NANOS);
   }
 
-  void send(BarrierRequest request, boolean isHedge) {
+  void send(BarrierRequest request, boolean isHedge, boolean leased) {
     long round = request.getRound();
     boolean mustGoToAll = nextGoesToAll || isHedge;
     nextGoesToAll = false;
-    // Only the members can endorse other nodes' requests.
-    RelayRoute usable = request.getRidersCount() == 0 ? relay : null;
+    // Only the members can endorse other nodes' requests, or grant a lease.
+    RelayRoute usable =
+        request.getRidersCount() == 0 && !request.getLease().getStarting() && !leased
+            ? relay
+            : null;
     lastWasRelayed = !mustGoToAll && usable != null && usable.prompt();
     sentAt = loop.nanos();
     boolean toAll = !lastWasRelayed && (mustGoToAll || hedgeTimer.isLate(sentAt));

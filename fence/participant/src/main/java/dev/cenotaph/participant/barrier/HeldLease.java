@@ -6,7 +6,9 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LeaseClaim;
+import dev.cenotaph.protocol.v1.LeaseOrder;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +51,10 @@ public final class HeldLease {
   }
 
   private final Loop loop;
-  private final @Nullable Lease terms;
-  private final long[] sentAt;
-  private final long[] sentAtMs;
+  private final long[] sentAt = new long[ROUNDS_REMEMBERED];
+  private final long[] sentAtMs = new long[ROUNDS_REMEMBERED];
+  private @Nullable Lease terms;
+  private volatile int longestMs;
   private long lastUnclaimed;
   private long sent;
   private long passed;
@@ -66,14 +69,34 @@ public final class HeldLease {
   public HeldLease(Loop loop, @Nullable Lease terms) {
     this.loop = loop;
     this.terms = terms;
-    sentAt = new long[terms == null ? 1 : ROUNDS_REMEMBERED];
-    sentAtMs = new long[sentAt.length];
+    longestMs = lengthMs();
     end = new End(loop.nanos(), loop.epochMillis());
   }
 
   /** The lease's length, or 0 if the store has no lease. */
   public int lengthMs() {
     return terms == null ? 0 : (int) terms.length().toMillis();
+  }
+
+  /** The longest lease that this process may have claimed. Any thread may call. */
+  public int longestMs() {
+    return longestMs;
+  }
+
+  /**
+   * Takes an operator's terms, and returns whether they are new. The rounds that are out claimed
+   * the old terms, so the new lease begins with the next.
+   */
+  boolean obey(LeaseOrder order) {
+    Lease ordered = order.getSeconds() == 0 ? null : Lease.forOutage(order.getSeconds());
+    if (Objects.equals(ordered, terms)) {
+      return false;
+    }
+    terms = ordered;
+    longestMs = Math.max(longestMs, lengthMs());
+    lastUnclaimed = sent;
+    end = new End(loop.nanos(), loop.epochMillis());
+    return true;
   }
 
   /**
@@ -135,7 +158,7 @@ public final class HeldLease {
             .setUninstalled(installed == null ? 0 : request.getPosition() - installed.getAsLong())
             .setEarlierMayHold(passed == 0 || loop.nanos() - earlierLeasesEndAt < 0)
             .setLineage(installed == null ? "" : lineage.get())
-            .setStarting(terms != null && passed == 0));
+            .setStarting(passed == 0 && (longestMs > 0 || earlierLeaseNanos > 0)));
   }
 
   /** Returns whether the round gave no lease, though the next one would. */
@@ -145,7 +168,7 @@ public final class HeldLease {
       earlierLeasesEndAt = loop.nanos() + earlierLeaseNanos;
     }
     passed = round;
-    if (terms == null || sent - round >= ROUNDS_REMEMBERED) {
+    if (sent - round >= ROUNDS_REMEMBERED) {
       return false;
     }
     waitingSince = sentAt[slot(round + 1)];

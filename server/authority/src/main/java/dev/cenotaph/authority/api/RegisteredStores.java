@@ -41,6 +41,7 @@ final class RegisteredStores {
       PatrolView patrol,
       List<NodeView> nodes,
       List<WrittenOffView> writtenOffDisks,
+      @Nullable Integer orderedLeaseS,
       @Nullable Integer longestLeaseMs) {}
 
   /** One node's copy of one shard. */
@@ -153,6 +154,7 @@ final class RegisteredStores {
         PatrolView.of(Lists.transform(store.counted(), StoreStatus.NodeStatus::custody)),
         nodes,
         WrittenOffView.of(store.writtenOff()),
+        directives.hasLease() ? directives.getLease().getSeconds() : null,
         leaseMs);
   }
 }

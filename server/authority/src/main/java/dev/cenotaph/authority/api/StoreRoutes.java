@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.net.HostAndPort;
@@ -15,10 +16,12 @@ import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreJoin;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -27,7 +30,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Pauses, limits and hurries a store's sweeps, and registers and retires stores. */
+/**
+ * Pauses, limits and hurries a store's sweeps, sets its lease, and registers and retires stores.
+ */
 final class StoreRoutes {
   private static final long MAX_ROWS_PER_S = 1_000_000_000;
 
@@ -37,6 +42,8 @@ final class StoreRoutes {
   private final AuditLog audit;
 
   record Limit(@JsonProperty(required = true) @Nullable Long rowsPerS) {}
+
+  record LeaseChoice(@JsonProperty(required = true) @Nullable Integer seconds) {}
 
   record Retirement(@Nullable String reason) {}
 
@@ -53,6 +60,7 @@ final class StoreRoutes {
     routes.post(store + "/resume", call -> steer(call, sweeps().setPaused(false)), Role.OPERATOR);
     routes.post(store + "/retry", call -> steer(call, sweeps().setRetry(true)), Role.OPERATOR);
     routes.post(store + "/limit", this::limit, Role.OPERATOR);
+    routes.post(store + "/lease", this::lease, Role.OPERATOR);
     routes.post(store + "/retire", this::retire, Role.OPERATOR);
     routes.post("/v1/stores", this::register, Role.OPERATOR);
     new WriteOffRoute(authority.controls()).addTo(routes);
@@ -65,6 +73,21 @@ final class StoreRoutes {
         "\"rows_per_s\" is 1 to %s, or null for no limit; pause the store to stop its sweeps",
         MAX_ROWS_PER_S);
     steer(context, sweeps().setRowsPerS(rate == null ? 0 : rate));
+  }
+
+  private void lease(Context context) throws IOException {
+    String store = named(context);
+    Integer seconds = Bodies.read(context, LeaseChoice.class).seconds();
+    Optional<StoreSpec> builtIn =
+        stores.spec(store).filter(spec -> spec.kind() != StoreKind.EXTERNAL);
+    checkArgument(
+        builtIn.isPresent(), "Only a built-in store's lease can be set, and %s is not one", store);
+    if (seconds != null) {
+      builtIn.get().with(Lease.forOutage(seconds)).checkLease();
+    }
+    Calls.await(
+        authority.controls().lease(store, requireNonNullElse(seconds, 0), Calls.caller(context)));
+    Bodies.write(context, stores.find(store));
   }
 
   private void steer(Context context, SweepControl.Builder sweeps) {

@@ -113,6 +113,14 @@ record SurvivingOrders(
                     new Order(
                         control.setRowsPerS(heard.getRowsPerS()).build(),
                         heard.getLimitChangedAtMs())));
+    laterThanDisks(
+            new Target(store, SweepControl.KindCase.LEASE_S),
+            heard -> heard.getLease().getAtMs(),
+            latest)
+        .map(Directives::getLease)
+        .ifPresent(
+            lease ->
+                apply(new Order(control.setLeaseS(lease.getSeconds()).build(), lease.getAtMs())));
   }
 
   /** Versions are counted in each history, so only times can be compared. */
@@ -178,7 +186,8 @@ record SurvivingOrders(
             .setAgreedAtMs(order.atMs)
             .setControl(Control.newBuilder().setSweeps(order.control)));
     notes.add(
-        "A later order for %s's sweeps is in force again.".formatted(order.control.getStore()));
+        "A later order for %s's %s is in force again."
+            .formatted(order.control.getStore(), order.control.hasLeaseS() ? "lease" : "sweeps"));
   }
 
   /** Within one history the last event counts, whatever its clocks said. */
@@ -199,6 +208,8 @@ record SurvivingOrders(
         String rate = event.getDetailsOrThrow("rows_per_s");
         yield Optional.of(control.setRowsPerS(rate.equals("unlimited") ? 0 : Long.parseLong(rate)));
       }
+      case "lease_set" ->
+          Optional.of(control.setLeaseS(Integer.parseInt(event.getDetailsOrThrow("seconds"))));
       default -> Optional.empty();
     };
   }

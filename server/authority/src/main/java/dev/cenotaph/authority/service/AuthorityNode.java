@@ -44,7 +44,7 @@ public final class AuthorityNode {
     access =
         new Access(
             loops.reads, replica, proposer::propose, disclosure, check, witnesses, bootstrap);
-    participants = new Participants(access, cluster.id());
+    participants = new Participants(replica, access, cluster.id());
     CallSender calls = new CallSender(replica, access);
     operations =
         new Operations(

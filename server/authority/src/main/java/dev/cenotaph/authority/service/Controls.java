@@ -10,6 +10,7 @@ import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -61,6 +62,19 @@ public final class Controls {
   /** Applies a control once, and answers when a majority has it and the audit log shows it. */
   public CompletableFuture<Outcome> change(Control.Builder control, Requester caller) {
     return calls.send(of(control.setMaxHolds(MAX_HOLDS)), caller).thenCompose(this::onceAudited);
+  }
+
+  /**
+   * Sets a store's lease, or ends it with 0. The authority is told to expect the lease first, so
+   * that no node holds one which unwitnessed disks could forget.
+   */
+  public CompletableFuture<Outcome> lease(String store, int seconds, Requester caller) {
+    SweepControl.Builder order = SweepControl.newBuilder().setStore(store);
+    Control.Builder expect = Control.newBuilder().setSweeps(order.setExpectLeaseS(seconds));
+    Control.Builder set = Control.newBuilder().setSweeps(order.setLeaseS(seconds));
+    return seconds == 0
+        ? change(set, caller)
+        : change(expect, caller).thenCompose(expected -> change(set, caller));
   }
 
   /** Each sending has a hash of its own, and only the first one's token is created. */

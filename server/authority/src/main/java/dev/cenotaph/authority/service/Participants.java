@@ -26,10 +26,12 @@ import java.util.concurrent.CompletableFuture;
 public final class Participants {
   private static final int MAX_REASON_CHARS = 1000;
 
+  private final Replica replica;
   private final Access access;
   private final String clusterId;
 
-  Participants(Access access, String clusterId) {
+  Participants(Replica replica, Access access, String clusterId) {
+    this.replica = replica;
     this.access = access;
     this.clusterId = clusterId;
   }
@@ -46,8 +48,15 @@ public final class Participants {
     Change start = Change.newBuilder().setStart(request).build();
     // A node with a lease is answered at the commit. An acknowledgement could wait out the lease of
     // the process that this one replaces, and the store would be closed by then.
-    return (request.getLeaseMs() > 0 ? access.commit(start) : access.acknowledge(start))
+    return (mayHoldLease(request) ? access.commit(start) : access.acknowledge(start))
         .thenApply(Outcome::getStarted);
+  }
+
+  private boolean mayHoldLease(StartRequest request) {
+    return request.getLeaseMs() > 0
+        || replica
+            .read(view -> view.directives(request.getNode()).getLongestLeaseMs() > 0)
+            .orElse(false);
   }
 
   public CompletableFuture<ReceiptReply> confirm(Receipt receipt) {

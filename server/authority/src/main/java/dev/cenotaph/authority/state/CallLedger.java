@@ -174,7 +174,9 @@ final class CallLedger {
       case CONFIRM_HOLDS -> CONFIRMATION;
       case CREATE_TOKEN -> "token " + control.getCreateToken().getToken().getName();
       case REVOKE_TOKEN -> "token " + control.getRevokeToken().getToken().getName();
-      case SWEEPS -> "sweeps " + control.getSweeps().getStore();
+      case SWEEPS ->
+          (control.getSweeps().hasExpectLeaseS() ? "expected lease " : "sweeps ")
+              + control.getSweeps().getStore();
       case WRITE_OFF -> "node " + control.getWriteOff().getNode();
       default -> control.getKindCase().name();
     };

@@ -142,6 +142,7 @@ public final class FenceState {
       Intent intent = Intent.newBuilder().setBy(change.getBy()).setAtMs(atMs).build();
       outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent, format)));
       shards.follow(registry, epoch);
+      nodes.followLeaseOrders(registry, orders.byStore());
     }
     hosted.follow(registry, nodes);
     long mark = controls.mark(command.getMarkId());

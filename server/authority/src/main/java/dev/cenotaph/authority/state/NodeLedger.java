@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.Standing;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the {@link FenceState} that store nodes' starts and receipts change: each copy's
@@ -31,6 +33,8 @@ final class NodeLedger {
   private final AlertLedger alerts;
   private final List<NodeState> nodes = new ArrayList<>();
   private ImmutableSortedMap<String, Integer> longestLeasesMs;
+  private @Nullable Map<String, Directives> followedOrders;
+  private @Nullable Registry followedRegistry;
 
   NodeLedger(
       Summary saved,
@@ -191,6 +195,27 @@ final class NodeLedger {
                 registry
                     .membersOn(node)
                     .forEach(member -> leasesMs.merge(member.id().name(), leaseMs, Math::max)));
+    lengthen(leasesMs);
+  }
+
+  /** Takes every copy of a store to hold the longest lease that an operator has named for it. */
+  @SuppressWarnings("ReferenceEquality") // Both are immutable, and most commands replace neither.
+  void followLeaseOrders(Registry registry, Map<String, Directives> orders) {
+    if (registry == followedRegistry && orders == followedOrders) {
+      return;
+    }
+    followedRegistry = registry;
+    followedOrders = orders;
+    Map<String, Integer> leasesMs = new TreeMap<>();
+    for (Registration store : registry.active().toList()) {
+      int leaseMs =
+          orders
+              .getOrDefault(store.getStore(), Directives.getDefaultInstance())
+              .getLongestLeaseMs();
+      if (leaseMs > 0) {
+        registry.copiesOf(store).all().forEach(member -> leasesMs.put(member.id().name(), leaseMs));
+      }
+    }
     lengthen(leasesMs);
   }
 

@@ -7,9 +7,14 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.LeaseOrder;
 
-/** Pauses, limits, hurries and widens a store's sweeps. None of this confirms anything. */
+/**
+ * Pauses, limits, hurries and widens a store's sweeps, and sets its lease. None of this confirms
+ * anything.
+ */
 record SweepOrders(DirectiveLedger orders, Events events, FenceLog log) {
   Outcome.Builder apply(SweepControl control, Registry registry, Intent intent) {
     String store = control.getStore();
@@ -19,6 +24,12 @@ record SweepOrders(DirectiveLedger orders, Events events, FenceLog log) {
     }
     if (control.getDeleteNewerRows() > log.position()) {
       return FenceState.conflict("No erasure has this id");
+    }
+    int leaseS = Math.max(control.getExpectLeaseS(), control.getLeaseS());
+    if (leaseS > 0) {
+      int leaseMs = Math.toIntExact(Lease.forOutage(leaseS).length().toMillis());
+      orders.change(
+          store, next -> next.setLongestLeaseMs(Math.max(leaseMs, next.getLongestLeaseMs())));
     }
     orders.change(
         store, directives -> events.add(edit(control, directives, intent).setStore(store)));
@@ -55,6 +66,17 @@ record SweepOrders(DirectiveLedger orders, Events events, FenceLog log) {
             .setSubject(log.get(position).getSubject())
             .putDetails("erasure_id", events.erasureId(position))
             .putDetails("reason", control.getReason());
+      }
+      case EXPECT_LEASE_S ->
+          Events.of("lease_requested", intent)
+              .putDetails("seconds", Integer.toString(control.getExpectLeaseS()));
+      case LEASE_S -> {
+        next.setLease(
+            LeaseOrder.newBuilder()
+                .setSeconds(control.getLeaseS())
+                .setAtMs(Math.max(intent.getAtMs(), next.getLease().getAtMs() + 1)));
+        yield Events.of("lease_set", intent)
+            .putDetails("seconds", Integer.toString(control.getLeaseS()));
       }
       case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
     };

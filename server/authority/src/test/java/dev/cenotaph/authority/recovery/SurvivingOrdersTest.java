@@ -16,6 +16,7 @@ import dev.cenotaph.protocol.v1.Directives;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,17 @@ class SurvivingOrdersTest {
 
     assertThat(directives(third).getPaused()).isFalse();
     assertThat(directives(third).getRowsPerS()).isZero();
+  }
+
+  @Test
+  void aLeaseThatAnotherHistoryOrderedIsInForceAndExpected() throws IOException {
+    Result first = found.backup(now.copy()).recover();
+    order(now, ledger().setLeaseS(7));
+
+    Result second = found.disk("a", first).backup(now).recover();
+    assertThat(directives(second).getLease().getSeconds()).isEqualTo(7);
+    assertThat(second.state().view().longestLeasesMs())
+        .containsExactly(Map.entry("ledger-0", 7500));
   }
 
   @Test

@@ -77,6 +77,18 @@ class LeasesTest extends AuthorityFixture {
   }
 
   @Test
+  void theyAlsoAssumeALeaseThatAnOperatorOrderedAndThenEnded() {
+    answer(authority.controls().lease("ledger", 5, Requester.named("ann")));
+    answer(authority.controls().lease("ledger", 0, Requester.named("ann")));
+    restartMembers();
+    CompletableFuture<?> call = request("a");
+    loop.pass(Duration.ofMillis(5500));
+    assertThat(call).isNotDone();
+    loop.pass(Duration.ofMillis(800));
+    assertThat(call).isCompleted();
+  }
+
+  @Test
   void aSuccessorStartsWhileAnErasureWaitsOutTheDeadHoldersLease() {
     CompletableFuture<?> call = request("a");
 

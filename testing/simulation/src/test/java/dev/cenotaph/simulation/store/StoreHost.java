@@ -275,10 +275,14 @@ public final class StoreHost extends Host {
     Lease lease = identity.store().lease();
     world.count(
         "cluster: store starts with " + (lease == null ? "no lease" : "lease " + lease.use()));
+    mayHold(lease);
+    program = new StoreProcess(world, this, fresh);
+  }
+
+  public void mayHold(Lease lease) {
     if (lease != null && lease.length().compareTo(longestLease) > 0) {
       longestLease = lease.length();
     }
-    program = new StoreProcess(world, this, fresh);
   }
 
   @Override

@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
       StoreCommands.Resume.class,
       StoreCommands.Limit.class,
       StoreCommands.Retry.class,
+      LeaseCommand.class,
       AddStoreCommand.class,
       CopiesCommand.class,
       MoveStoreCommand.class,
