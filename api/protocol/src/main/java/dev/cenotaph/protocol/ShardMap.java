@@ -61,11 +61,17 @@ public record ShardMap(int shards, Set<Integer> unsplit) {
   }
 
   public int shardOf(String subject) {
+    byte[] id = subject.getBytes(StandardCharsets.ISO_8859_1);
+    return shardOf(id, 0, id.length);
+  }
+
+  /** The same, for an id that lies among other bytes. */
+  public int shardOf(byte[] bytes, int from, int length) {
     if (shards == 1) {
       return 0;
     }
     CRC32 crc = new CRC32();
-    crc.update(subject.getBytes(StandardCharsets.ISO_8859_1));
+    crc.update(bytes, from, length);
     int shard = (int) (crc.getValue() % shards);
     int parent = shard - shards / 2;
     return !unsplit.isEmpty() && unsplit.contains(parent) ? parent : shard;

@@ -2,6 +2,8 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -17,6 +19,33 @@ public interface Writes<W extends Claim> {
 
   /** The memory that the batch holds until it is settled. */
   long bytes();
+
+  /** The node's fences, for a store that keeps its writes as bytes. */
+  interface Fences {
+    /** Whether the subject whose id lies here has never been erased, and this is its generation. */
+    boolean isFirst(long generation, byte[] bytes, int subjectAt, int subjectLength);
+  }
+
+  /**
+   * Lets the write at this index pass without being made an object. It may return true only if the
+   * fences say {@link Fences#isFirst} and the write was not {@link #refusedBefore}. The gate judges
+   * every other write itself. On the gate's loop.
+   */
+  default boolean passesAsItLies(int index, Fences fences) {
+    return false;
+  }
+
+  /** The writes but for those at these indexes. */
+  default List<W> without(BitSet gone) {
+    List<W> kept = new ArrayList<>();
+    int index = 0;
+    for (W write : writes()) {
+      if (!gone.get(index++)) {
+        kept.add(write);
+      }
+    }
+    return kept;
+  }
 
   /**
    * Stores the writes that passed. Called at most once, never with none, on the gate's loop, and in

@@ -2,6 +2,9 @@ package dev.cenotaph.core;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -15,6 +18,15 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
 
   private final ScheduledExecutorService executor;
+  private final boolean ownsThread;
+
+  /** The tasks that are not yet due. They are kept here so that closing lets go of them. */
+  private final Map<Object, Runnable> timers = new ConcurrentHashMap<>();
+
+  /** Opens once a shared thread has run this loop's last task. */
+  private final CountDownLatch ended = new CountDownLatch(1);
+
+  private volatile boolean closed;
 
   /** Set by the first task. It needs no barrier, since no other thread can find itself here. */
   private @Nullable Thread thread;
@@ -25,14 +37,26 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** Takes over an executor that has one thread. */
   public ThreadLoop(ScheduledExecutorService executor) {
+    this(executor, true);
+  }
+
+  private ThreadLoop(ScheduledExecutorService executor, boolean ownsThread) {
     this.executor = executor;
+    this.ownsThread = ownsThread;
+  }
+
+  /** A loop on a thread that has other work too, and goes on with that when this loop closes. */
+  public static ThreadLoop sharing(ScheduledExecutorService oneThread) {
+    return new ThreadLoop(oneThread, false);
   }
 
   @Override
   public void execute(Runnable task) {
     try {
-      executor.execute(() -> run(task));
-    } catch (RejectedExecutionException closed) {
+      if (!closed) {
+        executor.execute(() -> run(task));
+      }
+    } catch (RejectedExecutionException justClosed) {
       // A closed loop drops its work, as a crash would.
     }
   }
@@ -40,9 +64,20 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   @Override
   public void schedule(Duration delay, Runnable task) {
     try {
-      executor.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (RejectedExecutionException closed) {
+      if (!closed) {
+        Object key = new Object();
+        timers.put(key, task);
+        executor.schedule(() -> runTimer(key), delay.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    } catch (RejectedExecutionException justClosed) {
       // As in execute.
+    }
+  }
+
+  private void runTimer(Object key) {
+    Runnable task = timers.remove(key);
+    if (task != null && !closed) {
+      run(task);
     }
   }
 
@@ -74,15 +109,24 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** Like {@link #close}, but does not wait, so the loop's own thread may call it. */
   public void shutDown() {
-    executor.shutdown();
+    closed = true;
+    timers.clear();
+    if (ownsThread) {
+      executor.shutdown();
+    }
   }
 
   /** Finishes the tasks that are due and drops the rest. Not for the loop's own thread. */
   @Override
   public void close() {
-    executor.shutdown();
+    shutDown();
     try {
-      executor.awaitTermination(1, TimeUnit.MINUTES);
+      if (ownsThread) {
+        executor.awaitTermination(1, TimeUnit.MINUTES);
+      } else {
+        executor.execute(ended::countDown);
+        ended.await(1, TimeUnit.MINUTES);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -97,6 +141,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   }
 
   private void run(Runnable task) {
+    if (ended.getCount() == 0) {
+      return;
+    }
     if (thread == null) {
       thread = Thread.currentThread();
     }

@@ -61,7 +61,7 @@ public final class LiveParticipant implements AutoCloseable {
 
   private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
   private final List<Meter> gauges = new ArrayList<>();
-  private final NetworkThread gateThread = new NetworkThread(Participant.GATE_LOOP);
+  private final NetworkThread gateThread;
   private final MeterRegistry metrics;
   private final GrpcAuthorityLink link;
   private final Participant participant;
@@ -109,6 +109,7 @@ public final class LiveParticipant implements AutoCloseable {
       boolean standby,
       @Nullable SpoolShipper sharedSpool) {
     this.metrics = metrics;
+    gateThread = NetworkThread.shared(identity.shard());
     link = new GrpcAuthorityLink(config, gateThread, metrics);
     Environment env =
         new Environment(
@@ -181,7 +182,7 @@ public final class LiveParticipant implements AutoCloseable {
   private Loop newLoop(String name) {
     ThreadLoop loop =
         name.equals(Participant.GATE_LOOP)
-            ? new ThreadLoop(gateThread.executor())
+            ? ThreadLoop.sharing(gateThread.executor())
             : new ThreadLoop(name);
     loops.add(loop);
     return loop;

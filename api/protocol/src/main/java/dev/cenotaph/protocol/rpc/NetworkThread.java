@@ -1,5 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
+import com.google.common.collect.Iterables;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -42,7 +43,19 @@ public final class NetworkThread {
   private final EventLoopGroup group;
 
   public NetworkThread(String name) {
-    group = group(name, 1);
+    this(group(name, 1));
+  }
+
+  private NetworkThread(EventLoopGroup ofOne) {
+    group = ofOne;
+  }
+
+  /**
+   * One of the threads that serve the frames port, and always the same for the same number. It must
+   * not be stopped.
+   */
+  public static NetworkThread shared(int number) {
+    return new NetworkThread((EventLoop) Iterables.get(SHARED, number % Iterables.size(SHARED)));
   }
 
   /** The network thread that is running a call's handler. Sending from it wakes no other. */

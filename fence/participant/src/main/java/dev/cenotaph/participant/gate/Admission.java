@@ -16,6 +16,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,22 +94,31 @@ public final class Admission {
   /** Judges a batch. The result completes when every write in it has settled. */
   <W extends Claim> CompletableFuture<?> write(Writes<W> batch) {
     loop.checkOnLoop();
-    List<W> passed = new ArrayList<>(batch.writes().size());
+    List<W> writes = batch.writes();
+    BitSet stopped = new BitSet(0);
     List<CompletableFuture<?>> open = new ArrayList<>(1);
-    Refusing<W> refusing = new Refusing<>(batch);
-    for (W write : batch.writes()) {
+    Refusing<W> refusing = null;
+    for (int i = 0; i < writes.size(); i++) {
+      if (batch.passesAsItLies(i, judge)) {
+        continue;
+      }
+      W write = writes.get(i);
       Refusal.Builder objection = judge.objection(write);
       if (objection != null && batch.dismiss(write, objection.getReason())) {
+        stopped.set(i);
         continue;
       }
       Refused event = eventFor(batch, write, objection);
-      if (event == null) {
-        passed.add(write);
-      } else {
+      if (event != null) {
+        stopped.set(i);
+        refusing = refusing == null ? new Refusing<>(batch) : refusing;
         open.add(refusing.add(write, event));
       }
     }
-    refusing.start();
+    if (refusing != null) {
+      refusing.start();
+    }
+    List<W> passed = stopped.isEmpty() ? writes : batch.without(stopped);
     if (!passed.isEmpty()) {
       long admittedAt = loop.nanos();
       CompletableFuture<?> stored = batch.admit(passed, position()).toCompletableFuture();

@@ -4,6 +4,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
@@ -11,7 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that the gate applies, by the fences that the node holds at the moment. */
-public final class Judge implements ReadFilter {
+public final class Judge implements ReadFilter, Writes.Fences {
   private final FenceLog fences;
   private final Predicate<String> undecided;
 
@@ -36,6 +37,12 @@ public final class Judge implements ReadFilter {
   @Override
   public long deadThrough(String subject) {
     return Generations.deadThrough(fences.generation(subject));
+  }
+
+  @Override
+  public boolean isFirst(long generation, byte[] bytes, int subjectAt, int subjectLength) {
+    return generation == Generations.FIRST
+        && fences.generation(bytes, subjectAt, subjectLength) == Generations.FIRST;
   }
 
   /** Why a write must be refused, or null if it passes. */

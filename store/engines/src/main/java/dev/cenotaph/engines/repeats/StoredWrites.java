@@ -57,9 +57,14 @@ public final class StoredWrites {
     }
   }
 
+  /** Of a write that has no idempotency key. */
+  public Verdict judge(@Nullable Sender sender, long id) {
+    return sender == null ? Verdict.NEW : senders.judge(sender, id);
+  }
+
   public Verdict judge(Stamp stamp) {
     Sender sender = stamp.sender();
-    Verdict verdict = sender == null ? Verdict.NEW : senders.judge(sender, stamp.id());
+    Verdict verdict = judge(sender, stamp.id());
     // To log such a write, even as a repeat, would vouch for the sender's next ones.
     boolean suspect =
         verdict == Verdict.DOUBTED
@@ -83,17 +88,21 @@ public final class StoredWrites {
     return senders.restartAtMs(sender);
   }
 
+  /** Notes a stored write that has no idempotency key. */
+  public void add(Sender sender, long id) {
+    refusals.dropThrough(sender.getId(), settledThrough(sender, id));
+    senders.add(sender, id);
+  }
+
   public void add(Stamp stamp) {
     Sender sender = stamp.sender();
-    if (sender != null) {
+    if (sender != null && stamp.refusal() != null) {
       long settled = settledThrough(sender, stamp.id());
       refusals.dropThrough(sender.getId(), settled);
-      if (stamp.refusal() == null) {
-        senders.add(sender, stamp.id());
-      } else {
-        senders.enrol(sender).forgetThrough(settled);
-        addRefusal(sender.getId(), stamp.id(), stamp.refusal());
-      }
+      senders.enrol(sender).forgetThrough(settled);
+      addRefusal(sender.getId(), stamp.id(), stamp.refusal());
+    } else if (sender != null) {
+      add(sender, stamp.id());
     }
     if (stamp.key() != null) {
       keys.add(stamp.key());

@@ -2,6 +2,7 @@ package dev.cenotaph.store.api;
 
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Write;
 import java.util.List;
@@ -12,12 +13,7 @@ record ChargedOutcomes(WriteShares.Share share, Outcomes told) implements Outcom
   private static final int WRITE_BYTES = 256;
 
   static long bytes(List<Write> writes) {
-    long bytes = 0;
-    for (Write write : writes) {
-      bytes += WRITE_BYTES + write.subject().length() + write.key().length();
-      bytes += write.value() == null ? 0 : write.value().size();
-    }
-    return bytes;
+    return Batch.of(writes).heldBytes() + (long) WRITE_BYTES * writes.size();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
 import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -19,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Finds the copy that a call is for. If the node has none, it throws {@link MisdirectedException}.
  */
 record Router(NodeCopies node) {
+  ShardMap shardMap() {
+    return node.spec().shardMap();
+  }
+
   int shardOf(String subject) {
-    return node.spec().shardMap().shardOf(subject);
+    return shardMap().shardOf(subject);
   }
 
   Store bySubject(String subject) {

@@ -1,10 +1,11 @@
 package dev.cenotaph.store.api;
 
+import com.google.common.collect.Maps;
+import dev.cenotaph.protocol.ShardMap;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.ShardWriter;
-import dev.cenotaph.store.Write;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -17,22 +18,17 @@ final class StreamWriters {
     this.router = router;
   }
 
-  /**
-   * The writes by shard. A batch that should all be of one shard is routed whole, so that no
-   * subject is hashed twice. The copy turns away any write that is not its own.
-   */
-  Map<Integer, List<Write>> route(List<Write> writes, boolean oneShard) {
-    if (oneShard) {
-      return Map.of(router.shardOf(writes.get(0).subject()), writes);
-    }
+  /** The writes by shard. A copy turns away any write that is not its own. */
+  Map<Integer, Batch> route(Batch writes) {
     if (!router.needsShard()) {
       return Map.of(router.node().copies().get(0).shard(), writes);
     }
-    Map<Integer, List<Write>> groups = new HashMap<>();
-    for (Write write : writes) {
-      groups.computeIfAbsent(router.shardOf(write.subject()), s -> new ArrayList<>()).add(write);
+    ShardMap map = router.shardMap();
+    Map<Integer, BitSet> groups = new HashMap<>();
+    for (int i = 0; i < writes.size(); i++) {
+      groups.computeIfAbsent(writes.shard(i, map), shard -> new BitSet()).set(i);
     }
-    return groups;
+    return Maps.transformValues(groups, writes::only);
   }
 
   /** Lets the stream go on with new writers, since its client is to send nothing again. */

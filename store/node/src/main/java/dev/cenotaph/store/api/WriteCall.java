@@ -1,26 +1,22 @@
 package dev.cenotaph.store.api;
 
-import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Settings;
-import dev.cenotaph.protocol.PackedWrites;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.capacity.ResourcePool.Size;
 import dev.cenotaph.protocol.rpc.CallCosts;
 import dev.cenotaph.protocol.rpc.Callers;
-import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Rejection;
-import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.Write;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * caller, and a stream that may add many ends if there is no room for them.
  */
 final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
-  static final int MAX_BATCH_WRITES = 65_536;
 
   /** Rejections and numbers of accepted runs; at most about 1 MiB. */
   private static final int REPLY_ENTRIES = 4096;
@@ -79,6 +74,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private long unansweredBytes;
   private long chargedUnits;
   private boolean namesSender;
+  private boolean takesRuns;
   private boolean sending;
   private boolean paused;
   private boolean finishing;
@@ -107,52 +103,51 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   }
 
   @Override
-  public void onNext(WriteBatch sent) {
-    WriteBatch batch = sent.toBuilder().addAllWrites(PackedWrites.unpack(sent.getPacked())).build();
+  public void onNext(WriteBatch batch) {
     if (closingError != null) {
       return;
     }
-    if (batch.getWritesCount() > MAX_BATCH_WRITES) {
+    Batch writes;
+    try {
+      writes = Batch.of(batch);
+    } catch (IllegalArgumentException malformed) {
       // The stream ends once the earlier batches are answered.
-      finish(Failure.INVALID.status("A batch may have at most " + MAX_BATCH_WRITES + " writes"));
+      finish(Failure.INVALID.status(String.valueOf(malformed.getMessage())));
       return;
     }
-    if ((batch.getWritesCount() > UNCHARGED_ENTRIES || !client.isReady())
+    if ((writes.size() > UNCHARGED_ENTRIES || !client.isReady())
         && !memory.tryHold(0, Size.SMALL)) {
       finish(Failure.OVERLOADED.status("The node has no room for this batch's replies"));
       return;
     }
     synchronized (this) {
-      unanswered += batch.getWritesCount();
+      unanswered += writes.size();
+      takesRuns |= !batch.getPacked().isEmpty();
       namesSender = batch.hasSender();
     }
-    List<Write> writes = new ArrayList<>(batch.getWritesCount());
-    long id = batch.getFirstId();
-    Sender from = batch.hasSender() ? batch.getSender() : null;
-    for (Mutation mutation : batch.getWritesList()) {
-      Value value = mutation.getDelete() ? null : new Value.InMemory(mutation.getValue());
-      Write write = Write.of(id++, mutation, value, from);
-      if (from != null && !from.getRestarts()) {
-        reject(List.of(write), Messages.OLD_SENDER);
-      } else if (write.generation() < 0) {
-        reject(List.of(write), Messages.GENERATION_TOO_HIGH);
-      } else {
-        writes.add(write);
-      }
-    }
     if (!writes.isEmpty()) {
-      if (batch.hasSender()) {
-        noteSender(writes.get(0).subject(), batch);
-      }
-      writers.route(writes, batch.hasSender()).forEach(this::submit);
+      route(writes, batch);
     }
     if (!pauseIfBehind()) {
       client.request(1);
     }
   }
 
-  private void noteSender(String subject, WriteBatch batch) {
-    Store copy = requests.router().node().copy(requests.router().shardOf(subject));
+  private void route(Batch writes, WriteBatch batch) {
+    if (!batch.hasSender()) {
+      writers.route(writes).forEach(this::submit);
+    } else if (!batch.getSender().getRestarts()) {
+      reject(writes, Messages.OLD_SENDER);
+    } else {
+      // A sender writes to one shard, whose copy turns away any write that is not its own.
+      int shard = writes.shard(0, requests.router().shardMap());
+      noteSender(shard, batch);
+      submit(shard, writes);
+    }
+  }
+
+  private void noteSender(int shard, WriteBatch batch) {
+    Store copy = requests.router().node().copy(shard);
     sendersCopy = copy;
     if (copy != null && batch.hasConfirmed()) {
       copy.recall(batch.getConfirmed());
@@ -175,15 +170,22 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   }
 
   @Override
-  public synchronized void accepted(List<Write> writes) {
-    int start = 0;
-    for (int i = 1; i <= writes.size(); i++) {
-      if (i == writes.size() || writes.get(i).id() != writes.get(i - 1).id() + 1) {
-        addRun(writes.get(start).id(), i - start);
-        start = i;
-      }
+  public synchronized void accepted(List<Write> durable) {
+    Batch writes = Batch.of(durable);
+    for (int i = 0, run; i < writes.size(); i += run) {
+      run = runFrom(writes, i);
+      addRun(writes.id(i), run);
     }
     answered(writes.size());
+  }
+
+  /** How many writes from this one on have consecutive ids. */
+  private static int runFrom(Batch writes, int first) {
+    int next = first + 1;
+    while (next < writes.size() && writes.id(next) == writes.id(next - 1) + 1) {
+      next++;
+    }
+    return next - first;
   }
 
   @Override
@@ -193,24 +195,28 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   }
 
   @Override
-  public synchronized void turnedAway(List<Write> writes, TurnedAway why) {
+  public synchronized void turnedAway(List<Write> unjudged, TurnedAway why) {
+    Batch writes = Batch.of(unjudged);
     requests.countTurnedAway(why, writes.size());
     if (why.getCause() == TurnedAway.Cause.OUTCOME_UNKNOWN && !namesSender) {
       // A caller that names no sender may take every rejection for a write that left no trace.
       finish(Failure.OUTCOME_UNKNOWN.status(why.getDetail()));
     } else if (!writes.isEmpty()) {
-      TurnedAway told = requests.router().explain(why, writes.get(0).subject(), namesSender);
+      TurnedAway told = requests.router().explain(why, writes.subject(0), namesSender);
       if (told.getCause() != why.getCause()) {
         writers.renew();
       }
-      for (Write write : writes) {
-        reply().addRejections(Rejection.newBuilder().setId(write.id()).setTurnedAway(told));
+      for (int i = 0, run; i < writes.size(); i += run) {
+        run = takesRuns ? runFrom(writes, i) : 1;
+        reply()
+            .addRejections(
+                Rejection.newBuilder().setId(writes.id(i)).setMore(run - 1).setTurnedAway(told));
       }
     }
     answered(writes.size());
   }
 
-  private void submit(int shard, List<Write> writes) {
+  private void submit(int shard, Batch writes) {
     long bytes = ChargedOutcomes.bytes(writes);
     WriteShares.Share share;
     synchronized (this) {

@@ -150,7 +150,7 @@ public final class CopyLog implements FeedSource, AutoCloseable {
       free =
           alone
               .serving()
-              .runAfterEither(aloneEnded, () -> closeWriter(alone))
+              .runAfterEitherAsync(aloneEnded, () -> closeWriter(alone), loop)
               // The writer's last frame is committed when its loop runs this.
               .thenApplyAsync(
                   closed -> log == null ? 0 : log.committedOffset(), loops.log().writer())
@@ -353,6 +353,9 @@ public final class CopyLog implements FeedSource, AutoCloseable {
         .thenComposeAsync(
             left -> {
               stopped = true;
+              if (sole != null) {
+                closeWriter(sole);
+              }
               CompletableFuture<Void> marked = sole == null ? none : sole.stop();
               if (role == null) {
                 return marked;

@@ -1,18 +1,21 @@
 package dev.cenotaph.store.log;
 
-import dev.cenotaph.engines.Change;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** Records on their way into the log. Its methods must not block. */
 public interface Append {
+  /** The fence position of records that hold no row, and so did not need the gate. */
+  long UNJUDGED = -1;
+
   /** How many records there are; at least one. */
   int size();
 
-  /** The fence position at which they were admitted, or 0 if they did not need the gate. */
+  /** The fence position at which they were admitted, or {@link #UNJUDGED}. */
   long fencePosition();
 
-  /** One of the records, at the offset that the log has given it. On the log's loop. */
-  Change record(int index, long offset);
+  /** Adds one of the records to a frame. On the loop of the log's rounds. */
+  void encode(int index, FrameBuilder frame) throws IOException;
 
   /**
    * Reports that the records are committed. Any thread may call it, in the log's order.

@@ -8,6 +8,8 @@ import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.PackedWrites;
+import dev.cenotaph.protocol.v1.Sender;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -19,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * bits belong to {@link StampCodec}.
  */
 public final class RecordCodec {
-  private static final int PUT = 1;
+  private static final int PUT = PackedWrites.PUT;
   private static final int PUT_FILE = 2;
-  private static final int DELETE = 3;
+  private static final int DELETE = PackedWrites.DELETE;
   private static final int ACK = 4;
   private static final int DEAD_LETTER = 5;
   private static final int BLANK = 6;
@@ -30,9 +32,22 @@ public final class RecordCodec {
 
   private RecordCodec() {}
 
-  /** Encodes one record. A staged value moves into the log, and the result says where it is. */
-  static Change encode(Change change, long previous, CodedOutputStream out, ValueFiles files)
+  /** Encodes a packed write, whose kind is its type and whose other bytes are its body. */
+  static void encodePacked(
+      byte[] bytes,
+      int start,
+      int end,
+      @Nullable Sender sender,
+      long id,
+      boolean continues,
+      CodedOutputStream out)
       throws IOException {
+    begin(bytes[start], 1, sender, id, continues, out);
+    out.writeRawBytes(bytes, start + 1, end - start - 1);
+  }
+
+  /** Encodes one record. The caller must make a staged value the record's side file. */
+  static void encode(Change change, long previous, CodedOutputStream out) throws IOException {
     long distance = change.offset() - previous;
     Stamp stamp = change.stamp();
     if (change instanceof Change.Put put) {
@@ -41,11 +56,9 @@ public final class RecordCodec {
       if (put.value() instanceof Value.InFile staged) {
         out.writeUInt64NoTag(staged.size());
         out.writeFixed32NoTag(staged.checksum());
-        Value kept = files.adopt(staged, put.offset());
-        return new Change.Put(
-            put.offset(), put.subject(), put.generation(), put.key(), kept, stamp);
+      } else {
+        out.writeBytesNoTag(put.value().load());
       }
-      out.writeBytesNoTag(put.value().load());
     } else if (change instanceof Change.Delete delete) {
       begin(DELETE, distance, stamp, out);
       writeRow(delete, delete.key(), stamp, out);
@@ -61,14 +74,29 @@ public final class RecordCodec {
     } else {
       begin(BLANK, distance, stamp, out);
     }
-    return change;
   }
 
   private static void begin(int type, long distance, @Nullable Stamp stamp, CodedOutputStream out)
       throws IOException {
-    int flags = StampCodec.flagsOf(stamp, out.getTotalBytesWritten() == 0);
+    if (stamp == null) {
+      begin(type, distance, out);
+    } else {
+      int keyed = stamp.key() == null ? 0 : StampCodec.KEYED;
+      begin(type | keyed, distance, stamp.sender(), stamp.id(), stamp.continues(), out);
+    }
+  }
+
+  private static void begin(
+      int type,
+      long distance,
+      @Nullable Sender sender,
+      long id,
+      boolean continues,
+      CodedOutputStream out)
+      throws IOException {
+    int flags = StampCodec.flagsOf(sender, continues, out.getTotalBytesWritten() == 0);
     begin(type | flags, distance, out);
-    StampCodec.writeSender(flags, stamp, out);
+    StampCodec.writeSender(flags, sender, id, out);
   }
 
   private static void begin(int type, long distance, CodedOutputStream out) throws IOException {
@@ -167,6 +195,15 @@ public final class RecordCodec {
   /** Adds a frame's records to {@code changes}, checking the side files that they name. */
   public static void decode(Frame frame, ValueFiles files, List<Change> changes)
       throws IOException {
+    decodeWith(frame, (offset, size, crc) -> files.verified(offset, size, crc), changes);
+  }
+
+  /** Finds the side file that a record names. */
+  interface SideFiles {
+    Value of(long offset, long size, int crc) throws IOException;
+  }
+
+  static void decodeWith(Frame frame, SideFiles files, List<Change> changes) throws IOException {
     CodedInputStream in = frame.records().newCodedInput();
     long offset = frame.after();
     StampCodec stamps = new StampCodec();
@@ -187,7 +224,7 @@ public final class RecordCodec {
   }
 
   private static Change readWrite(
-      int type, long offset, CodedInputStream in, StampCodec stamps, ValueFiles files)
+      int type, long offset, CodedInputStream in, StampCodec stamps, SideFiles files)
       throws IOException {
     String subject = in.readString();
     long generation = in.readUInt64();
@@ -199,7 +236,7 @@ public final class RecordCodec {
     Value value =
         (type & TYPE_MASK) == PUT
             ? new Value.InMemory(in.readBytes())
-            : files.verified(offset, in.readUInt64(), in.readFixed32());
+            : files.of(offset, in.readUInt64(), in.readFixed32());
     return new Change.Put(offset, subject, generation, key, value, stamp);
   }
 }

@@ -33,28 +33,23 @@ final class StampCodec {
   private long id;
 
   /** A frame is committed and read by itself, so a run never continues into one. */
-  static int flagsOf(@Nullable Stamp stamp, boolean startsFrame) {
-    if (stamp == null) {
+  static int flagsOf(@Nullable Sender from, boolean continues, boolean startsFrame) {
+    if (from == null) {
       return 0;
     }
-    int keyed = stamp.key() == null ? 0 : KEYED;
-    Sender from = stamp.sender();
-    if (from == null) {
-      return keyed;
+    if (continues && !startsFrame) {
+      return NEXT;
     }
-    if (stamp.continues() && !startsFrame) {
-      return keyed | NEXT;
-    }
-    return keyed | FIRST | (from.getResent() ? RESENT : 0);
+    return FIRST | (from.getResent() ? RESENT : 0);
   }
 
-  static void writeSender(int flags, @Nullable Stamp stamp, CodedOutputStream out)
+  static void writeSender(int flags, @Nullable Sender from, long id, CodedOutputStream out)
       throws IOException {
-    if ((flags & FIRST) != 0 && stamp != null && stamp.sender() != null) {
-      out.writeFixed64NoTag(stamp.sender().getId());
-      out.writeUInt64NoTag(stamp.sender().getStartedAtMs());
-      out.writeUInt64NoTag(stamp.id());
-      out.writeUInt64NoTag(Math.max(0, stamp.id() - stamp.sender().getSettledBelow()));
+    if ((flags & FIRST) != 0 && from != null) {
+      out.writeFixed64NoTag(from.getId());
+      out.writeUInt64NoTag(from.getStartedAtMs());
+      out.writeUInt64NoTag(id);
+      out.writeUInt64NoTag(Math.max(0, id - from.getSettledBelow()));
     }
   }
 

@@ -39,11 +39,15 @@ public final class ValueFiles {
     }
   }
 
-  /** Makes a staged value the side file of a record, durably, and says where it now is. */
-  Value.InFile adopt(Value.InFile staged, long offset) throws IOException {
+  /** Makes a staged value the side file of a record, durably. */
+  void adopt(Value.InFile staged, long offset) throws IOException {
     store.moveIn(staged, name(offset));
     sizes.put(offset, staged.size());
-    return store.value(name(offset), staged.size());
+  }
+
+  /** A side file that this process has just adopted, and so need not check. */
+  Value.InFile adopted(long offset, long size) {
+    return store.value(name(offset), size);
   }
 
   /** Adds a piece to a replica's copy of a value. */

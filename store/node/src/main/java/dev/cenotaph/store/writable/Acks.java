@@ -3,10 +3,12 @@ package dev.cenotaph.store.writable;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.store.log.Append;
+import dev.cenotaph.store.log.FrameBuilder;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.NotPrimaryException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,12 +78,12 @@ final class Acks {
 
     @Override
     public long fencePosition() {
-      return 0;
+      return UNJUDGED;
     }
 
     @Override
-    public Change record(int index, long offset) {
-      return fate.of(offset, offsets.get(index));
+    public void encode(int index, FrameBuilder frame) throws IOException {
+      frame.add(fate.of(frame.nextOffset(), offsets.get(index)));
     }
 
     @Override

@@ -4,15 +4,18 @@ import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.participant.Writes;
-import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.log.Append;
+import dev.cenotaph.store.log.FrameBuilder;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.replication.NotPrimaryException;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,23 +29,32 @@ import org.jspecify.annotations.Nullable;
  * @param leading confirms that no other copy has taken over
  */
 public record ClientBatch(
-    List<Write> writes,
+    Batch writes,
     Answers answers,
     GroupCommit log,
     Repeats repeats,
     LoggedRefusals refusals,
     Supplier<CompletableFuture<Void>> leading)
     implements Writes<Write> {
-  /** A staged value is charged too, which bounds how many of them can wait. */
   @Override
   public long bytes() {
-    long bytes = 0;
-    for (Write write : writes) {
-      Value value = write.value();
-      bytes += write.subject().length() + write.key().length();
-      bytes += value == null ? 0 : Math.min(value.size(), Limits.VALUE_BYTES);
-    }
-    return bytes;
+    return writes.heldBytes();
+  }
+
+  @Override
+  public boolean passesAsItLies(int index, Fences fences) {
+    return writes.object(index) == null
+        && fences.isFirst(
+            writes.generation(index),
+            writes.bytes(),
+            writes.subjectAt(index),
+            writes.subjectLength(index))
+        && !refusals.anyBefore(writes.sender(index), writes.id(index));
+  }
+
+  @Override
+  public List<Write> without(BitSet gone) {
+    return writes.without(gone);
   }
 
   @Override
@@ -58,7 +70,7 @@ public record ClientBatch(
     }
     BitSet repeated = sorted.repeated();
     for (int i = repeated.nextSetBit(0); i >= 0; i = repeated.nextSetBit(i + 1)) {
-      answers.discard(sorted.writes().get(i));
+      answers.discard(sorted.writes().object(i));
     }
     var append = new Admitted(sorted, fencePosition, answers, new CompletableFuture<>());
     log.append(append);
@@ -117,12 +129,25 @@ public record ClientBatch(
     }
 
     @Override
-    public Change record(int index, long offset) {
-      Stamp stamp = sorted.stamps().get(index);
+    public void encode(int index, FrameBuilder frame) throws IOException {
+      Batch writes = sorted.writes();
+      Write write = writes.object(index);
+      Sender sender = writes.sender(index);
+      long id = sender == null ? 0 : writes.id(index);
+      boolean continues = writes.continues(index, index - 1);
       if (sorted.repeated().get(index)) {
-        return new Change.Blank(offset, stamp);
+        // A blank record belongs to no subject, so no purge would find an idempotency key in it.
+        frame.add(new Change.Blank(frame.nextOffset(), new Stamp(sender, id, continues, null)));
+      } else if (write == null) {
+        frame.addPacked(
+            writes.bytes(), writes.start(index), writes.end(index), sender, id, continues);
+      } else {
+        frame.add(
+            toChange(write, frame.nextOffset(), new Stamp(sender, id, continues, write.keyHash())));
       }
-      Write write = sorted.writes().get(index);
+    }
+
+    private static Change toChange(Write write, long offset, Stamp stamp) {
       Value value = write.value();
       return value == null
           ? new Change.Delete(offset, write.subject(), write.generation(), write.key(), stamp)

@@ -51,8 +51,8 @@ import org.slf4j.LoggerFactory;
 final class CopyIncarnation implements CopyHost, Closeable {
   private static final Duration STUCK_AFTER = Duration.ofSeconds(4);
 
-  private final NetworkThread network = new NetworkThread("copy");
-  private final ThreadLoop control = new ThreadLoop(network.executor());
+  private final NetworkThread network;
+  private final ThreadLoop control;
   private final ThreadLoop feed = new ThreadLoop("copy-feed");
   private final ThreadLoop apply = new ThreadLoop("log-apply");
   private final LogThreads threads = new LogThreads();
@@ -78,6 +78,8 @@ final class CopyIncarnation implements CopyHost, Closeable {
     Recovery.Result recovered =
         Recovery.recover(context.layout().writeLog(), new Folders(context), new SecureRandom());
     this.context = context;
+    network = NetworkThread.shared(context.identity().shard());
+    control = ThreadLoop.sharing(network.executor());
     replicas = new KnownReplicas(context);
     records = recovered instanceof Recovery.Ready ready ? ready.log() : null;
     confirmed = new ConfirmedMark(context.layout().auditSpool(), context.identity().shard());
@@ -85,7 +87,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
       ready.log().onCommit(mark -> committed(ready.log().lineage(), mark));
     }
     LogEnvironment env =
-        threads.environment(context.tuning().segmentBytes(), context.logSyncNanos());
+        threads.environment(control, context.tuning().segmentBytes(), context.logSyncNanos());
     log =
         new CopyLog(
             context.identity(), recovered, new CopyLoops(control, feed, apply, env), this::apply);

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.store.log.LogEnvironment;
 import dev.cenotaph.store.log.LogSizes;
@@ -11,9 +12,14 @@ public final class LogThreads implements AutoCloseable {
   private final ThreadLoop writer = new ThreadLoop("log");
   private final ThreadLoop preparer = new ThreadLoop("log-prepare");
 
-  public LogEnvironment environment(long segmentBytes, LongConsumer syncNanos) {
+  public LogEnvironment environment(Loop rounds, long segmentBytes, LongConsumer syncNanos) {
     return new LogEnvironment(
-        writer, preparer, new SecureRandom(), LogSizes.withSegmentsOf(segmentBytes), syncNanos);
+        rounds,
+        writer,
+        preparer,
+        new SecureRandom(),
+        LogSizes.withSegmentsOf(segmentBytes),
+        syncNanos);
   }
 
   /** Commits the records that are waiting, and stops. */

@@ -4,11 +4,14 @@ import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
+import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.log.Append;
+import dev.cenotaph.store.log.FrameBuilder;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.replication.NotPrimaryException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +49,10 @@ public final class LoggedRefusals {
     this.log = log;
     this.repeats = repeats;
     this.opened = opened;
+  }
+
+  boolean anyBefore(@Nullable Sender sender, long id) {
+    return sender != null && opened.getAsBoolean() && repeats.wasRefused(sender, id);
   }
 
   @Nullable Refused before(Write write, @Nullable Reason now) {
@@ -105,12 +112,12 @@ public final class LoggedRefusals {
 
     @Override
     public long fencePosition() {
-      return 0;
+      return UNJUDGED;
     }
 
     @Override
-    public Change record(int index, long offset) {
-      return new Change.Blank(offset, stamps.get(index));
+    public void encode(int index, FrameBuilder frame) throws IOException {
+      frame.add(new Change.Blank(frame.nextOffset(), stamps.get(index)));
     }
 
     @Override

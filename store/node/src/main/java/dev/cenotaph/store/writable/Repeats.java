@@ -1,6 +1,7 @@
 package dev.cenotaph.store.writable;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
@@ -10,8 +11,8 @@ import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.TurnedAway.Cause;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Write;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,15 +55,12 @@ public final class Repeats {
               + " shard takes no new key. Restart the node with 48 MiB of heap for each shard");
 
   /**
-   * A batch's writes that are to be logged, with a stamp or null for each, and the others.
+   * A batch's writes that are to be logged, and the others.
    *
+   * @param repeated which of those to be logged are stored already
    * @param turnedAway in the order of each answer's first write
    */
-  record Sorted(
-      List<Write> writes,
-      List<@Nullable Stamp> stamps,
-      BitSet repeated,
-      Map<TurnedAway, List<Write>> turnedAway) {}
+  record Sorted(Batch writes, BitSet repeated, Map<TurnedAway, Batch> turnedAway) {}
 
   private final Supplier<StoredWrites> logged;
 
@@ -76,35 +74,41 @@ public final class Repeats {
 
   /** The caller must queue the result for the log before it calls again. */
   Sorted sort(List<Write> admitted) {
-    int size = admitted.size();
-    var sorted =
-        new Sorted(
-            new ArrayList<>(size), new ArrayList<>(size), new BitSet(), new LinkedHashMap<>());
+    Batch writes = Batch.of(admitted);
     StoredWrites table = logged.get();
-    Write previous = null;
-    for (Write write : admitted) {
-      Stamp stamp = stampOf(write, previous);
-      if (stamp != null) {
-        Verdict verdict = judge(table, stamp, write);
-        TurnedAway why = objection(verdict, table, stamp);
-        if (why != null) {
-          sorted.turnedAway().computeIfAbsent(why, first -> new ArrayList<>()).add(write);
-          continue;
-        }
-        if (verdict == Verdict.STORED) {
-          sorted.repeated().set(sorted.writes().size());
-          // A blank record belongs to no subject, so no purge would find a key in it.
-          stamp = stamp.withoutKey();
-        }
+    BitSet repeated = new BitSet(0);
+    Map<TurnedAway, BitSet> turnedAway = new LinkedHashMap<>();
+    for (int i = 0, kept = 0; i < writes.size(); i++) {
+      Sender sender = writes.sender(i);
+      Write write = writes.object(i);
+      Verdict verdict = write == null ? table.judge(sender, writes.id(i)) : judge(table, write);
+      TurnedAway why = objection(verdict, table, sender);
+      if (why != null) {
+        turnedAway.computeIfAbsent(why, first -> new BitSet()).set(i);
+        continue;
       }
-      if (stamp != null) {
-        table.add(stamp);
+      if (verdict == Verdict.STORED) {
+        repeated.set(kept);
       }
-      sorted.writes().add(write);
-      sorted.stamps().add(stamp);
-      previous = write;
+      if (write != null && verdict == Verdict.NEW) {
+        table.add(stampOf(write));
+      } else if (sender != null) {
+        table.add(sender, writes.id(i));
+      }
+      kept++;
     }
-    return sorted;
+    if (turnedAway.isEmpty()) {
+      return new Sorted(writes, repeated, Map.of());
+    }
+    BitSet gone = new BitSet();
+    turnedAway.values().forEach(gone::or);
+    return new Sorted(
+        writes.without(gone), repeated, Maps.transformValues(turnedAway, writes::only));
+  }
+
+  /** Whether any sending of this write is remembered to have been refused. */
+  boolean wasRefused(Sender sender, long id) {
+    return logged.get().refusalOf(sender, id) != null;
   }
 
   /** See {@link dev.cenotaph.participant.Writes#refusedBefore}. */
@@ -143,7 +147,7 @@ public final class Repeats {
   }
 
   private Verdict verdictOn(Write write) {
-    return logged.get().judge(new Stamp(write.sender(), write.id(), false, null));
+    return logged.get().judge(write.sender(), write.id());
   }
 
   /** Whether the write has a sender, and no sending of it is stored. */
@@ -164,7 +168,8 @@ public final class Repeats {
     return stamp;
   }
 
-  private static @Nullable TurnedAway objection(Verdict verdict, StoredWrites table, Stamp stamp) {
+  private static @Nullable TurnedAway objection(
+      Verdict verdict, StoredWrites table, @Nullable Sender sender) {
     return switch (verdict) {
       case NEW, STORED -> null;
       case KEY_REUSED -> KEY_REUSED;
@@ -172,7 +177,7 @@ public final class Repeats {
       case FORGOTTEN, OVERTAKEN -> TOO_LATE;
       case DOUBTED ->
           TOO_LATE.toBuilder()
-              .setRestartAtMs(table.restartAtMs(Objects.requireNonNull(stamp.sender())))
+              .setRestartAtMs(table.restartAtMs(Objects.requireNonNull(sender)))
               .build();
     };
   }
@@ -184,8 +189,8 @@ public final class Repeats {
   /**
    * Release 0.2.0 stored a key's name alone, so any write under such a name counts as its repeat.
    */
-  private static Verdict judge(StoredWrites table, Stamp stamp, Write write) {
-    Verdict verdict = table.judge(stamp);
+  private static Verdict judge(StoredWrites table, Write write) {
+    Verdict verdict = table.judge(stampOf(write));
     return verdict == Verdict.KEY_REUSED
         ? table.judge(new Stamp(null, 0, false, nameOf(write)))
         : verdict;
@@ -196,15 +201,7 @@ public final class Repeats {
     return text == null ? null : IdempotencyKey.of(write.subject(), write.generation(), text);
   }
 
-  private static @Nullable Stamp stampOf(Write write, @Nullable Write previous) {
-    IdempotencyKey key = write.keyHash();
-    if (write.sender() == null) {
-      return key == null ? null : new Stamp(null, 0, false, key);
-    }
-    boolean continues =
-        previous != null
-            && Objects.equals(write.sender(), previous.sender())
-            && write.id() == previous.id() + 1;
-    return new Stamp(write.sender(), write.id(), continues, key);
+  private static Stamp stampOf(Write write) {
+    return new Stamp(write.sender(), write.id(), false, write.keyHash());
   }
 }

@@ -10,6 +10,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
@@ -116,7 +117,7 @@ public final class WritableCopy implements NodeRole {
   private void write(
       CopyIncarnation now, @Nullable GroupCommit log, List<Write> writes, Outcomes outcomes) {
     Answers answers = new Answers(outcomes);
-    List<Write> sound = checks.sound(writes, answers);
+    Batch sound = checks.sound(Batch.of(writes), answers);
     if (sound.isEmpty()) {
       return;
     }

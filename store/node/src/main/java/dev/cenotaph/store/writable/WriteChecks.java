@@ -5,11 +5,13 @@ import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway.Cause;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +21,39 @@ record WriteChecks(Identity identity) {
   private record Flaw(Cause cause, String detail) {}
 
   /** Answers the flawed writes, and returns the rest. */
-  List<Write> sound(List<Write> writes, Answers answers) {
-    List<Write> sound = new ArrayList<>(writes.size());
-    for (Write write : writes) {
-      Flaw flaw = flaw(write);
-      if (flaw == null) {
-        sound.add(write);
-      } else {
-        answers.turnAway(List.of(write), flaw.cause(), flaw.detail());
+  Batch sound(Batch writes, Answers answers) {
+    ShardMap map = identity.store().shardMap();
+    BitSet flawed = new BitSet(0);
+    for (int i = 0; i < writes.size(); i++) {
+      Flaw flaw = flaw(writes, i, map);
+      if (flaw != null) {
+        flawed.set(i);
+        answers.turnAway(List.of(writes.get(i)), flaw.cause(), flaw.detail());
       }
     }
-    return sound;
+    return writes.without(flawed);
   }
 
-  private @Nullable Flaw flaw(Write write) {
+  private @Nullable Flaw flaw(Batch writes, int index, ShardMap map) {
+    Write unpacked = writes.object(index);
+    Flaw inForm = unpacked == null ? null : flaw(unpacked);
+    if (inForm != null) {
+      return inForm;
+    }
+    Sender sender = writes.sender(index);
+    if (sender != null && !isSound(sender, writes.id(index))) {
+      return new Flaw(
+          Cause.INVALID,
+          "A sender needs an id other than 0, and a start below 2^62. Its writes need ids from settled_below up to 2^63");
+    }
+    int shard = writes.shard(index, map);
+    return shard == identity.shard()
+        ? null
+        : new Flaw(
+            Cause.WRONG_SHARD, "This subject belongs to " + identity.store().nodeName(shard));
+  }
+
+  private static @Nullable Flaw flaw(Write write) {
     String subject = Ids.flaw(write.subject());
     if (subject != null) {
       return new Flaw(Cause.INVALID, "A subject id " + subject);
@@ -48,16 +69,6 @@ record WriteChecks(Identity identity) {
         write.idempotencyKey() == null ? null : IdempotencyKey.flaw(write.idempotencyKey());
     if (idempotencyKey != null) {
       return new Flaw(Cause.INVALID, idempotencyKey);
-    }
-    if (write.sender() != null && !isSound(write.sender(), write.id())) {
-      return new Flaw(
-          Cause.INVALID,
-          "A sender needs an id other than 0, and a start below 2^62. Its writes need ids from settled_below up to 2^63");
-    }
-    if (!identity.owns(write.subject())) {
-      int shard = identity.store().shardMap().shardOf(write.subject());
-      return new Flaw(
-          Cause.WRONG_SHARD, "This subject belongs to " + identity.store().nodeName(shard));
     }
     if (write.value() instanceof Value.InMemory value && value.size() > Limits.VALUE_BYTES) {
       return new Flaw(

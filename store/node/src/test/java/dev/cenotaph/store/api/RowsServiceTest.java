@@ -28,6 +28,7 @@ import dev.cenotaph.protocol.v1.TakeRequest;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Write;
 import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
@@ -64,7 +65,10 @@ class RowsServiceTest {
   void answersEveryWriteOnceAndABadOneSparesItsNeighbours() throws Exception {
     start(StoreKind.KEY_VALUE);
     node.store.verdict =
-        write -> write.key().equals("stale") ? ApiFixture.refusal(Reason.ERASED, 1, false) : null;
+        write ->
+            write.key().equals("stale")
+                ? ApiFixture.refusal(Reason.ERASED, 1, false)
+                : ifFlawed(write);
     var stream = writer.write();
     stream.write(batch(10, List.of(put("a", 1), put("stale", 1), put("b", 1), put("huge", -1))));
     stream.write(batch(14, List.of()));
@@ -128,7 +132,7 @@ class RowsServiceTest {
     start(StoreKind.KEY_VALUE);
     var stream = writer.write();
     stream.write(batch(0, List.of(put("a", 1))));
-    stream.write(batch(1, Collections.nCopies(WriteCall.MAX_BATCH_WRITES + 1, put("b", 1))));
+    stream.write(batch(1, Collections.nCopies(Batch.MAX_WRITES + 1, put("b", 1))));
 
     assertThat(acceptedIds(stream.read())).containsExactly(0L);
     assertFails(Status.INVALID_ARGUMENT, stream::read);
@@ -311,7 +315,8 @@ class RowsServiceTest {
     start(StoreKind.KEY_VALUE);
     ResourcePool memory = Capacity.ofProcess().memory();
     long before = memory.held();
-    WriteBatch flawed = batch(1, Collections.nCopies(WriteCall.MAX_BATCH_WRITES, put("k", -1)));
+    node.store.verdict = RowsServiceTest::ifFlawed;
+    WriteBatch flawed = batch(1, Collections.nCopies(Batch.MAX_WRITES, put("k", -1)));
     var stream = writer.write();
 
     while (memory.held() < before + (4 << 20)) {
@@ -371,5 +376,11 @@ class RowsServiceTest {
     assertThatThrownBy(call)
         .extracting(thrown -> Status.fromThrowable(thrown).getCode())
         .isEqualTo(status.getCode());
+  }
+
+  private static Rejection ifFlawed(Write write) {
+    return write.generation() < 0
+        ? Rejection.newBuilder().setTurnedAway(Messages.GENERATION_TOO_HIGH).build()
+        : null;
   }
 }

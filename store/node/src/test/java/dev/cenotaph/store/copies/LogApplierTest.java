@@ -86,7 +86,8 @@ class LogApplierTest {
     LogFolder folder = Layout.logIn(dir.resolve("writes"));
     WriteLog.create(folder, WriteLog.newHistory(0, random), Lineage.NONE, random);
     var log = new WriteLog(folder);
-    log.prepare(new LogEnvironment(loop, loop, random, LogSizes.withSegmentsOf(4096), n -> {}));
+    log.prepare(
+        new LogEnvironment(loop, loop, loop, random, LogSizes.withSegmentsOf(4096), n -> {}));
     return log;
   }
 

@@ -141,7 +141,7 @@ class RecordCodecTest {
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
     long previous = after;
     for (Change change : changes) {
-      RecordCodec.encode(change, previous, out, null);
+      RecordCodec.encode(change, previous, out);
       previous = change.offset();
     }
     out.flush();

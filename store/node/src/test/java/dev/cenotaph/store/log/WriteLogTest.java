@@ -13,7 +13,9 @@ import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.ManualLoop;
+import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.Room;
@@ -45,6 +47,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteLogTest {
   private static final long SEGMENT_BYTES = 4096;
 
+  private static final Loop ROUNDS = new ThreadLoop("rounds");
+
   @TempDir Path dir;
   private Path folder;
   private final List<Change> synced = new CopyOnWriteArrayList<>();
@@ -53,8 +57,8 @@ class WriteLogTest {
       int size, long fencePosition, LongFunction<Change> records, CompletableFuture<Void> durable)
       implements Append {
     @Override
-    public Change record(int index, long offset) {
-      return records.apply(offset);
+    public void encode(int index, FrameBuilder frame) throws IOException {
+      frame.add(records.apply(frame.nextOffset()));
     }
 
     @Override
@@ -101,6 +105,7 @@ class WriteLogTest {
   void aStartWritesTheFramesOfTheLastSyncAgain() throws IOException {
     var env =
         new LogEnvironment(
+            new ManualLoop(),
             new ManualLoop(),
             new ManualLoop(),
             new Random(1),
@@ -375,7 +380,7 @@ class WriteLogTest {
               synced.addAll(changes);
               return CompletableFuture.completedFuture(null);
             },
-            threads.environment(segmentBytes, nanos -> {}));
+            threads.environment(ROUNDS, segmentBytes, nanos -> {}));
     return new Running(log, writer, threads);
   }
 

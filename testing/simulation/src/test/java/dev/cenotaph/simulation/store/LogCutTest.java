@@ -110,7 +110,8 @@ class LogCutTest {
         folderOn(disk), WriteLog.newHistory(0, world.random()), Lineage.NONE, world.random());
     log = new WriteLog(folderOn(disk));
     log.prepare(
-        new LogEnvironment(loop, loop, world.random(), new LogSizes(4096, 1000, 256), nanos -> {}));
+        new LogEnvironment(
+            loop, loop, loop, world.random(), new LogSizes(4096, 1000, 256), nanos -> {}));
     for (long after = 0; after < 4; after += 2) {
       log.enter(new Lineage.Span(world.nextId(), after, Long.MAX_VALUE, after + 1));
       log.append(

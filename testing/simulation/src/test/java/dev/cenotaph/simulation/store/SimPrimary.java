@@ -119,12 +119,12 @@ final class SimPrimary implements SimRole {
   public void begin(SimData open) {
     data = open;
     SimLoop preparer = logLoop.process().loop("log-prepare");
+    SimLoop control = logLoop.process().loop("control");
     var env =
-        new LogEnvironment(logLoop, preparer, world.random(), host.logs().sizes(), nanos -> {});
+        new LogEnvironment(
+            control, logLoop, preparer, world.random(), host.logs().sizes(), nanos -> {});
     SimProcess running = logLoop.process();
-    var loops =
-        new CopyLoops(
-            running.loop("control"), running.loop("copy-feed"), running.loop("log-apply"), env);
+    var loops = new CopyLoops(control, running.loop("copy-feed"), running.loop("log-apply"), env);
     log = Io.call(() -> new CopyLog(host.identity(), recovered, loops, this::synced));
     host.shard().ifPresent(shard -> shard.observer().opened(host, log.log() != null));
   }

@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.simulation.world.World;
+import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
@@ -13,6 +14,7 @@ import dev.cenotaph.store.writable.ClientBatch;
 import dev.cenotaph.store.writable.LoggedRefusals;
 import dev.cenotaph.store.writable.Repeats;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -21,7 +23,7 @@ import java.util.concurrent.CompletionStage;
 final class SimWrites implements Writes<Write>, Outcomes {
   private final World world;
   private final StoreProcess process;
-  private final List<Write> writes;
+  private final Batch writes;
   private final ClientBatch batch;
   private final Runnable admitting;
   private final List<Verdict> verdicts = new ArrayList<>();
@@ -37,11 +39,11 @@ final class SimWrites implements Writes<Write>, Outcomes {
     this.world = world;
     this.process = process;
     this.admitting = admitting;
-    this.writes = writes;
+    this.writes = Batch.of(writes);
     var refusals = new LoggedRefusals(log, repeats, process.data()::opened);
     batch =
         new ClientBatch(
-            writes,
+            this.writes,
             new Answers(this),
             log,
             repeats,
@@ -61,6 +63,16 @@ final class SimWrites implements Writes<Write>, Outcomes {
   @Override
   public long bytes() {
     return 100L * writes.size();
+  }
+
+  @Override
+  public boolean passesAsItLies(int index, Fences fences) {
+    return batch.passesAsItLies(index, fences);
+  }
+
+  @Override
+  public List<Write> without(BitSet gone) {
+    return batch.without(gone);
   }
 
   @Override
