@@ -119,7 +119,10 @@ public final class Replayer {
     inFlightBytes += bytes;
   }
 
-  /** Drops the writes that are not among the live ones. An ack adds no row, so it always stays. */
+  /**
+   * Drops the writes that are not among the live ones, but for their senders and ids, which show
+   * that they were once stored. An ack adds no row, so it always stays.
+   */
   private static List<Change> without(List<Change> changes, List<Claim> live) {
     List<Change> kept = new ArrayList<>();
     int next = 0;
@@ -129,6 +132,8 @@ public final class Replayer {
       } else if (next < live.size() && ((Change) live.get(next)).offset() == change.offset()) {
         kept.add(change);
         next++;
+      } else if (change.stamp() != null && change.stamp().sender() != null) {
+        kept.add(new Change.Blank(change.offset(), change.stamp().withoutKey()));
       }
     }
     return kept;
