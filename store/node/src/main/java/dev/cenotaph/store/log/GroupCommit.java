@@ -203,7 +203,12 @@ public final class GroupCommit {
   private synchronized List<Unsynced> nextGroup() {
     List<Unsynced> group = new ArrayList<>();
     for (int bytes = 0; bytes < bytesPerSync && !unsynced.isEmpty(); ) {
-      bytes += unsynced.element().sealed().frame().records().size();
+      FrameBuilder.Sealed next = unsynced.element().sealed();
+      if (!group.isEmpty() && !next.staged().isEmpty()) {
+        // Earlier frames do not wait while an upload is moved in.
+        break;
+      }
+      bytes += next.frame().records().size();
       group.add(unsynced.remove());
     }
     return group;

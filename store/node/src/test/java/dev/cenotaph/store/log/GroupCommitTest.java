@@ -1,0 +1,131 @@
+package dev.cenotaph.store.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.cenotaph.core.ManualLoop;
+import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Value;
+import dev.cenotaph.store.data.Layout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The two loops of a primary's log, each run only when the test says so. */
+class GroupCommitTest {
+  @TempDir Path dir;
+  private final ManualLoop rounds = new ManualLoop();
+  private final ManualLoop disk = new ManualLoop();
+  private final List<Frame> published = new ArrayList<>();
+  private final List<String> answers = new ArrayList<>();
+  private WriteLog log;
+  private GroupCommit writer;
+  private int syncs;
+
+  private record Put(String key, long fencePosition, Value value, List<String> answers)
+      implements Append {
+    @Override
+    public int size() {
+      return 1;
+    }
+
+    @Override
+    public void encode(int index, FrameBuilder frame) throws IOException {
+      frame.add(new Change.Put(frame.nextOffset(), "ann", 1, key, value));
+    }
+
+    @Override
+    public void synced(CompletableFuture<Void> applied) {
+      answers.add(key);
+    }
+
+    @Override
+    public void abandoned(boolean logged) {
+      answers.add(key + (logged ? " is in doubt" : " is not logged"));
+    }
+  }
+
+  @BeforeEach
+  void lead() throws IOException {
+    Random random = new Random(1);
+    LogFolder place = Layout.logIn(dir.resolve("writes"));
+    WriteLog.create(place, WriteLog.newHistory(0, random), Lineage.NONE, random);
+    log = new WriteLog(place);
+    var env =
+        new LogEnvironment(
+            rounds, disk, disk, random, LogSizes.withSegmentsOf(4096), nanos -> syncs++);
+    log.prepare(env);
+    writer =
+        log.lead(
+            1, published::add, (changes, through) -> CompletableFuture.completedFuture(null), env);
+  }
+
+  @AfterEach
+  void close() {
+    log.close();
+  }
+
+  @Test
+  void eachRoundIsSentAtOnceAndRoundsThatWaitForTheDiskShareASync() {
+    round(put("a", 0), put("b", 5));
+    round(put("c", Append.UNJUDGED), put("d", 6));
+    round(put("e", Append.UNJUDGED));
+    writer.replicated(4);
+
+    assertThat(published)
+        .extracting(Frame::last, Frame::lowestFencePosition, Frame::fencePosition)
+        .containsExactly(tuple(2L, 0L, 5L), tuple(4L, 6L, 6L), tuple(5L, Long.MAX_VALUE, 6L));
+    assertThat(answers).isEmpty();
+
+    disk.pass(Duration.ZERO);
+
+    assertThat(syncs).isOne();
+    assertThat(answers).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void noFramePassesOneWhoseUploadIsNotYetInTheLog() throws IOException {
+    var staged = new Value.InFile(Files.writeString(dir.resolve("staged"), "large"), 5);
+    round(new Put("a", 0, staged, answers));
+    round(put("b", 0));
+    assertThat(published).isEmpty();
+
+    disk.pass(Duration.ZERO);
+    round(put("c", 0));
+
+    assertThat(published).map(Frame::last).containsExactly(1L, 2L, 3L);
+    assertThat(log.valueFiles().newest()).isOne();
+  }
+
+  @Test
+  void afterItsEndOnlyWhatAFollowerMayHoldIsInDoubtOrLogged() {
+    round(put("a", 0));
+    writer.append(put("b", 0));
+    writer.abandon();
+    round(put("c", 0));
+    disk.pass(Duration.ZERO);
+    writer.replicated(1);
+
+    assertThat(answers)
+        .containsExactlyInAnyOrder("a is in doubt", "b is not logged", "c is not logged");
+    assertThat(log.durableOffset()).isOne();
+  }
+
+  private Put put(String key, long fencePosition) {
+    return new Put(key, fencePosition, Value.EMPTY, answers);
+  }
+
+  private void round(Put... puts) {
+    List.of(puts).forEach(writer::append);
+    rounds.pass(Duration.ZERO);
+  }
+}
