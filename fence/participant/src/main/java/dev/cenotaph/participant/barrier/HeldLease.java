@@ -178,7 +178,7 @@ public final class HeldLease {
     }
     end =
         new End(
-            sentAt[slot(round)] + terms.length().toNanos(),
+            sentAt[slot(round)] + Duration.ofMillis(lengthMs()).toNanos(),
             sentAtMs[slot(round)] + (long) (lengthMs() * TIME_OF_DAY_SLACK));
     return false;
   }
