@@ -1,6 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableList;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -55,7 +55,8 @@ public final class NetworkThread {
    * not be stopped.
    */
   public static NetworkThread shared(int number) {
-    return new NetworkThread((EventLoop) Iterables.get(SHARED, number % Iterables.size(SHARED)));
+    var threads = ImmutableList.copyOf(SHARED);
+    return new NetworkThread((EventLoop) threads.get(number % threads.size()));
   }
 
   /** The network thread that is running a call's handler. Sending from it wakes no other. */
