@@ -182,7 +182,8 @@ def test_a_mysql_service_survives_a_race_an_outage_and_a_restore(
                 for subject in (piled[0], piled[4500], piled[-1], waiting.subject):
                     cluster.erase(subject)
                 soon(lambda: only_bystanders_are_left(shop, history))
-                erase_calls = calls["/cenotaph/v1/erase"]
+                # One call for each erasure would be 9,000.
+                assert calls["/cenotaph/v1/erase"] < 200
         stored = Counter(event.subject for event in history.events if event.what == "stored")
         assert shop.stored("bystander") == 2 * stored["bystander"] > 0
 
@@ -198,11 +199,6 @@ def test_a_mysql_service_survives_a_race_an_outage_and_a_restore(
     for subject, times in refused.most_common(3):
         trail = [json.loads(e) for e in cluster.run("audit", subject, "--json").splitlines()]
         assert sum(event["type"] == "write_refused" for event in trail) >= times > 0
-
-    # One call for each erasure would be 9,000. The known issue shows only in some runs.
-    assert erase_calls < 9000
-    if erase_calls >= 200:
-        pytest.xfail(f"hub-1: the backlog took {erase_calls} calls, where the limit is 200")
 
 
 def only_bystanders_are_left(shop: Shop, history: History) -> bool:

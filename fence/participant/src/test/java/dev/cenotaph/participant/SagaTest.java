@@ -85,6 +85,49 @@ class SagaTest extends Scenario {
     assertThat(sweepCalls).isBetween(1, 30);
   }
 
+  /** Nothing lines their back-offs up here, so they fall due a few at a time. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 3000, 20_000})
+  void soDoesOneWhoseErasuresFailedAtManyTimes(int outageMs) {
+    for (int i = 1; i <= 9000; i++) {
+      sweeperFailsOn.add("s" + i);
+      authority.fence("s" + i);
+      if (i % 60 == 0) {
+        write(new Row("live", 1));
+      }
+    }
+    pass(outageMs);
+    assertThat(node.status().exceptions()).isGreaterThan(8000);
+
+    sweeperFailsOn.clear();
+    sweepCalls = 0;
+    pass(30_000);
+
+    assertThat(authority.confirmed).isEqualTo(Positions.range(1, 9000));
+    assertThat(sweepCalls).isBetween(1, 30);
+  }
+
+  @Test
+  void soDoesOneThatReturnsWhileBothLinesAreLong() {
+    failedSweepTakes = Duration.ofMillis(1);
+    for (int i = 1; i <= 9000; i++) {
+      sweeperFailsOn.add("s" + i);
+      authority.fence("s" + i);
+      if (i % 250 == 0) {
+        write(new Row("live", 1));
+        pass(25);
+      }
+    }
+    assertThat(node.status().exceptions()).isGreaterThan(4000);
+
+    sweeperFailsOn.clear();
+    sweepCalls = 0;
+    pass(30_000);
+
+    assertThat(authority.confirmed).isEqualTo(Positions.range(1, 9000));
+    assertThat(sweepCalls).isBetween(1, 60);
+  }
+
   @Test
   void norDoMoreFailingSubjectsThanTheNodeKeepsInMemory() {
     int failing = 100_500;

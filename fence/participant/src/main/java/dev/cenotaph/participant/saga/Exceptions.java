@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Exceptions {
   private static final Logger LOG = LoggerFactory.getLogger(Exceptions.class);
   private static final int BATCH = 64;
-
-  /** Retries that succeed double their batch up to this, so a store that returns gets few calls. */
-  private static final int MOST_RETRIES_AT_ONCE = 512;
 
   /** Each failing subject costs two calls, which those that are getting on have to wait for. */
   private static final int FAILING_BATCH_WHILE_OTHERS_WAIT = 4;
@@ -56,11 +52,12 @@ final class Exceptions {
   private final SweepCounts counts;
   private final Quarantine quarantine;
   private final Consumer<Positions> withdrawn;
-  private final Queue<Sweep> gettingOn = new ArrayDeque<>();
-  private final Queue<Sweep> failing =
-      new PriorityQueue<>(
-          Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
-              .thenComparingLong(sweep -> sweep.position));
+  private final Line gettingOn = new Line(new ArrayDeque<>());
+  private final Line failing =
+      new Line(
+          new PriorityQueue<>(
+              Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
+                  .thenComparingLong(sweep -> sweep.position)));
 
   /**
    * The one that has failed most does not wait its turn. Among thousands, none would otherwise fail
@@ -76,10 +73,6 @@ final class Exceptions {
   private boolean roundWentLast;
   private boolean gettingOnWentLast;
   private int uncommittedWithdrawals;
-  private int retriesAtOnce = BATCH;
-
-  /** Whether the last retries filled their batch, and nothing has failed since. */
-  private boolean recovering;
 
   /** {@code withdrawn} is told of stuck erasures once their withdrawal is committed. */
   Exceptions(
@@ -100,12 +93,13 @@ final class Exceptions {
   }
 
   Positions positions() {
-    List<Sweep> waiting = Stream.concat(gettingOn.stream(), failing.stream()).toList();
+    List<Sweep> waiting =
+        Stream.concat(gettingOn.sweeps.stream(), failing.sweeps.stream()).toList();
     return Sweep.positionsOf(waiting).plus(parked).plus(round);
   }
 
   private int waiting() {
-    return gettingOn.size() + failing.size();
+    return gettingOn.sweeps.size() + failing.sweeps.size();
   }
 
   /** Whether the authority has yet to commit the withdrawal of a stuck erasure. */
@@ -115,19 +109,19 @@ final class Exceptions {
 
   /** Ends every back-off. */
   void hurry() {
-    List<Sweep> all = new ArrayList<>(failing);
-    failing.clear();
+    List<Sweep> all = new ArrayList<>(failing.sweeps);
+    failing.sweeps.clear();
     all.forEach(sweep -> sweep.dueAt = loop.nanos());
-    failing.addAll(all);
+    failing.sweeps.addAll(all);
     nextRoundAt = loop.nanos();
   }
 
   boolean anyDue() {
-    return !gettingOn.isEmpty() || anyFailingDue();
+    return !gettingOn.sweeps.isEmpty() || anyFailingDue();
   }
 
   private boolean anyFailingDue() {
-    return isDue(failing.peek());
+    return isDue(failing.sweeps.peek());
   }
 
   private boolean isDue(@Nullable Sweep sweep) {
@@ -144,7 +138,8 @@ final class Exceptions {
       parked = Positions.NONE;
     }
     roundWentLast = !round.isEmpty() && !(roundWentLast && anyDue());
-    Positions batch = roundWentLast ? round.lowest(failingBatch()) : Positions.NONE;
+    Positions batch =
+        roundWentLast ? round.lowest(failing.nextBatch(failingBatch())) : Positions.NONE;
     round = round.minus(batch);
     return batch;
   }
@@ -158,29 +153,23 @@ final class Exceptions {
   /** Removes one pass's worth of those that are due. */
   List<Sweep> takeDue() {
     List<Sweep> due = new ArrayList<>();
-    gettingOnWentLast = !gettingOn.isEmpty() && !(gettingOnWentLast && anyFailingDue());
+    gettingOnWentLast = !gettingOn.sweeps.isEmpty() && !(gettingOnWentLast && anyFailingDue());
     if (gettingOnWentLast) {
-      while (due.size() < BATCH && !gettingOn.isEmpty()) {
-        due.add(gettingOn.remove());
-      }
+      gettingOn.fill(due, BATCH, this::isDue);
     } else {
-      retriesAtOnce = recovering ? Math.min(2 * retriesAtOnce, MOST_RETRIES_AT_ONCE) : BATCH;
-      if (isDue(mostFailed) && failing.remove(mostFailed)) {
+      if (isDue(mostFailed) && failing.sweeps.remove(mostFailed)) {
         due.add(requireNonNull(mostFailed));
       }
-      while (due.size() < failingBatch() && anyFailingDue()) {
-        due.add(failing.remove());
-      }
+      failing.fill(due, failingBatch(), this::isDue);
       if (due.contains(mostFailed)) {
         mostFailed = null;
       }
-      recovering = due.size() == retriesAtOnce;
     }
     return due;
   }
 
   private int failingBatch() {
-    return gettingOn.isEmpty() ? retriesAtOnce : FAILING_BATCH_WHILE_OTHERS_WAIT;
+    return gettingOn.sweeps.isEmpty() ? BATCH : FAILING_BATCH_WHILE_OTHERS_WAIT;
   }
 
   /** A huge or untried subject goes to the back of its line, and a failing one backs off. */
@@ -189,6 +178,7 @@ final class Exceptions {
     List<Sweep> stuck = new ArrayList<>();
     List<Sweep> others = new ArrayList<>();
     for (Sweep sweep : sweeps) {
+      lineOf(sweep).cameBack();
       sweep.dueAt = loop.nanos();
       if (sweep.error != null) {
         Duration backoff = backoff(hasRoom(sweep) ? sweep.failures : MAX_DOUBLINGS);
@@ -211,14 +201,16 @@ final class Exceptions {
           worthLogging.error);
     }
     if (sweeps.stream().anyMatch(sweep -> sweep.error != null)) {
-      recovering = false;
-      retriesAtOnce = BATCH;
       receipts.flush();
     }
   }
 
   private static Duration backoff(int failures) {
     return FIRST_BACKOFF.multipliedBy(1L << Math.min(failures, MAX_DOUBLINGS));
+  }
+
+  private Line lineOf(Sweep sweep) {
+    return sweep.error == null ? gettingOn : failing;
   }
 
   private boolean hasRoom(Sweep sweep) {
@@ -228,12 +220,11 @@ final class Exceptions {
   private void keep(List<Sweep> sweeps) {
     List<Sweep> overflow = new ArrayList<>();
     for (Sweep sweep : sweeps) {
-      Queue<Sweep> line = sweep.error == null ? gettingOn : failing;
       if (!hasRoom(sweep)) {
         overflow.add(sweep);
         continue;
       }
-      line.add(sweep);
+      lineOf(sweep).sweeps.add(sweep);
       if (sweep.error != null && (mostFailed == null || sweep.failures > mostFailed.failures)) {
         mostFailed = sweep;
       }
