@@ -23,12 +23,17 @@ public final class StoreFaults {
   }
 
   /**
-   * Those that stop sweeps, confirmations and exports. A row whose owner cannot be named only
-   * raises an alert: any app can write one, and it casts no doubt on another subject's count. Nor
-   * do undated rows, which hold up only their own subjects' erasures.
+   * Those that stop confirmations and exports. A row whose owner cannot be named only raises an
+   * alert: any app can write one, and it casts no doubt on another subject's count. Nor do undated
+   * rows, which hold up only their own subjects' erasures.
    */
   public static List<StoreFault> stopping(List<StoreFault> faults) {
     return faults.stream().filter(fault -> stops(fault.getKind())).toList();
+  }
+
+  /** Those of them that stop sweeps too. */
+  public static List<StoreFault> stoppingSweeps(List<StoreFault> faults) {
+    return stopping(faults).stream().filter(fault -> !fault.getSweepsGoOn()).toList();
   }
 
   public static boolean stops(StoreFault.Kind kind) {

@@ -1,6 +1,7 @@
 package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
 import java.util.Map;
 
@@ -24,4 +25,13 @@ public interface RetainingEngine extends Engine {
 
   /** The erasures with the earliest {@code limit} reminders that are due by a time. */
   Positions due(long throughMs, int limit) throws IOException;
+
+  /**
+   * Gives the authority's time, in epoch milliseconds, of some tombstones for which rows are kept.
+   * An engine that counts from the erasure may have taken a later time for it, as after a restore.
+   * Returns whether it has now moved any time back.
+   */
+  default boolean backdate(Map<Fence, Long> erasedAtMs) throws IOException {
+    return false;
+  }
 }

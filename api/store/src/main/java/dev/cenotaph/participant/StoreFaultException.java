@@ -12,4 +12,9 @@ public final class StoreFaultException extends IOException {
   public StoreFaultException(List<StoreFault> faults) {
     super(StoreFaults.sentence(faults));
   }
+
+  /** For a fault that only one request has met, and that asking again will not end. */
+  public StoreFaultException(String why) {
+    super(why);
+  }
 }

@@ -2,6 +2,7 @@ package dev.cenotaph.agent;
 
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
@@ -97,7 +98,9 @@ final class AgentService extends RowsGrpc.RowsImplBase {
                 Status status =
                     cause instanceof IllegalArgumentException
                         ? Status.INVALID_ARGUMENT
-                        : Status.UNAVAILABLE;
+                        : cause instanceof StoreFaultException
+                            ? Status.FAILED_PRECONDITION
+                            : Status.UNAVAILABLE;
                 client.onError(status.withDescription(cause.getMessage()).asRuntimeException());
               }
             });

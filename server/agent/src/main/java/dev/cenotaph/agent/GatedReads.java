@@ -69,7 +69,8 @@ final class GatedReads implements Closeable {
           List<StoreFault> faults = StoreFaults.stopping(faults(now.store()));
           if (!faults.isEmpty()) {
             // The export would lack rows, or could hold erased ones.
-            throw new StoreFaultException(faults);
+            throw new StoreFaultException(
+                (StoreFaults.sentence(faults) + ". " + faults.get(0).getDetail()).strip());
           }
           if (filter.deadThrough(subject) == Long.MAX_VALUE) {
             return RowPage.getDefaultInstance();

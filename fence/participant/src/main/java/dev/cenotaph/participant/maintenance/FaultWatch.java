@@ -101,7 +101,7 @@ final class FaultWatch {
     failing = false;
     List<StoreFault> faults = bounded(survey.getFaultsList());
     boolean sound = StoreFaults.stopping(survey.getFaultsList()).isEmpty();
-    saga.halt(!sound);
+    saga.noteFaults(survey.getFaultsList());
     boolean mayHoldRows = faults.stream().anyMatch(StoreFault::getMayHoldErasedRows);
     boolean withdrawAll = saga.noteRepair(survey.getRepairedAtMs()) || (mayHoldRows && !withdrawn);
     withdrawn = mayHoldRows;
@@ -189,6 +189,7 @@ final class FaultWatch {
         .map(
             fault ->
                 fault.toBuilder()
+                    .clearSweepsGoOn()
                     .setDetail(Ascii.truncate(fault.getDetail(), DETAIL_CHARS, "..."))
                     .build())
         .toList();

@@ -9,6 +9,7 @@ import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.Coverage;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.Inspected;
 import dev.cenotaph.protocol.v1.Observation;
@@ -18,6 +19,7 @@ import dev.cenotaph.protocol.v1.Remainder;
 import dev.cenotaph.protocol.v1.Retained;
 import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -119,7 +121,17 @@ public final class Inspections {
           found.setAgain(Positions.from(found.getVerified()).intersect(progress).toMessage());
           Map<Long, Long> dueAtMs = dueDates(found);
           Runnable done = () -> then.accept(next -> report(found, seen.survey, dueAtMs, next));
-          announce(found, progress, () -> reminders.setFirst(dueAtMs, progress, done, failed));
+          Consumer<Boolean> onceDated =
+              backdated -> {
+                if (backdated) {
+                  // Some rows fall due sooner than this pass found, so another pass looks again.
+                  swept.forEach(sweep -> sweep.claimsDone = false);
+                  then.accept(Result.NONE);
+                } else {
+                  reminders.setFirst(dueAtMs, progress, done, failed);
+                }
+              };
+          announce(found, progress, times -> reminders.backdate(times, onceDated, failed));
         },
         failed);
   }
@@ -127,8 +139,10 @@ public final class Inspections {
   /**
    * Tells the authority of kept rows before the progress covers them. A backup that has such
    * progress is not swept again when it is restored, unless the authority knows to ask for that.
+   * The answer says when each of those subjects was erased.
    */
-  private void announce(Inspected.Builder found, Positions progress, Runnable then) {
+  private void announce(
+      Inspected.Builder found, Positions progress, Consumer<Map<Fence, Long>> then) {
     Positions first = Positions.from(found.getVerified()).minus(progress);
     List<Remainder> kept =
         found.getRemaindersList().stream()
@@ -136,11 +150,23 @@ public final class Inspections {
             .filter(left -> first.contains(left.getPosition()))
             .toList();
     if (kept.isEmpty()) {
-      then.run();
+      then.accept(Map.of());
     } else {
       Inspected.Builder ahead = Inspected.newBuilder().addAllRemainders(kept);
-      receipts.observe(Observation.newBuilder().setInspected(ahead), then);
+      receipts.observe(
+          Observation.newBuilder().setInspected(ahead), () -> then.accept(erasureTimes(kept)));
     }
+  }
+
+  private Map<Fence, Long> erasureTimes(List<Remainder> kept) {
+    Map<Fence, Long> times = new LinkedHashMap<>();
+    for (Remainder left : kept) {
+      long atMs = receipts.erasedAtMs().getOrDefault(left.getPosition(), 0L);
+      if (atMs > 0) {
+        times.put(fences.get(left.getPosition()), atMs);
+      }
+    }
+    return times;
   }
 
   /**

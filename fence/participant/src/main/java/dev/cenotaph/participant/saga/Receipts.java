@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -47,6 +48,7 @@ public final class Receipts {
   private final Queue<Runnable> observers = new ArrayDeque<>();
   private Positions confirmed;
   private Positions verified = Positions.NONE;
+  private Map<Long, Long> erasedAtMs = Map.of();
   private long verifiedAtMs;
   private long sequence;
   private long sentAt;
@@ -139,6 +141,13 @@ public final class Receipts {
     return confirmed;
   }
 
+  /**
+   * For an observer. By position, the time of each erasure whose kept rows its receipt announced.
+   */
+  Map<Long, Long> erasedAtMs() {
+    return erasedAtMs;
+  }
+
   /** Rises with each recovery of the authority. */
   public long era() {
     return from.getEra();
@@ -214,6 +223,7 @@ public final class Receipts {
           if (!inFlight) {
             confirmed =
                 confirmed.plus(Positions.from(receipt.getVerified())).minus(withdrawn(receipt));
+            erasedAtMs = reply.getErasedAtMsMap();
             for (int i = 0; i < receipt.getObservationsCount(); i++) {
               observers.remove().run();
             }

@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.io.IOException;
@@ -49,6 +50,16 @@ public final class Reminders {
     // Another shard's erasures are never verified here.
     inHand = inHand.minus(overdue.minus(positions));
     overdue = positions;
+  }
+
+  /** See {@link RetainingEngine#backdate}. */
+  void backdate(Map<Fence, Long> erasedAtMs, Consumer<Boolean> then, Consumer<Exception> failed) {
+    RetainingEngine store = engine;
+    if (store == null || erasedAtMs.isEmpty()) {
+      then.accept(false);
+    } else {
+      worker.call(() -> store.backdate(erasedAtMs), then, failed);
+    }
   }
 
   /** Sets the reminders of those erasures that the progress does not cover yet. */

@@ -5,6 +5,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.CleanStop;
 import dev.cenotaph.protocol.v1.Directives;
@@ -12,6 +13,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -63,6 +65,7 @@ public final class Saga {
   private LongSupplier horizon;
   private int backlogBatch = BACKLOG_BATCH;
   private long incarnation;
+  private boolean faulty;
   private boolean halted;
   private long takenAt;
   private long stalledBy;
@@ -193,9 +196,14 @@ public final class Saga {
     ownThrough = fences.position();
   }
 
-  /** Begins no pass while the store has a fault. */
-  public void halt(boolean faulty) {
-    halted = faulty;
+  /** Begins no pass while a fault stops sweeps. What a fault has failed is retried when it ends. */
+  public void noteFaults(List<StoreFault> faults) {
+    boolean wasFaulty = faulty;
+    faulty = !StoreFaults.stopping(faults).isEmpty();
+    halted = !StoreFaults.stoppingSweeps(faults).isEmpty();
+    if (wasFaulty && !faulty) {
+      exceptions.hurry();
+    }
   }
 
   /**

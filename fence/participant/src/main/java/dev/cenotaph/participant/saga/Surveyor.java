@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +65,21 @@ public final class Surveyor {
    * survey, because a failed batch is retried in halves and would otherwise cause many.
    */
   public Survey requireSound() throws IOException {
-    requireNoKnownFault();
+    return requireNone(StoreFaults::stopping);
+  }
+
+  /** The same, for the faults that stop sweeps. */
+  Survey requireSweepable() throws IOException {
+    return requireNone(StoreFaults::stoppingSweeps);
+  }
+
+  private Survey requireNone(UnaryOperator<List<StoreFault>> chosen) throws IOException {
+    requireNoneKnown(chosen);
     if (inspector == null) {
       return last;
     }
     Survey survey = inspector.survey();
-    List<StoreFault> faults = StoreFaults.stopping(survey.getFaultsList());
+    List<StoreFault> faults = chosen.apply(survey.getFaultsList());
     if (!faults.isEmpty()) {
       unreported.set(survey);
       last = survey;
@@ -88,7 +98,7 @@ public final class Surveyor {
     return new RowScan() {
       @Override
       public Stretch scan(String cursor, int limit) throws IOException {
-        requireNoKnownFault();
+        requireNoneKnown(StoreFaults::stopping);
         Stretch stretch = scan.scan(cursor, limit);
         if (stretch.next().isEmpty()) {
           requireSound();
@@ -104,8 +114,8 @@ public final class Surveyor {
     };
   }
 
-  private void requireNoKnownFault() throws StoreFaultException {
-    List<StoreFault> known = StoreFaults.stopping(last.getFaultsList());
+  private void requireNoneKnown(UnaryOperator<List<StoreFault>> chosen) throws StoreFaultException {
+    List<StoreFault> known = chosen.apply(last.getFaultsList());
     if (!known.isEmpty()) {
       throw new StoreFaultException(known);
     }

@@ -125,9 +125,9 @@ public final class SweepPass {
     tools.counts.sweeping();
     tools.engineWorker.call(
         () -> {
-          // No sweep runs during a fault. It could delete the only rows that link an unclassified
+          // During most faults, a sweep could delete the only rows that link an unclassified
           // table to the subject, or feed a copy of the data.
-          long atMs = tools.surveyor.requireSound().getNowMs();
+          long atMs = tools.surveyor.requireSweepable().getNowMs();
           long began = loop.nanos();
           List<Target> targets = deletable(part);
           long[] removed = checked(tools.engine.sweep(targets, limit), part);

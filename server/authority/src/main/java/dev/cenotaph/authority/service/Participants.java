@@ -12,11 +12,14 @@ import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.Remainder;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardChangeReply;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
+import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -65,7 +68,31 @@ public final class Participants {
     receipt.getObservationsList().forEach(Participants::check);
     return access
         .commit(Change.newBuilder().setReceipt(receipt).build())
-        .thenApply(Outcome::getConfirmed);
+        .thenCompose(outcome -> withErasureTimes(outcome.getConfirmed(), receipt));
+  }
+
+  /** A store may keep rows for a time from their erasure, and may have lost its record of that. */
+  private CompletableFuture<ReceiptReply> withErasureTimes(ReceiptReply reply, Receipt receipt) {
+    List<Long> announced =
+        receipt.getObservationsList().stream()
+            .map(Observation::getInspected)
+            .filter(found -> !found.hasVerified())
+            .flatMap(found -> found.getRemaindersList().stream())
+            .map(Remainder::getPosition)
+            .toList();
+    if (announced.isEmpty() || reply.getStanding() != Standing.CURRENT) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    return access.readUnchecked(
+        view -> {
+          ReceiptReply.Builder dated = reply.toBuilder();
+          for (long position : announced) {
+            if (position >= 1 && position <= view.position()) {
+              dated.putErasedAtMs(position, view.intents(position - 1, 1).get(0).getAtMs());
+            }
+          }
+          return dated.build();
+        });
   }
 
   /** Answers at the commit, since a shard's state reveals no fence. */

@@ -12,6 +12,7 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.CoveredTable;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SubjectPreview;
@@ -61,6 +62,9 @@ final class Books implements RetainingEngine, Inspector, RowScan, Purger {
   Data data = new Data();
   boolean sparesDueRows;
   long sweeps;
+
+  /** If it is not 0, no row is kept for longer than this after its erasure. */
+  long keepsForMs;
 
   private final World world;
 
@@ -211,5 +215,24 @@ final class Books implements RetainingEngine, Inspector, RowScan, Purger {
   @Override
   public Positions purged() {
     return data.purged;
+  }
+
+  @Override
+  public boolean backdate(Map<Fence, Long> erasedAtMs) {
+    List<Entry> before = List.copyOf(data.rows.values());
+    if (keepsForMs > 0) {
+      erasedAtMs.forEach(
+          (tombstone, atMs) ->
+              data.rows
+                  .get(tombstone.getSubject())
+                  .replaceAll(
+                      row ->
+                          new Entry(
+                              row.id,
+                              row.subject,
+                              row.generation,
+                              Math.min(row.keptUntilMs, atMs + keepsForMs))));
+    }
+    return !before.equals(List.copyOf(data.rows.values()));
   }
 }

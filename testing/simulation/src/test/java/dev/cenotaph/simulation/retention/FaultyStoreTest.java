@@ -35,6 +35,39 @@ class FaultyStoreTest extends Scenario {
   }
 
   @Test
+  void aFaultThatLetsSweepsGoOnWithholdsOnlyTheConfirmation() {
+    books.add("ann", 1, 0);
+    bank.addFault(Kind.UNCLASSIFIED_TABLE, false);
+    books.data.faults.replaceAll(fault -> fault.toBuilder().setSweepsGoOn(true).build());
+    pass(3);
+    long id = bank.erase("ann");
+    pass(60);
+
+    assertThat(books.data.rows.values()).isEmpty();
+    assertThat(stage(id)).isEqualTo(Stage.PENDING);
+
+    books.data.faults.clear();
+    pass(4);
+    assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
+  }
+
+  @Test
+  void aStoreThatSweepsLateIsToldWhenTheSubjectWasErased() {
+    books.keepsForMs = 100_000;
+    bank.addFault(Kind.COPY, false);
+    pass(3);
+    long id = bank.erase("ann");
+    pass(80);
+    books.add("ann", 1, inSeconds(100));
+    books.data.faults.clear();
+
+    pass(10);
+    assertThat(stage(id)).isEqualTo(Stage.RETAINED);
+    pass(20);
+    assertThat(stage(id)).isEqualTo(Stage.COMPLETE);
+  }
+
+  @Test
   void rowsWhoseOwnerCannotBeNamedRaiseAnAlertAndStopNoErasure() {
     books.add("ann", 1, 0);
     bank.addFault(Kind.UNNAMEABLE_OWNER, false);
