@@ -6,13 +6,16 @@ import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.StoredIds;
 import dev.cenotaph.postgres.sweep.Targets;
+import dev.cenotaph.protocol.v1.Fence;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,14 @@ final class ErasureRecord implements Closeable {
       """
       INSERT INTO cenotaph.erasure SELECT f.subject, generation - generation % 2, f.position, erased_at, last_table_id
       FROM w, cenotaph.fence f, cenotaph.state WHERE f.subject = w.subject AND generation > 1 ON CONFLICT DO NOTHING""";
+
+  /** Clocks differ a little, and a fence takes a moment to arrive. */
+  private static final String BACKDATE =
+      """
+      UPDATE cenotaph.erasure e SET at = to_timestamp(ms / 1000.0), n = DEFAULT
+      FROM unnest(?::text[], ?::bigint[], ?::bigint[]) given (subject, generation, ms)
+      WHERE e.subject = given.subject COLLATE "C" AND e.generation = given.generation
+        AND e.at > to_timestamp(ms / 1000.0) + '1 minute' RETURNING 1""";
 
   private static final String KEEPS_ROWS =
       "SELECT EXISTS (SELECT FROM cenotaph.attached WHERE rule #> '{listed,keep}' <> 'null')";
@@ -137,6 +148,17 @@ final class ErasureRecord implements Closeable {
     }
     add(sql);
     return true;
+  }
+
+  /** Takes the authority's times where they are earlier, and says whether any was. */
+  boolean backdate(Sql sql, Map<Fence, Long> erasedAtMs) throws SQLException {
+    return !sql.texts(
+            BACKDATE,
+            StoredIds.of(sql)
+                .stored(erasedAtMs.keySet().stream().map(Fence::getSubject).toArray(String[]::new)),
+            erasedAtMs.keySet().stream().mapToLong(Fence::getGeneration).toArray(),
+            erasedAtMs.values().toArray(Long[]::new))
+        .isEmpty();
   }
 
   /** Copies what the database has learned. */

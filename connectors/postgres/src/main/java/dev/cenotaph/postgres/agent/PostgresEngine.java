@@ -144,6 +144,29 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
+    prepareSweep(targets);
+    long[] swept = sweeps.sweep(targets, limit);
+    List<Target> stuck =
+        IntStream.range(0, swept.length).filter(n -> swept[n] == 0).mapToObj(targets::get).toList();
+    if (!stuck.isEmpty()) {
+      Map<Target, Long> inLoops = sweeps.sweepLoops(stuck, limit, this::prepareSweep);
+      stuck.forEach(target -> swept[targets.indexOf(target)] = inLoops.getOrDefault(target, 0L));
+    }
+    Targets ended =
+        Targets.of(
+            IntStream.range(0, swept.length)
+                .filter(n -> swept[n] < limit)
+                .mapToObj(targets::get)
+                .toList());
+    return link.acrossTables(
+        sql -> {
+          SweepMarkers.write(sql, ended);
+          return swept;
+        });
+  }
+
+  /** Waits for the targets' writers and publishers, and notes when they were erased. */
+  private void prepareSweep(List<Target> targets) throws IOException {
     Map<Target, Long> positions = new HashMap<>();
     link.transaction(
         sql ->
@@ -158,18 +181,6 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
           SweepMarkers.requireHeard(sql, Targets.of(targets));
           return record.note(sql, Targets.of(targets));
         });
-    long[] swept = sweeps.sweep(targets, limit);
-    Targets ended =
-        Targets.of(
-            IntStream.range(0, swept.length)
-                .filter(n -> swept[n] < limit)
-                .mapToObj(targets::get)
-                .toList());
-    return link.acrossTables(
-        sql -> {
-          SweepMarkers.write(sql, ended);
-          return swept;
-        });
   }
 
   @Override
@@ -177,6 +188,11 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
     Object positions = dueAtMsByPosition.keySet().toArray(Long[]::new);
     Object times = dueAtMsByPosition.values().toArray(Long[]::new);
     link.holding(REMINDERS, sql -> sql.texts(REMIND, positions, times));
+  }
+
+  @Override
+  public boolean backdate(Map<Fence, Long> erasedAtMs) throws IOException {
+    return link.acrossTables(sql -> record.backdate(sql, erasedAtMs));
   }
 
   @Override

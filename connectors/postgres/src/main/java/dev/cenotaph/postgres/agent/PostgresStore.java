@@ -64,7 +64,9 @@ public final class PostgresStore implements SharedStore {
     rules = new KnownRules(disk, config);
     database.control().stepwise(rules::follow);
     Unnameable unnameable = new Unnameable();
-    verifier = new PostgresVerifier(database, config, unnameable, rules);
+    verifier =
+        new PostgresVerifier(
+            database, config, unnameable, rules, parts.register(new DeclaredTables(config)));
     engine = new PostgresEngine(database, record, verifier);
     parts.register(engine.unsharing());
     reader = parts.register(new RowReader(database));

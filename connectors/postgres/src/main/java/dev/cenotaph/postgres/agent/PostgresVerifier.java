@@ -37,11 +37,15 @@ public final class PostgresVerifier implements Inspector {
   private final Surveyor surveyor;
 
   PostgresVerifier(
-      Database database, PostgresConfig config, Unnameable unnameable, KnownRules rules)
+      Database database,
+      PostgresConfig config,
+      Unnameable unnameable,
+      KnownRules rules,
+      DeclaredTables declared)
       throws IOException {
     checks = database.patientLink("verifier");
     questions = database.link("previews");
-    surveyor = new Surveyor(database.yieldingLink("survey"), config, unnameable, rules);
+    surveyor = new Surveyor(database.yieldingLink("survey"), config, unnameable, rules, declared);
   }
 
   @Override

@@ -79,7 +79,7 @@ final class RowReader implements Closeable {
 
   private RowPage begin(Sql sql, String subject, String givenKey, boolean probe, Page page)
       throws SQLException, IOException {
-    UndatedRows.requireNone(sql, subject);
+    ExportQuery.requireOwnersKnown(sql, subject);
     Sql.Reader<Boolean> add = found -> page.add(row(subject, found));
     Sql.Work<String> rest = each -> ExportQuery.everyRow(each) + " WHERE key <> ?";
     if (Counts.exceeds(sql, Schema.read(sql), Targets.allOf(subject), MOST_ROWS_AT_ONCE)) {

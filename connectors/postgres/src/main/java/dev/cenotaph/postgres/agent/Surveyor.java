@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.agent;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.cenotaph.postgres.catalog.CatalogCache;
+import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Repairs;
 import dev.cenotaph.postgres.catalog.Schema;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +31,10 @@ final class Surveyor {
       """
       SELECT c.oid::regclass::text COLLATE "C" FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       WHERE relkind IN ('r', 'p', 'f', 'm') AND NOT relispartition
-        AND ((nspname, relname) IN (TABLE cenotaph.impersonal) OR (nspname, '*') IN (TABLE cenotaph.impersonal))
-        AND c.oid NOT IN (SELECT relation FROM cenotaph.member) ORDER BY 1""";
+        AND ((nspname, relname) IN (TABLE cenotaph.impersonal) OR (nspname, '*') IN (TABLE cenotaph.impersonal)
+          OR (c.oid, 'impersonal') IN (%s))
+        AND c.oid NOT IN (SELECT relation FROM cenotaph.member) ORDER BY 1"""
+          .formatted(Declarations.ALL);
 
   private static final String NOTE_TAKEN_IN =
       "WITH taken AS (DELETE FROM cenotaph.taken_in RETURNING 1) "
@@ -50,11 +54,19 @@ final class Surveyor {
   private final PostgresConfig config;
   private final Unnameable unnameable;
   private final KnownRules rules;
+  private final DeclaredTables declared;
+  private volatile Map<String, String> awaitingAttach = Map.of();
   private final CatalogCache<List<String>> mended = new CatalogCache<>();
   private final CatalogCache<List<String>> repaired = new CatalogCache<>();
   private final CatalogCache<Survey> catalog = new CatalogCache<>();
 
-  Surveyor(Database.Link link, PostgresConfig config, Unnameable unnameable, KnownRules rules) {
+  Surveyor(
+      Database.Link link,
+      PostgresConfig config,
+      Unnameable unnameable,
+      KnownRules rules,
+      DeclaredTables declared) {
+    this.declared = declared;
     this.rules = rules;
     this.link = link;
     this.config = config;
@@ -128,6 +140,7 @@ final class Surveyor {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNDATED_ROWS, table.getKey(), table.getValue(), false));
     }
+    declared.follow(awaitingAttach, survey);
     // This comes last, so that a survey which misses a mended fault sees its repair.
     return sql.one(
         "SELECT cenotaph.now_ms(), repaired_at_ms FROM cenotaph.state",
@@ -136,6 +149,8 @@ final class Surveyor {
 
   private Survey tablesAndFaults(Sql sql) throws SQLException {
     Subscriptions.follow(sql);
+    awaitingAttach =
+        Declarations.rulesBeyond(sql, Schema.presentNames(Schema.entries(sql)).toList());
     Survey.Builder survey = Survey.newBuilder();
     Schema.entries(sql).stream()
         .map(entry -> covered(entry.rule().listed()))

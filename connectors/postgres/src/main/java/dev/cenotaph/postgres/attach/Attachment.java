@@ -51,12 +51,32 @@ public final class Attachment {
    */
   public void attach() throws IOException {
     try (Session session = openAlone()) {
-      Plan plan;
-      do {
-        plan = look(session);
-        session.run(plan.steps());
-      } while (!plan.isWhole());
+      attach(session);
     }
+  }
+
+  private void attach(Session session) throws IOException {
+    Plan plan;
+    do {
+      plan = look(session);
+      session.run(plan.steps());
+    } while (!plan.isWhole());
+  }
+
+  /** For the agent, whose file may be old. It adds the declared tables to the rules in force. */
+  public void attachDeclared() throws IOException {
+    try (Session session = openAlone()) {
+      new Attachment(session.transaction(this::inForce), progress).attach(session);
+    }
+  }
+
+  private PostgresConfig inForce(Sql sql) throws SQLException {
+    return new PostgresConfig(
+        config.url(),
+        Schema.entries(sql).stream().map(entry -> entry.rule().listed()).toList(),
+        sql.texts("SELECT format('%I.%I', schema, name) FROM cenotaph.impersonal"),
+        sql.texts("TABLE cenotaph.accepted"),
+        config.purgeByRewriting());
   }
 
   /** Takes only the slow steps, which leave the rules in force as they are. */

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.attach;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toMap;
 
+import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Unclassified;
@@ -166,7 +167,7 @@ record Change(
 
   private static List<Long> personal(Sql sql, PostgresConfig config) throws SQLException {
     List<Long> oids = new ArrayList<>();
-    for (PostgresConfig.Listed table : config.tables()) {
+    for (PostgresConfig.Listed table : Declarations.withThoseOf(sql, config)) {
       oids.add(oid(sql, table.name()));
     }
     return oids;

@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.attach;
 
+import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
@@ -86,7 +87,7 @@ public final class Doctor {
     List<Rule> rules = attached.stream().map(Schema.Entry::rule).toList();
     try {
       return new RuleChoice(sql, attached, Integer.MAX_VALUE / 2)
-          .schema(config.tables()).tables.stream()
+          .schema(Declarations.withThoseOf(sql, config)).tables.stream()
               .filter(
                   table ->
                       rules.stream().noneMatch(rule -> rule.listed().equals(table.rule.listed())))

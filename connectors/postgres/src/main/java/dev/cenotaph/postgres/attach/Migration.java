@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.attach;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
@@ -106,7 +107,8 @@ final class Migration {
       sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
     }
     List<Schema.Entry> earlier = renames.in(attached);
-    Change change = Change.of(sql, config, Format.CURRENT, earlier, config.tables());
+    Change change =
+        Change.of(sql, config, Format.CURRENT, earlier, Declarations.withThoseOf(sql, config));
     Set<PersonalTable> changed = new HashSet<>(change.relinked());
     for (PersonalTable table : change.schema().tables) {
       Trace was = traces.get(table.oid);

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.attach;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Sets;
+import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
@@ -49,7 +50,7 @@ final class Planner {
 
   private Plan attach() throws SQLException, IOException {
     List<Schema.Entry> earlier = format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql));
-    Change change = Change.of(sql, config, format, earlier, config.tables());
+    Change change = Change.of(sql, config, format, earlier, Declarations.withThoseOf(sql, config));
     if (Preparing.isForOtherRules(sql, change.schema())) {
       return undo(change, Switch.again(sql, Preparing.UNDO));
     }

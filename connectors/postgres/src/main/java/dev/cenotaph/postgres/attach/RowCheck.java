@@ -30,6 +30,9 @@ final class RowCheck {
       "%s has rows that would go to whoever has their %s now, such as %s. An erased subject may have"
           + " had that key before. Delete any rows that were theirs, and name the table in \"accept\"";
 
+  private static final String CUT_OFF =
+      "%s has rows whose link, %s, may have led to a subject who has been swept since, such as %s."
+          + " Delete or clear any that were theirs, and name the table in \"accept\"";
   private static final String LEFT_OVER =
       "%s has rows with no %s that still have the columns which it owns, such as %s. An earlier erasure"
           + " may have left those. Set them to null. If they are no erased subject's, name the table in \"accept\"";
@@ -121,7 +124,29 @@ final class RowCheck {
           && !change.schema().enforced(parent)) {
         refuseAny(link.present("t"), TAKEN_KEYS, link);
       }
+      if (link instanceof Link.Join join && change.was(join.target()) != null) {
+        refuseAny(mayBeCutOff(join), CUT_OFF, link);
+      }
     }
+  }
+
+  /** That a sweep of the link's target may have taken away what led from the row to its subject. */
+  private String mayBeCutOff(Link.Join link) throws SQLException {
+    PersonalTable target = link.target();
+    String joins = "EXISTS (SELECT FROM %s p WHERE %s".formatted(target.name, link.finds("t", "p"));
+    List<String> signs = new ArrayList<>();
+    if (link.via().strangers()) {
+      signs.add("NOT " + joins + ")");
+    }
+    if (target.anonymizes()
+        && Schema.storedColumns(sql, target.oid).containsKey(Rule.ANONYMIZED.name())) {
+      signs.add(joins + " AND " + Rule.ANONYMIZED.in("p") + ")");
+    }
+    if (link.many() && !link.cleared().isEmpty()) {
+      signs.add(
+          "num_nonnulls(%s) > 0".formatted(Quote.list(link.cleared(), column -> column.in("t"))));
+    }
+    return Quote.any(signs, sign -> sign);
   }
 
   private void refuseAny(String rows, String problem, Link link) throws SQLException {

@@ -34,6 +34,7 @@ public final class Faults {
 
   private static final Comparator<StoreFault> GRAVEST_FIRST =
       comparing((StoreFault fault) -> !fault.getMayHoldErasedRows())
+          .thenComparing(StoreFault::getSweepsGoOn)
           .thenComparing(StoreFault::getName)
           .thenComparing(StoreFault::getDetail);
 
@@ -53,8 +54,10 @@ public final class Faults {
                     row.getBoolean(3))));
     faults.addAll(Subscriptions.faults(sql));
     for (Unclassified table : Unclassified.tables(sql)) {
-      Kind kind = table.offshoot() ? Kind.COPY : Kind.UNCLASSIFIED_TABLE;
-      faults.add(of(kind, table.name(), table.problem(), false));
+      faults.add(
+          table.offshoot()
+              ? of(Kind.COPY, table.name(), table.problem(), false)
+              : newTable(table.name(), table.problem()));
     }
     faults.sort(GRAVEST_FIRST);
     Map<String, StoreFault> distinct = new LinkedHashMap<>();
@@ -71,7 +74,7 @@ public final class Faults {
       if (faults.stream().noneMatch(fault -> fault.getName().equals(table))) {
         String problem =
             "is listed, but not attached; attach again, or restart the agent with the attached file";
-        faults.add(of(Kind.UNCLASSIFIED_TABLE, table, problem, false));
+        faults.add(newTable(table, problem));
       }
     }
     return faults;
@@ -95,6 +98,16 @@ public final class Faults {
       }
     }
     return faults;
+  }
+
+  /**
+   * If a sweep cuts its rows off from their subject, the attach of it will refuse them. See
+   * RowCheck.java.
+   */
+  private static StoreFault newTable(String name, String problem) {
+    return of(Kind.UNCLASSIFIED_TABLE, name, problem, false).toBuilder()
+        .setSweepsGoOn(true)
+        .build();
   }
 
   public static StoreFault ofTheDatabase(String problem, boolean mayHoldErasedRows) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.catalog;
 
+import dev.cenotaph.postgres.model.Template;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -9,7 +10,8 @@ import java.util.List;
  * @param offshoot it was a partition of a personal table, or has the columns that attach adds
  */
 public record Unclassified(String name, boolean offshoot) {
-  private static final String QUERY = Sql.resource("catalog/unclassified.sql");
+  private static final String QUERY =
+      Template.read("catalog/unclassified.sql").with("declarations", Declarations.ALL).sql();
 
   /** A name of * stands for every table of the schema. */
   public record Impersonal(String schema, String name) {}
@@ -38,7 +40,7 @@ public record Unclassified(String name, boolean offshoot) {
     return offshoot
         ? "was detached or copied from a personal table, and no sweep reaches it; drop it, make it a"
             + " partition, or list it by its own name and attach again"
-        : "is neither in \"tables\" nor in \"impersonal\"; add it to one, and attach again";
+        : "is neither in \"tables\" nor in \"impersonal\"; declare it in its comment, or add it to one, and attach again";
   }
 
   /** For a list of names, where an offshoot in an impersonal schema would be a puzzle. */

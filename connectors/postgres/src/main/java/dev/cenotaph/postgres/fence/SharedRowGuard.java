@@ -31,8 +31,11 @@ public final class SharedRowGuard {
         WHEN ${owners} <@ cenotaph_private.erased(${owners}) OR ${kept} THEN true
         ELSE cenotaph_private.not_yet_cleared(t.tableoid) END""";
 
+  /** A row on its way to a partition has no place yet, and reading its xmax is an error. */
   private static final String OWES =
-      "cenotaph_private.owes((SELECT cenotaph_private.doubts()), ${owing}, ${row}.tableoid, ${row}.ctid, ${row}.xmax)";
+      """
+      cenotaph_private.owes((SELECT cenotaph_private.doubts()), ${owing}, ${row}.tableoid, ${row}.ctid, \
+      CASE WHEN ${row}.ctid <> '(4294967295,0)' THEN ${row}.xmax END)""";
 
   private static final String STILL_KEPT =
       """

@@ -26,6 +26,7 @@ public final class SharedScripts {
           "markers",
           "kept-rows",
           "repair",
+          "views",
           "event-triggers");
 
   private SharedScripts() {}

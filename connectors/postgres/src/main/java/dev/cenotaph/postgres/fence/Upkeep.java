@@ -20,7 +20,15 @@ final class Upkeep {
   static String functions(Schema schema, PersonalTable table) {
     Template template = Scripts.template("upkeep", table);
     for (String name :
-        List.of("carried", "spare", "replace_owner", "restamp", "find_undated", "renew")) {
+        List.of(
+            "carried",
+            "spare",
+            "replace_owner",
+            "has_id",
+            "restamp",
+            "may_have_missed_a_move",
+            "find_undated",
+            "renew")) {
       template.with(name, table.object(name));
     }
     return template
@@ -32,6 +40,16 @@ final class Upkeep {
         .with("marked", Scripts.marked(table, "OLD"))
         .with("replace_in_stamps", Quote.join(table.links, "\n  ", Upkeep::replace))
         .with("follow_parents", Quote.join(table.parentLinks(), "\n  ", Upkeep::followParent))
+        .with("shows_id", Quote.any(table.subjectLinks(), Upkeep::showsId))
+        .with(
+            "shows_an_orphan",
+            Scripts.format(
+                "SELECT "
+                    + Quote.any(
+                        table.parentLinks().stream()
+                            .filter(link -> canMissAMove(schema, link))
+                            .toList(),
+                        Upkeep::showsAnOrphan)))
         .with("has_first_rows", Quote.any(table.links, Upkeep::hasFirstRows))
         .with("renew_generations", Quote.join(table.subjectLinks(), "\n  ", Upkeep::renew))
         .sql();
@@ -126,5 +144,40 @@ final class Upkeep {
 
   private static String isFirstRow(Link.Subject link) {
     return link.names("t", "w") + " AND " + link.generation().in("t") + " = 1";
+  }
+
+  private static String showsId(Link.Subject link) {
+    return of(
+            link,
+            "EXISTS (SELECT FROM ${table} t WHERE ${names} AND ${generation} = w.generation AND ${shows})")
+        .with("names", link.names("t", "w"))
+        .with("generation", link.generation().in("t"))
+        .with("shows", Owners.shows(link.table(), "t"))
+        .sql();
+  }
+
+  /** A foreign key refuses a partition with orphans by itself. */
+  private static boolean canMissAMove(Schema schema, Link.Parent link) {
+    return link.owns() && !schema.enforced(link) && canChangeOwners(link.target());
+  }
+
+  private static boolean canChangeOwners(PersonalTable table) {
+    return table.moves()
+        || table.joins().stream()
+            .filter(Link::owns)
+            .anyMatch(link -> link instanceof Link.Referrer || canChangeOwners(link.target()));
+  }
+
+  private static String showsAnOrphan(Link.Parent link) {
+    return of(
+            link,
+            """
+            EXISTS (SELECT FROM (SELECT t.${stamp} FROM ONLY ${member} t
+                WHERE ${has_key} AND NOT EXISTS (SELECT FROM ${parents} p WHERE ${finds}) OFFSET 0) t
+              WHERE NOT t.${stamp} <@ cenotaph_private.erased(t.${stamp}))""")
+        .with("has_key", link.present("t"))
+        .with("parents", link.target().object("rows"))
+        .with("finds", link.finds("t", "p"))
+        .sql();
   }
 }

@@ -62,6 +62,11 @@ public final class Owners {
     return "cenotaph_private.erased(%s) <> %s".formatted(of(table, row), NOBODY);
   }
 
+  /** That apps see the row. */
+  public static String shows(PersonalTable table, String row) {
+    return "(%1$s = '{}' OR NOT %1$s <@ cenotaph_private.erased(%1$s))".formatted(of(table, row));
+  }
+
   /**
    * The owners that the row's key leads to now, or null if it leads to no row. A parent is locked,
    * so that it cannot change owners before this transaction ends. A parent that has been anonymized

@@ -9,6 +9,7 @@ import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Reuse;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.List;
 final class Blockers {
   private static final String COUNT =
       "SELECT sum(blocking) FROM w, LATERAL (%s OFFSET 0) t HAVING sum(blocking) > 0";
+  private static final String HAS_PARTS =
+      "SELECT relhassubclass FROM pg_class WHERE oid = ?::bigint";
   private static final String RESTAMP =
       "%s other owners than %s parents in %s, as after a move while a partition was detached."
           + " If the parents are right, run SELECT cenotaph.restamp(%s) as the agent's role";
@@ -113,6 +116,28 @@ final class Blockers {
       }
     }
     return found;
+  }
+
+  /**
+   * Throws if the subject's export would have another's rows, or lack its own, for a missed move.
+   */
+  static void requireAgreement(Sql sql, Schema schema, Targets subject)
+      throws SQLException, IOException {
+    for (PersonalTable table : schema.tables) {
+      for (Link.Parent link : table.parentLinks()) {
+        if (link.owns() && link.reuse() == Reuse.NEVER && sql.holds(HAS_PARTS, table.oid)) {
+          sql.followIndexes(true);
+          List<Long> rows = new ArrayList<>();
+          rows.addAll(
+              count(sql, subject, table, "(" + Owners.disagrees(link, "t") + ")::integer", "true"));
+          rows.addAll(
+              count(sql, subject, link.target(), "(SELECT count(*) " + strays(link) + ")", "true"));
+          if (!rows.isEmpty()) {
+            throw new IOException(disagreement(link, rows.get(0)).why());
+          }
+        }
+      }
+    }
   }
 
   private static List<Long> count(

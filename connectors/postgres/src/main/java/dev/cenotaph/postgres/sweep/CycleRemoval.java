@@ -2,9 +2,13 @@ package dev.cenotaph.postgres.sweep;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.ForeignKey;
+import dev.cenotaph.postgres.model.Owners;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.protocol.Ids;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +25,36 @@ final class CycleRemoval {
   private static final String REFERENCES =
       "SELECT r.tableoid::text || r.ctid, t.tableoid::text || t.ctid FROM ONLY %s t, %s r WHERE %s AND %s";
 
+  private static final String ERASED_REFERRERS =
+      """
+      SELECT DISTINCT f.subject, f.generation / 2 * 2 FROM ONLY %s t, %s r, unnest(%s) " o", LATERAL (
+        SELECT subject, generation FROM cenotaph.fence WHERE subject = cenotaph_private.subject_of(" o") OFFSET 0) f
+      WHERE %s AND %s AND cenotaph_private.generation_of(" o") < f.generation""";
+
   private CycleRemoval() {}
+
+  /** The erased subjects that have rows which refer to these. */
+  static List<Target> erasedReferrers(Sql sql, Schema schema, List<LockedRow> rows)
+      throws SQLException {
+    List<Target> found = new ArrayList<>();
+    for (var part : LockedRow.byTable(rows).entrySet()) {
+      for (ForeignKey key : schema.keysTo(part.getKey().root())) {
+        PersonalTable child = key.child();
+        if (child != null) {
+          sql.list(
+              ERASED_REFERRERS.formatted(
+                  part.getKey().name(),
+                  key.from(),
+                  Owners.of(child, "r"),
+                  LockedRow.AT_PLACES,
+                  key.refers("r", "t")),
+              row -> found.add(new Target(Ids.escape(row.getString(1)), row.getLong(2))),
+              LockedRow.places(part.getValue()));
+        }
+      }
+    }
+    return found;
+  }
 
   /** Spares each row that a row which stays refers to, and returns the others. */
   static List<LockedRow> delete(Sql sql, Schema schema, List<LockedRow> locked)

@@ -3,15 +3,18 @@ package dev.cenotaph.postgres.sweep;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Multimaps;
+import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
+import dev.cenotaph.postgres.catalog.UndatedRows;
 import dev.cenotaph.postgres.fence.SharedRowGuard;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +51,16 @@ public final class ExportQuery {
   private static final List<KeyPart> BY_PLACE = List.of(new KeyPart("ctid", "tid", "pg_catalog"));
 
   private ExportQuery() {}
+
+  /** Throws if nothing tells which rows are the subject's. */
+  public static void requireOwnersKnown(Sql sql, String subject) throws SQLException, IOException {
+    try {
+      UndatedRows.requireNone(sql, subject);
+      Blockers.requireAgreement(sql, Schema.read(sql), Targets.allOf(subject));
+    } catch (IOException doubt) {
+      throw new StoreFaultException(String.valueOf(doubt.getMessage()));
+    }
+  }
 
   /** Its parameters are the parts of the row's key. */
   public static String oneRow(Sql sql, String tableName, int keyParts) throws SQLException {

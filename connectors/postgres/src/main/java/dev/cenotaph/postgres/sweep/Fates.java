@@ -49,12 +49,6 @@ final class Fates {
                 .formatted(column.in("t"), clears(table, column, "t", going)));
   }
 
-  /** That apps see the row. */
-  static String shows(PersonalTable table) {
-    return "(%1$s = '{}' OR NOT %1$s <@ cenotaph_private.erased(%1$s))"
-        .formatted(Owners.of(table, "t"));
-  }
-
   /**
    * Wraps a question of {@link Retention}. A row that only mentions the subject {@code w} is kept
    * only for an erased owner of its own.

@@ -6,6 +6,7 @@ import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Subscriptions;
 import dev.cenotaph.postgres.fence.Retention;
 import dev.cenotaph.postgres.fence.SharedRowGuard;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import java.sql.SQLException;
@@ -36,7 +37,8 @@ public final class SharedRows {
     // Reads fail by the stamp, even if the columns that it would clear are null already.
     String guarded =
         Quote.any(SharedRowGuard.clearing(table), link -> Fates.loses(link, "t", going));
-    return "(%s OR %s) AND %s".formatted(Fates.changes(table, going), guarded, Fates.shows(table));
+    return "(%s OR %s) AND %s"
+        .formatted(Fates.changes(table, going), guarded, Owners.shows(table, "t"));
   }
 
   /** Those of the targets that have such a row, which is not kept. */

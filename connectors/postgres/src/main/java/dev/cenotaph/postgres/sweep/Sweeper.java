@@ -50,6 +50,9 @@ final class Sweeper {
   private final Map<Target, Long> changed = new HashMap<>();
   private final Retention retention;
 
+  /** The erased subjects whose rows refer to rows in a loop that this batch had to leave. */
+  final Set<Target> inTheWay = new HashSet<>();
+
   /** Those that the database writes itself. A subscription's are swept by its publisher. */
   private final List<PersonalTable> own;
 
@@ -191,8 +194,9 @@ final class Sweeper {
     List<LockedRow> gone = CycleRemoval.delete(sql, schema, rows);
     gone.forEach(this::count);
     Set<String> goneIds = gone.stream().map(LockedRow::id).collect(Collectors.toSet());
-    LoopOpening.open(
-        sql, schema, rows.stream().filter(row -> !goneIds.contains(row.id())).toList());
+    inTheWay.addAll(
+        CycleRemoval.erasedReferrers(
+            sql, schema, rows.stream().filter(row -> !goneIds.contains(row.id())).toList()));
   }
 
   private static String goes(OwnedRows.Way way) {

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs each batch of a sweep in a transaction, with the checks around it. One thread only. */
 public final class Sweeps {
@@ -22,6 +24,11 @@ public final class Sweeps {
     ALL,
     /** Those that apps see. They are credited to the sweep that takes the rest. */
     SHARED
+  }
+
+  /** Returns once some subjects may be swept, or throws. */
+  public interface Clearance {
+    void await(List<Target> targets) throws IOException;
   }
 
   /** Opens a transaction that has locked the tables. */
@@ -44,6 +51,9 @@ public final class Sweeps {
       SELECT FROM w WHERE through < 9223372036854775807 AND EXISTS (SELECT FROM cenotaph.dating)
         AND NOT EXISTS (SELECT FROM cenotaph.fence f WHERE f.subject = w.subject AND generation > through)""";
 
+  private static final Logger LOG = LoggerFactory.getLogger(Sweeps.class);
+  private static final int MOST_ROUNDS_FOR_A_LOOP = 64;
+
   private final Transactions transactions;
   private final Reach reach;
 
@@ -53,23 +63,20 @@ public final class Sweeps {
   /** It serves the later batches of a large sweep. One that finds it outdated rolls back. */
   private @Nullable Schema lastRead;
 
+  /** See {@link Sweeper#inTheWay}. It is of the last batch. */
+  private Set<Target> inTheWay = Set.of();
+
   public Sweeps(Transactions transactions, Reach reach) {
     this.transactions = transactions;
     this.reach = reach;
   }
 
   public long[] sweep(List<Target> asked, int limit) throws IOException {
-    Map<String, Target> widest = new LinkedHashMap<>();
-    for (Target target : asked) {
-      widest.merge(
-          target.subject(),
-          target,
-          (a, b) -> a.throughGeneration() > b.throughGeneration() ? a : b);
-    }
+    Map<String, Target> widest = widest(asked);
     List<Target> targets = List.copyOf(widest.values());
     boolean resumed = underWay.containsAll(targets);
     targets.forEach(underWay::remove);
-    Map<Target, Long> changed = batch(Targets.of(targets), limit, resumed);
+    Map<Target, Long> changed = batch(Targets.of(targets), Set.of(), limit, resumed);
     underWay.addAll(Maps.filterValues(changed, rows -> rows >= limit).keySet());
     long[] counts = new long[asked.size()];
     for (int i = 0; i < counts.length; i++) {
@@ -79,14 +86,55 @@ public final class Sweeps {
     return counts;
   }
 
+  /**
+   * For straight after {@link #sweep}. A loop of foreign keys can run through several erased
+   * subjects' rows, and goes only in one statement. So those subjects join the batch, and their own
+   * sweeps report their rows later. Returns how many more rows of each target went.
+   */
+  public Map<Target, Long> sweepLoops(List<Target> asked, int limit, Clearance clearance) {
+    Map<String, Target> all = widest(asked);
+    Set<Target> guests = new HashSet<>();
+    Map<Target, Long> changed = new HashMap<>();
+    try {
+      for (int round = 0; round < MOST_ROUNDS_FOR_A_LOOP; round++) {
+        List<Target> more =
+            inTheWay.stream().filter(each -> !all.containsKey(each.subject())).toList();
+        if (more.isEmpty()) {
+          break;
+        }
+        clearance.await(more);
+        all.putAll(widest(more));
+        guests.addAll(more);
+        batch(Targets.of(List.copyOf(all.values())), guests, limit, false)
+            .forEach((target, rows) -> changed.merge(target, rows, Long::sum));
+      }
+    } catch (IOException e) {
+      // The other subject's own sweep meets the same error, and reports it.
+      LOG.debug("Cannot yet sweep a loop through several subjects' rows: {}", e.getMessage());
+    }
+    return changed;
+  }
+
+  private static Map<String, Target> widest(List<Target> targets) {
+    Map<String, Target> widest = new LinkedHashMap<>();
+    for (Target target : targets) {
+      widest.merge(
+          target.subject(),
+          target,
+          (a, b) -> a.throughGeneration() > b.throughGeneration() ? a : b);
+    }
+    return widest;
+  }
+
   /** Sweeps the rows at each target's places, which an index may not lead to. */
   public long sweepPlaces(Map<Target, Set<String>> places) throws IOException {
-    return batch(Targets.at(places), Integer.MAX_VALUE, false).values().stream()
+    return batch(Targets.at(places), Set.of(), Integer.MAX_VALUE, false).values().stream()
         .mapToLong(Long::longValue)
         .sum();
   }
 
-  private Map<Target, Long> batch(Targets targets, int limit, boolean resumed) throws IOException {
+  private Map<Target, Long> batch(Targets targets, Set<Target> guests, int limit, boolean resumed)
+      throws IOException {
     return transactions.run(
         sql -> {
           requireDated(sql, targets);
@@ -95,7 +143,9 @@ public final class Sweeps {
           Map<String, Long> before = insertedElsewhere(sql);
           Sweeper sweeper = new Sweeper(sql, schema, targets, limit);
           Map<Target, Long> changed = sweeper.sweep(reach, resumed);
-          if (!targets.byPlace() && reach == Reach.ALL) {
+          inTheWay = sweeper.inTheWay;
+          Credits.add(sql, Maps.filterKeys(changed, guests::contains));
+          if (!targets.byPlace() && reach == Reach.ALL && guests.isEmpty()) {
             sweeper.requireUnblocked();
           }
           // A trigger may have changed other rows, and kept those that were to go.

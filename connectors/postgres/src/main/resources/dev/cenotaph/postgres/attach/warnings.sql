@@ -19,10 +19,11 @@ FROM pg_constraint k JOIN member m ON m.oid = k.confrelid
 WHERE k.contype = 'f' AND k.conparentid = 0 AND NOT EXISTS (
   SELECT FROM pg_index WHERE indrelid = k.conrelid AND indkey[0] = ANY (k.conkey) AND indisvalid)
 UNION ALL
-SELECT 'cenotaph', 'has no event trigger, so a damaged fence stays open for up to a second, and '
+SELECT 'cenotaph', 'has no event trigger of this release, so a superuser''s new view shows erased rows, '
+  'a damaged fence stays open for up to a second, and '
   'ENABLE ROW LEVEL SECURITY takes effect only with a policy; '
   'have an administrator run SELECT cenotaph.watch_ddl()'
-WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph')
+WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph_views')
 UNION ALL
 SELECT m.oid::regclass::text, 'has a restrictive policy of its own, which now binds its owner too'
 FROM member m WHERE EXISTS (

@@ -8,6 +8,7 @@ FROM (
   SELECT xmin FROM pg_class WHERE relpersistence <> 't'
   UNION ALL SELECT xmin FROM pg_attribute WHERE attnum > 0 AND (attacl IS NOT NULL
     OR attname IN ('cenotaph_generation', 'cenotaph_owner') OR attrelid IN (SELECT relation::oid FROM cenotaph.attached))
+  UNION ALL SELECT xmin FROM pg_description WHERE objoid >= 16384 AND objsubid = 0
   UNION ALL SELECT xmin FROM pg_namespace
   UNION ALL SELECT xmin FROM pg_inherits
   UNION ALL SELECT xmin FROM pg_constraint WHERE conname ~ '^cenotaph_'

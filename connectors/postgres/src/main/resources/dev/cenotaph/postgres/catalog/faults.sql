@@ -98,7 +98,7 @@ FROM door WHERE EXISTS (
 UNION ALL
 SELECT 'cenotaph', 'has a disabled event trigger, which must fence new partitions; '
   'have an administrator run SELECT cenotaph.watch_ddl()', false
-WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtname IN ('cenotaph', 'cenotaph_start', 'cenotaph_drop')
+WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtname ~ '^cenotaph(_start|_drop|_views|_views_start)?$'
   AND evtenabled NOT IN ('A', 'O'))
 UNION ALL
 SELECT 'cenotaph', 'lacks this release''s event triggers, so nothing stops a DROP from losing kept rows; '

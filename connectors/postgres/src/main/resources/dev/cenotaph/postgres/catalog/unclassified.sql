@@ -1,6 +1,7 @@
 -- The tables that are neither personal nor impersonal, and whether each came from a personal one.
 -- A partition or child goes with its parent.
 WITH RECURSIVE declared (schema, name) AS (SELECT * FROM unnest(?::name[], ?::name[])),
+commented AS (${declarations}),
 -- A detached partition keeps the policy, and a copy of whole rows has the added columns. Only its own
 -- name makes such a table impersonal, or moving it to another schema would take it out of the promise.
 offshoot AS NOT MATERIALIZED (
@@ -17,7 +18,9 @@ classified (oid) AS (
   UNION
   SELECT c.oid FROM pg_class c WHERE relkind IN ('r', 'p', 'f', 'm')
     AND relnamespace IN (SELECT n.oid FROM declared JOIN pg_namespace n ON nspname = schema AND name = '*')
-    AND NOT EXISTS (SELECT FROM offshoot o WHERE o.oid = c.oid OFFSET 0)
+    AND NOT EXISTS (SELECT FROM offshoot o WHERE o.oid = c.oid OFFSET 0) AND c.oid NOT IN (SELECT oid FROM commented)
+  UNION
+  SELECT oid FROM commented WHERE says = 'impersonal'
   UNION
   SELECT inhrelid FROM classified JOIN pg_inherits ON inhparent = oid)
 SELECT c.oid::regclass::text, EXISTS (SELECT FROM offshoot o WHERE o.oid = c.oid OFFSET 0)

@@ -39,16 +39,19 @@ WHERE NOT (u.rolsuper OR u.rolbypassrls) AND u.rolname !~ '^pg_'
   AND CASE privilege WHEN 'DELETE' THEN has_table_privilege(u.oid, entrance, privilege)
     ELSE has_any_column_privilege(u.oid, entrance, privilege) END;
 
--- Makes such views use their caller's rights, where that takes nothing else from any caller.
+-- Those of them that can use their caller's rights, and take nothing else from any caller.
+CREATE OR REPLACE VIEW cenotaph_private.bindable_view AS
+SELECT relation FROM cenotaph_private.open_view v, unnest(sources) source
+GROUP BY relation HAVING bool_and(has_table_privilege(role, source, privilege) AND (
+  NOT (SELECT relrowsecurity FROM pg_class WHERE oid = source)
+  OR EXISTS (SELECT FROM pg_policy WHERE polrelid = source AND polname = 'cenotaph_anyone')));
+
 CREATE OR REPLACE FUNCTION cenotaph_private.bind_views() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   open regclass;
 BEGIN
-  FOR open IN SELECT relation FROM cenotaph_private.open_view v, unnest(sources) source
-      WHERE pg_has_role((SELECT relowner FROM pg_class WHERE oid = relation), 'USAGE')
-      GROUP BY relation HAVING bool_and(has_table_privilege(role, source, privilege) AND (
-        NOT (SELECT relrowsecurity FROM pg_class WHERE oid = source)
-        OR EXISTS (SELECT FROM pg_policy WHERE polrelid = source AND polname = 'cenotaph_anyone'))) LOOP
+  FOR open IN SELECT relation FROM cenotaph_private.bindable_view JOIN pg_class c ON c.oid = relation
+      WHERE pg_has_role(relowner, 'USAGE') LOOP
     EXECUTE format('ALTER VIEW %s SET (security_invoker)', open);
     INSERT INTO cenotaph.bound_view VALUES (open) ON CONFLICT DO NOTHING;
   END LOOP;
@@ -117,6 +120,23 @@ BEGIN
   -- A write to a parent is judged by the parent's policy, and lands in a partition.
   PERFORM cenotaph_private.take_in(inhrelid, attached) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
   WHERE inhparent = relation AND relkind <> 'f';
+END $$;
+
+-- A parent can move to another subject, and be erased with that one, while its child's partition is away. Nothing would
+-- then lead from that erasure to the child, which would show as the former owner's.
+CREATE OR REPLACE FUNCTION cenotaph_private.require_no_missed_move(relation regclass, attached integer) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  doubtful boolean;
+BEGIN
+  IF EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1) AND relation::text NOT IN (TABLE cenotaph.accepted) THEN
+    EXECUTE format('SELECT cenotaph_rules.may_have_missed_a_move_%s($1)', attached) INTO doubtful USING relation;
+  END IF;
+  IF doubtful THEN
+    RAISE 'cenotaph: % has rows whose parents have gone, and may have moved to a subject who was then erased', relation
+      USING ERRCODE = 'foreign_key_violation',
+        HINT = 'Delete those rows first. If their stamps are right, name this partition in "accept", and attach.';
+  END IF;
 END $$;
 
 -- Lets the team's own row-level security take effect, as if the fence had not turned it on first.
@@ -224,6 +244,7 @@ BEGIN
         AND NOT (fenced AND relation IN (SELECT j.relation FROM cenotaph.judged j)) LOOP
     -- The agent cannot see the new table yet, so this is how a sweep knows to wait for its rows.
     EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', member.root);
+    PERFORM cenotaph_private.require_no_missed_move(member.relation, member.id);
     PERFORM cenotaph_private.take_in(member.relation, member.id);
     INSERT INTO cenotaph.judged VALUES (member.relation, member.id);
     IF member.fenced THEN

@@ -84,7 +84,7 @@ class NoHarmTest extends AttachedBank {
 
   @Test
   void aSuperusersViewObeysTheFenceOrIsAFault() throws Exception {
-    server.sql("CREATE VIEW names AS TABLE accounts; GRANT SELECT ON names TO app");
+    unwatched("CREATE VIEW names AS TABLE accounts; GRANT SELECT ON names TO app");
     assertThat(store.verifier().survey().getFaultsList())
         .extracting(StoreFault::getName)
         .containsExactly("public.names");
@@ -94,7 +94,7 @@ class NoHarmTest extends AttachedBank {
     assertThat(sql(app, "SELECT customer FROM names")).containsExactly("bo");
 
     // Here the view is the app's only way to the table, so attach must leave it as it is.
-    server.sql(
+    unwatched(
         "REVOKE ALL ON notes FROM app; CREATE VIEW jottings AS TABLE notes; GRANT SELECT ON jottings TO app");
     new Attachment(config).attach();
     assertThat(store.verifier().survey().getFaultsList())

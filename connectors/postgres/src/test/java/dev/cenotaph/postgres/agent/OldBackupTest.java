@@ -11,9 +11,12 @@ import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.Bank;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.protocol.v1.Fence;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,5 +182,23 @@ class OldBackupTest extends AttachedBank {
     server.restoreDump();
     open();
     app = connect("app");
+  }
+
+  @Test
+  void aKeepPeriodRunsFromTheAuthoritysTimeIfNothingHereRemembersTheErasure() throws Exception {
+    add(
+        "",
+        """
+        {"name": "public.notes", "subject": "customer", "keep": {"for": "100 hours", "why": "tax"}}""");
+    erase("ann");
+    long erasedAtMs = System.currentTimeMillis() - Duration.ofHours(30).toMillis();
+    Map<Fence, Long> times =
+        Map.of(Fence.newBuilder().setSubject("ann").setGeneration(2).build(), erasedAtMs);
+
+    assertThat(store.engine().backdate(times)).isTrue();
+
+    assertThat(inspect("ann").getRetained(0).getUntilMs())
+        .isEqualTo(erasedAtMs + Duration.ofHours(100).toMillis());
+    assertThat(store.engine().backdate(times)).isFalse();
   }
 }

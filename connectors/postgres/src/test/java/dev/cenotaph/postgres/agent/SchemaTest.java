@@ -104,7 +104,7 @@ class SchemaTest extends AttachedBank {
   @Test
   void aViewThatWritesAsASuperuserBreaksTheFence() throws Exception {
     fence("ann", 2);
-    server.sql("CREATE VIEW jotter AS TABLE notes; GRANT ALL ON jotter TO app");
+    unwatched("CREATE VIEW jotter AS TABLE notes; GRANT ALL ON jotter TO app");
     assertThatIOException().isThrownBy(() -> count("ann")).withMessageContaining("jotter");
 
     server.sql("ALTER VIEW jotter SET (security_invoker)");

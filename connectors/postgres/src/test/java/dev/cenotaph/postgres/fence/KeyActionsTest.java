@@ -26,6 +26,7 @@ class KeyActionsTest extends AttachedBank {
     reopenAnn();
     fence("cy", 2);
     String rename = "PERFORM cenotaph.rename('%1$s', '%2$s'); UPDATE people SET id = '%2$s'";
+    sql(app, "DELETE FROM orders");
 
     assertFails("CE001", app, CARRYING.formatted(3, rename.formatted("ann", "cy")));
     sql(app, CARRYING.formatted(3, rename.formatted("ann", "anna")));

@@ -40,7 +40,7 @@ class SecondGuardsTest extends AttachedBank {
 
   @Test
   void aWriteThroughASuperusersViewIsJudged() throws Exception {
-    server.sql("CREATE VIEW jotter AS TABLE notes; GRANT ALL ON jotter TO app");
+    unwatched("CREATE VIEW jotter AS TABLE notes; GRANT ALL ON jotter TO app");
     fence("ann", 2);
 
     assertFails("CE001", app, "INSERT INTO jotter VALUES ('ann', 'stale')");

@@ -81,4 +81,22 @@ class ChangedIdsTest extends AttachedBank {
 
     assertThat(export("cy")).hasSize(2);
   }
+
+  @Test
+  void aRenameThatLeavesTheOldIdInASubjectColumnDoesNotCommit() throws Exception {
+    sql(app, "INSERT INTO lockers VALUES ('cy')");
+
+    assertFails("CE006", app, RENAME);
+    assertFails("CE006", app, RENAME + UPDATE);
+    assertFails("CE006", app, RENAME + UPDATE + "; SELECT cenotaph.rename('di', 'cy')");
+    assertThat(export("cy")).hasSize(3);
+
+    sql(
+        app,
+        "BEGIN; SET CONSTRAINTS ALL IMMEDIATE;"
+            + RENAME
+            + UPDATE
+            + "; UPDATE lockers SET who = 'cyan'; COMMIT");
+    assertThat(export("cyan")).hasSize(3);
+  }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pot changes hands, and its entries and their slips go with it. */
 class MovesTest extends AttachedBank {
+  private static final String BRING_BACK = "ALTER TABLE logs ATTACH PARTITION old_logs DEFAULT";
   private static final String MOVE = "UPDATE pots SET who = 'lee' WHERE id = 1";
   private static final String SLIP = "INSERT INTO slips VALUES (101, 10)";
 
@@ -139,15 +140,8 @@ class MovesTest extends AttachedBank {
 
   @Test
   void aPartitionThatMissedAMoveIsNotSweptUntilItIsRestamped() throws Exception {
-    add(
-        """
-        CREATE TABLE logs (pot int) PARTITION BY LIST (pot); CREATE TABLE old_logs PARTITION OF logs DEFAULT;
-        INSERT INTO logs VALUES (1)""",
-        """
-        {"name": "public.logs", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
-    server.sql("ALTER TABLE logs DETACH PARTITION old_logs");
-    sql(app, MOVE);
-    server.sql("ALTER TABLE logs ATTACH PARTITION old_logs DEFAULT");
+    moveWhileAPartitionIsAway();
+    server.sql(BRING_BACK);
     fence("pat", 2);
 
     assertThatIOException().isThrownBy(() -> sweep("pat", 9)).withMessageContaining("restamp");
@@ -160,14 +154,8 @@ class MovesTest extends AttachedBank {
 
   @Test
   void norIsTheParentsNewOwnerUntilThen() throws Exception {
-    add(
-        "CREATE TABLE logs (pot int) PARTITION BY LIST (pot); CREATE TABLE old_logs PARTITION OF logs DEFAULT;"
-            + " INSERT INTO logs VALUES (1)",
-        """
-        {"name": "public.logs", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
-    server.sql("ALTER TABLE logs DETACH PARTITION old_logs");
-    sql(app, MOVE);
-    server.sql("ALTER TABLE logs ATTACH PARTITION old_logs DEFAULT");
+    moveWhileAPartitionIsAway();
+    server.sql(BRING_BACK);
     fence("lee", 2);
 
     assertThat(sweep("lee", 9)).isEqualTo(2);
@@ -176,6 +164,33 @@ class MovesTest extends AttachedBank {
 
     assertThat(sweep("lee", 9)).isEqualTo(2);
     assertThat(server.sql("TABLE logs")).isEmpty();
+  }
+
+  @Test
+  void norIsEitherOwnerExported() throws Exception {
+    moveWhileAPartitionIsAway();
+    server.sql(BRING_BACK);
+
+    for (String subject : List.of("pat", "lee")) {
+      assertThatIOException().isThrownBy(() -> export(subject)).withMessageContaining("restamp");
+    }
+    assertThat(export("kim")).hasSize(3);
+    server.sql("SELECT cenotaph.restamp('logs')");
+
+    assertThat(export("lee")).hasSize(4);
+  }
+
+  @Test
+  void itCannotComeBackOnceTheNewOwnerIsErased() throws Exception {
+    moveWhileAPartitionIsAway();
+    server.dumpTable("old_logs");
+    server.sql("DROP TABLE old_logs");
+    erase("lee");
+    server.restoreIntoDatabase();
+
+    assertFails("23503", connect("postgres"), BRING_BACK);
+
+    server.sql("DELETE FROM old_logs;" + BRING_BACK);
   }
 
   @Test
@@ -190,5 +205,16 @@ class MovesTest extends AttachedBank {
 
   private void assertLeeHas(long rows) throws Exception {
     assertThat(List.of(erase("pat"), erase("lee"), count("kim"))).containsExactly(0L, rows, 3L);
+  }
+
+  private void moveWhileAPartitionIsAway() throws Exception {
+    add(
+        """
+        CREATE TABLE logs (pot int) PARTITION BY LIST (pot); CREATE TABLE old_logs PARTITION OF logs DEFAULT;
+        INSERT INTO logs VALUES (1)""",
+        """
+        {"name": "public.logs", "via": {"table": "public.pots", "on": {"pot": "id"}}}""");
+    server.sql("ALTER TABLE logs DETACH PARTITION old_logs");
+    sql(app, MOVE);
   }
 }

@@ -148,4 +148,18 @@ class SharedRowsTest extends AttachedBank {
     erase("di");
     assertThat(server.sql("SELECT 1 FROM moves UNION ALL SELECT id FROM pots")).isEmpty();
   }
+
+  @Test
+  void aSharedRowCanBeReturnedFromAPartitionAndMovedToAnother() throws Exception {
+    add(
+        """
+        CREATE TABLE gifts (id int, giver text, taker text) PARTITION BY LIST (id);
+        CREATE TABLE gifts_1 PARTITION OF gifts FOR VALUES IN (1); CREATE TABLE gifts_2 PARTITION OF gifts DEFAULT""",
+        """
+        {"name": "public.gifts", "subject": ["giver", "taker"], "owned": {}}""");
+
+    assertThat(sql(app, "INSERT INTO gifts VALUES (1, 'ann', 'bo') RETURNING id"))
+        .containsExactly("1");
+    assertThat(sql(app, "UPDATE gifts SET id = 2 WHERE id = 1 RETURNING id")).containsExactly("2");
+  }
 }

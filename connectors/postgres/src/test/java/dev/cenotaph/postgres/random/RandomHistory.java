@@ -8,9 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import com.google.common.graph.GraphBuilder;
-import com.google.common.graph.Graphs;
-import com.google.common.graph.MutableGraph;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.random.RandomWrites.Write;
@@ -207,10 +204,6 @@ abstract class RandomHistory extends AttachedBank {
     }
     if (blocked.isEmpty()) {
       assertThat(errors).as("errors of the last sweep").isEmpty();
-      if (!together && !targets.isEmpty() && hasALoop()) {
-        // The known issue pg10-1: a loop with no key that can be null needs a joint sweep.
-        store.engine().sweep(targets, 1000);
-      }
     } else {
       assertThat(errors)
           .as("errors of a sweep that cannot delete %s", blocked)
@@ -250,12 +243,6 @@ abstract class RandomHistory extends AttachedBank {
 
   final <T> T any(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
-  }
-
-  private boolean hasALoop() {
-    MutableGraph<Shape> refers = GraphBuilder.directed().build();
-    schema.foreignKeys.forEach(key -> refers.putEdge(key.from(), key.to()));
-    return Graphs.hasCycle(refers);
   }
 
   private String bothSides() throws SQLException {

@@ -199,18 +199,24 @@ class SweepTest extends AttachedBank {
   }
 
   @Test
-  void aLoopOfTwoErasedSubjectsRowsIsSweptThoughTheirSweepsTakeTurns() throws Exception {
+  void aLoopOfErasedSubjectsRowsGoesThoughTheirSweepsTakeTurns() throws Exception {
     add(
         """
-        CREATE TABLE pots (id int PRIMARY KEY, who text, card int); CREATE TABLE cards (id int PRIMARY KEY, who text, pot int);
-        INSERT INTO pots VALUES (1, 'cy', 1), (2, 'ed', 2); INSERT INTO cards VALUES (1, 'di', 1), (2, 'ed', 2);
+        CREATE TABLE pots (id int PRIMARY KEY, who text, card int NOT NULL);
+        CREATE TABLE cards (id int PRIMARY KEY, who text, pot int CHECK (pot IS NOT NULL));
+        INSERT INTO pots VALUES (1, 'cy', 1), (2, 'ed', 2), (3, 'fay', 3);
+        INSERT INTO cards VALUES (1, 'di', 3), (2, 'ed', 2), (3, 'gus', 1);
         ALTER TABLE pots ADD FOREIGN KEY (card) REFERENCES cards; ALTER TABLE cards ADD FOREIGN KEY (pot) REFERENCES pots""",
         """
         {"name": "public.pots", "subject": "who"}, {"name": "public.cards", "subject": "who"}""");
-    fence("cy", 2);
-    fence("di", 2);
+    List<String> erased = List.of("cy", "di", "fay", "gus");
+    for (String subject : erased) {
+      fence(subject, 2);
+    }
 
-    assertThat(List.of(sweep("cy", 9), sweep("di", 9), sweep("cy", 9))).containsExactly(0L, 1L, 1L);
+    for (String subject : erased) {
+      assertThat(List.of(sweep(subject, 9), left(subject))).as(subject).containsExactly(1L, 0L);
+    }
 
     assertThat(server.sql("SELECT card FROM pots UNION ALL SELECT pot FROM cards"))
         .containsExactly("2", "2");

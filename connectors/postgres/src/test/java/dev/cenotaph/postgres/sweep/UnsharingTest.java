@@ -143,7 +143,7 @@ class UnsharingTest extends AttachedBank {
 
   @Test
   void aFaultThatNoNewTableMendsDoesNotStopIt() throws Exception {
-    server.sql("CREATE VIEW jotter AS TABLE notes; GRANT SELECT ON jotter TO app");
+    unwatched("CREATE VIEW jotter AS TABLE notes; GRANT SELECT ON jotter TO app");
     assertThat(store.verifier().survey().getFaultsList()).isNotEmpty();
     fence("di", 2);
     store.engine().conceal(MINUTE);

@@ -42,6 +42,12 @@ BEGIN
   PERFORM cenotaph_private.speak(voice);
 END ${quote};
 
+-- Whether a row that apps can update still has this subject, at this generation, in a subject column.
+CREATE OR REPLACE FUNCTION ${has_id}(text, bigint) RETURNS boolean LANGUAGE plpgsql SET jit = off AS ${quote}
+BEGIN
+  RETURN (SELECT ${shows_id} FROM cenotaph_private.as_target($1, $2) w);
+END ${quote};
+
 -- For cenotaph.restamp.
 CREATE OR REPLACE FUNCTION ${restamp}(OUT total bigint) LANGUAGE plpgsql AS ${quote}
 #variable_conflict use_variable
@@ -52,6 +58,13 @@ BEGIN
   total := 0;
   ${follow_parents}
   PERFORM cenotaph_private.speak(voice);
+END ${quote};
+
+-- For a table that is becoming a partition: whether it shows a row whose parent has gone, and could have moved first.
+CREATE OR REPLACE FUNCTION ${may_have_missed_a_move}(regclass, OUT doubtful boolean) LANGUAGE plpgsql
+SET jit = off SET enable_partition_pruning = off AS ${quote}
+BEGIN
+  EXECUTE format(${shows_an_orphan}, $1) INTO doubtful;
 END ${quote};
 
 -- For undated.sql: notes the reopened subjects that have rows of their first generation.

@@ -1,0 +1,47 @@
+package dev.cenotaph.postgres.fence;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.postgres.AttachedBank;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Views whose owner bypasses row-level security. */
+class ViewsTest extends AttachedBank {
+  private static final String OPEN =
+      "CREATE VIEW jotter AS SELECT body FROM notes; GRANT SELECT ON jotter TO app";
+
+  @Test
+  void aSuperusersNewViewHidesErasedRows() throws Exception {
+    fence("ann", 2);
+    for (String statement :
+        List.of(
+            OPEN,
+            "CREATE OR REPLACE VIEW jotter AS SELECT body FROM notes",
+            "ALTER VIEW jotter RESET (security_invoker)",
+            "ALTER VIEW jotter OWNER TO app; ALTER VIEW jotter RESET (security_invoker); ALTER TABLE jotter OWNER TO postgres; GRANT SELECT ON jotter TO app",
+            "DROP VIEW jotter; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO app; CREATE VIEW jotter AS TABLE notes")) {
+      server.sql(statement);
+
+      assertThat(sql(app, "SELECT body FROM jotter")).as(statement).containsExactly("note on bo");
+    }
+    assertThat(faultDetails()).isEmpty();
+  }
+
+  @Test
+  void oneThatItsReadersCouldNotUseWithTheirOwnRightsIsRefused() throws Exception {
+    server.sql("REVOKE ALL ON notes FROM app");
+
+    assertFails("42501", connect("postgres"), OPEN);
+  }
+
+  @Test
+  void oneThatNoEventTriggerSawIsAFaultAndStopsNoOtherStatement() throws Exception {
+    unwatched("REVOKE ALL ON notes FROM app;" + OPEN);
+
+    sql(app, "CREATE TEMPORARY VIEW one AS SELECT 1");
+
+    assertThat(faultDetails()).singleElement().asString().contains("jotter shows erased rows");
+  }
+}
