@@ -231,6 +231,15 @@ public final class TestServer implements AutoCloseable {
     boot();
   }
 
+  /** Starts another server, which streams from this one. */
+  public TestServer newStandby() throws IOException {
+    TestServer standby = new TestServer(programs);
+    run("pg_basebackup", "-D", standby.data().toString(), "-R", "--checkpoint=fast", "--no-sync");
+    standby.configure("port = " + standby.port);
+    standby.boot();
+    return standby;
+  }
+
   public void promote() throws IOException {
     run("pg_ctl", "-D", "data", "promote");
   }

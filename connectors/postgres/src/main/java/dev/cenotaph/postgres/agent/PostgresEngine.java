@@ -99,12 +99,15 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
   private final Sweeps sweeps;
   private final AtomicLong published = new AtomicLong();
   private final Drain drain;
+  private final Standbys standbys;
   private final ErasureRecord record;
   private final Unsharing unsharing;
   private long concealedAt;
   private volatile Positions progress = Positions.NONE;
 
-  PostgresEngine(Database database, ErasureRecord record, Inspector inspector) throws IOException {
+  PostgresEngine(Database database, ErasureRecord record, Inspector inspector, Standbys standbys)
+      throws IOException {
+    this.standbys = standbys;
     this.database = database;
     link = database.patientLink("sweeper");
     fences = database.yieldingLink("fences");
@@ -321,6 +324,7 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
           long now =
               sql.number(
                   "WITH done AS (DELETE FROM cenotaph.dating) SELECT cenotaph.epoch() + cenotaph.now_ms()");
+          standbys.grant(sql, left);
           return sql.number("SELECT setval('cenotaph.lease', ?)", now + left.get().toMillis());
         });
   }
@@ -346,10 +350,15 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
   @Override
   public void refuseUnconcealed() throws IOException {
     unsharing.refuseTheRest(fences, published.get());
+    standbys.awaitReplay(fences, published.get());
   }
 
   @Override
   public void revoke() throws IOException {
-    fences.evenIfRewound(sql -> sql.number("SELECT setval('cenotaph.lease', cenotaph.epoch())"));
+    fences.evenIfRewound(
+        sql -> {
+          standbys.revoke(sql);
+          return sql.number("SELECT setval('cenotaph.lease', cenotaph.epoch())");
+        });
   }
 }

@@ -11,6 +11,7 @@ import dev.cenotaph.http.Node;
 import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Inspector;
+import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.sweep.Unnameable;
 import dev.cenotaph.protocol.v1.Reason;
@@ -67,7 +68,9 @@ public final class PostgresStore implements SharedStore {
     verifier =
         new PostgresVerifier(
             database, config, unnameable, rules, parts.register(new DeclaredTables(config)));
-    engine = new PostgresEngine(database, record, verifier);
+    engine =
+        new PostgresEngine(
+            database, record, verifier, parts.register(new Standbys(config.standbys())));
     parts.register(engine.unsharing());
     reader = parts.register(new RowReader(database));
     custody =
@@ -108,7 +111,7 @@ public final class PostgresStore implements SharedStore {
   }
 
   static String address(PostgresConfig config) {
-    return config.url().replaceFirst("[?].*", "");
+    return Sql.address(config.url());
   }
 
   @Override

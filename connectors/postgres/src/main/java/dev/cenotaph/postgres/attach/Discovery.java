@@ -372,6 +372,7 @@ public final class Discovery {
         null,
         null,
         null,
+        null,
         false,
         null);
   }

@@ -69,6 +69,7 @@ public final class Doctor {
                 found.addAll(
                     sql.list(
                         WARNINGS, row -> new Finding(false, row.getString(1), row.getString(2))));
+                found.addAll(StandbyCheck.closed(sql, config));
                 return found;
               });
       try {

@@ -2,11 +2,13 @@ package dev.cenotaph.postgres.attach;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.fence.Retention;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
@@ -90,7 +92,12 @@ final class Planner {
     return new Plan(
         steps,
         withProofs(Switch.steps(sql, change), change.schema()),
-        Stream.concat(unkept(change.schema()).stream(), unmatched(change.schema()).stream())
+        Stream.of(
+                unkept(change.schema()),
+                unblanked(change.schema()),
+                unmatched(change.schema()),
+                Lists.transform(StandbyCheck.closed(sql, config), Doctor.Finding::text))
+            .flatMap(List::stream)
             .toList(),
         true);
   }
@@ -168,6 +175,18 @@ final class Planner {
                 "An erasure keeps the rows of %s, and deletes their rows in %s at once. Give that table a \"keep\" too if they must stay"
                     .formatted(link.target().name, link.table().name))
         .distinct()
+        .toList();
+  }
+
+  /** A team that keeps a ledger may not expect to keep its customers' passwords. */
+  private static List<String> unblanked(Schema schema) {
+    return schema.tables.stream()
+        .filter(table -> table.keep() == null && !table.mayShare() && table.blanked().isEmpty())
+        .filter(Retention.of(schema)::mayKeep)
+        .map(
+            table ->
+                "A row of %s stays whole while kept rows refer to it. List the columns that should not in its \"blank\""
+                    .formatted(table.name))
         .toList();
   }
 

@@ -92,6 +92,7 @@ final class RuleCheck {
       RuleCheck check = new RuleCheck(sql, schema, table);
       check.types();
       check.keep();
+      BlankCheck.require(sql, schema, table);
       check.ownPolicies();
       for (Link link : table.links) {
         if (table.anonymizes() || table.mayShare() || !link.owns()) {

@@ -191,6 +191,7 @@ final class RuleChoice {
         owned == null ? null : Renames.keys(owned, print),
         named.anonymize(),
         named.keep(),
+        named.blank(),
         named.moves(),
         named.generationColumn());
   }

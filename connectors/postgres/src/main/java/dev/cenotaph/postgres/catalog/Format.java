@@ -23,7 +23,7 @@ public final class Format {
       throw new IOException("The url must name a role with BYPASSRLS, or a superuser");
     }
     if (sql.holds("SELECT pg_is_in_recovery()")) {
-      throw new IOException("The server is a standby, and stays closed until it is promoted");
+      throw new IOException("The url must lead to the primary, and this server is a standby");
     }
     int format = hasState(sql) ? (int) sql.number(STORED) : 0;
     if (format > CURRENT) {

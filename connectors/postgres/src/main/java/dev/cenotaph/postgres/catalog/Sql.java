@@ -59,6 +59,15 @@ public final class Sql implements Closeable {
   /** {@code patienceS} is how long an answer may take, or 0 for any time. */
   public static Sql connect(PostgresConfig config, String purpose, int patienceS)
       throws IOException {
+    return connect(config.url(), purpose, patienceS);
+  }
+
+  /** A URL without its options, which may hold a password. */
+  public static String address(String url) {
+    return url.replaceFirst("[?].*", "");
+  }
+
+  public static Sql connect(String url, String purpose, int patienceS) throws IOException {
     Properties options = new Properties();
     options.setProperty("ApplicationName", "cenotaph " + purpose);
     options.setProperty("tcpKeepAlive", "true");
@@ -66,7 +75,7 @@ public final class Sql implements Closeable {
     // An error's detail can quote a row's key, and errors reach logs and the authority.
     options.setProperty("logServerErrorDetail", "false");
     try {
-      Sql sql = new Sql(requireNonNull(new Driver().connect(config.url(), options)));
+      Sql sql = new Sql(requireNonNull(new Driver().connect(url, options)));
       sql.script(SETTINGS);
       sql.connection.setNetworkTimeout(Runnable::run, patienceS * 1000);
       return sql;

@@ -229,6 +229,7 @@ public final class FenceScript {
     Set<Column> needed = table.judgedColumns();
     needed.addAll(schema.joinedColumns(table));
     needed.addAll(table.nulled());
+    needed.addAll(table.blanked());
     PostgresConfig.Keep keep = table.keep();
     if (keep != null && keep.from() != null) {
       needed.add(table.column(keep.from()));

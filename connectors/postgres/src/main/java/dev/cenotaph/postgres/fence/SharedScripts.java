@@ -22,6 +22,7 @@ public final class SharedScripts {
           "stamping",
           "fenced-columns",
           "undated",
+          "back-fills",
           "shared-rows",
           "markers",
           "kept-rows",

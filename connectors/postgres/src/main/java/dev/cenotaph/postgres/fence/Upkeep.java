@@ -25,6 +25,7 @@ final class Upkeep {
             "spare",
             "replace_owner",
             "has_id",
+            "fill_hidden",
             "restamp",
             "may_have_missed_a_move",
             "find_undated",
@@ -40,6 +41,7 @@ final class Upkeep {
         .with("marked", Scripts.marked(table, "OLD"))
         .with("replace_in_stamps", Quote.join(table.links, "\n  ", Upkeep::replace))
         .with("follow_parents", Quote.join(table.parentLinks(), "\n  ", Upkeep::followParent))
+        .with("shows", Quote.text(Owners.shows(table, "t")))
         .with("shows_id", Quote.any(table.subjectLinks(), Upkeep::showsId))
         .with(
             "shows_an_orphan",

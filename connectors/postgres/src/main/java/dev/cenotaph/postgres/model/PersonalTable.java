@@ -110,6 +110,11 @@ public final class PersonalTable {
     return names == null ? List.of() : names.stream().map(this::column).toList();
   }
 
+  /** The columns that its {@code blank} lists. */
+  public List<Column> blanked() {
+    return rule.listed().blank().keySet().stream().map(this::column).toList();
+  }
+
   /** Whether it has the column {@link Rule#ANONYMIZED}, which keeps cleared columns empty. */
   public boolean marksRows() {
     return anonymizes() || links.stream().anyMatch(link -> !link.cleared().isEmpty());

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import dev.cenotaph.protocol.Json;
 import java.nio.file.Path;
@@ -26,13 +27,18 @@ import org.postgresql.Driver;
  * @param impersonal all the others, each as SCHEMA.TABLE or SCHEMA.*
  * @param accept the objects that the team vouches for, each named as the doctor names it
  * @param purgeByRewriting lets a purge rewrite the tables, which locks each one meanwhile
+ * @param standbys a JDBC URL straight to each read replica that is to serve
  */
 public record PostgresConfig(
     String url,
     List<Listed> tables,
     List<String> impersonal,
     @Nullable List<String> accept,
-    boolean purgeByRewriting) {
+    boolean purgeByRewriting,
+    @Nullable List<String> standbys) {
+  /** The fence has a sequence for each one's lease. */
+  private static final int MOST_STANDBYS = 8;
+
   /**
    * A personal table. Tables are named as in SQL, and columns exactly.
    *
@@ -41,6 +47,7 @@ public record PostgresConfig(
    * @param owned for each link, by {@link Link#name}, the columns that are set to null when the row
    *     loses that owner and stays. An empty map states that there are none.
    * @param anonymize if given, an erased row stays, with these columns set to null
+   * @param blank the values that an erased row's columns get while kept rows refer to it
    * @param moves an app's own update may give a row to another owner
    * @param generationColumn may only be true, as every subject column has one
    */
@@ -52,6 +59,7 @@ public record PostgresConfig(
       @Nullable Map<String, List<String>> owned,
       @Nullable List<String> anonymize,
       @Nullable Keep keep,
+      @Nullable Map<String, JsonNode> blank,
       @Nullable Boolean moves,
       @Nullable Boolean generationColumn) {
     public Listed {
@@ -63,6 +71,7 @@ public record PostgresConfig(
               ? null
               : new TreeMap<>(Maps.transformValues(owned, columns -> given(columns, "owned")));
       anonymize = anonymize == null ? null : given(anonymize, "anonymize");
+      blank = blank == null ? Map.of() : new TreeMap<>(blank);
       moves = Boolean.TRUE.equals(moves);
       checkArgument(
           name != null && subject.size() + via.size() + reference.size() > 0,
@@ -76,7 +85,7 @@ public record PostgresConfig(
     /** A table with one subject column, whose erased rows are deleted. */
     public static Listed of(String name, String subject) {
       return new Listed(
-          name, List.of(subject), List.of(), List.of(), null, null, null, false, null);
+          name, List.of(subject), List.of(), List.of(), null, null, null, null, false, null);
     }
 
     /** The same with other names for its own table and those that it joins. */
@@ -89,8 +98,14 @@ public record PostgresConfig(
           owned,
           anonymize,
           keep,
+          blank,
           moves,
           generationColumn);
+    }
+
+    @Override
+    public Map<String, JsonNode> blank() {
+      return requireNonNull(blank);
     }
 
     @Override
@@ -169,17 +184,39 @@ public record PostgresConfig(
   }
 
   public PostgresConfig {
-    // The driver would quote a bad URL, password and all: in its error, or in a log for the
-    // slashes.
-    checkArgument(
-        url != null
-            && url.matches("jdbc:postgresql:(//[^/?]*/)?[^/?]*(\\?.*)?")
-            && Driver.parseURL(url, null) != null,
-        "url must be like jdbc:postgresql://HOST:5432/DATABASE?user=NAME");
+    checkUrl(url, "url");
+    standbys = given(standbys, "standbys");
+    standbys.forEach(standby -> checkUrl(standby, "each of standbys"));
+    checkArgument(standbys.size() <= MOST_STANDBYS, "standbys may list %s at most", MOST_STANDBYS);
     tables = given(tables, "tables");
     checkArgument(!tables.isEmpty(), "tables must list at least one table");
     impersonal = given(impersonal, "impersonal");
     accept = accept == null ? List.of() : given(accept.stream().distinct().toList(), "accept");
+  }
+
+  /** With no standby. */
+  public PostgresConfig(
+      String url,
+      List<Listed> tables,
+      List<String> impersonal,
+      @Nullable List<String> accept,
+      boolean purgeByRewriting) {
+    this(url, tables, impersonal, accept, purgeByRewriting, List.of());
+  }
+
+  /** The driver would quote a bad URL, password and all, in its error or in a log. */
+  private static void checkUrl(@Nullable String url, String field) {
+    checkArgument(
+        url != null
+            && url.matches("jdbc:postgresql:(//[^/?]*/)?[^/?]*(\\?.*)?")
+            && Driver.parseURL(url, null) != null,
+        "%s must be like jdbc:postgresql://HOST:5432/DATABASE?user=NAME",
+        field);
+  }
+
+  @Override
+  public List<String> standbys() {
+    return requireNonNull(standbys);
   }
 
   public static PostgresConfig read(Path file) {

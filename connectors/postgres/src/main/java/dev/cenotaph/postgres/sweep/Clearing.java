@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.sweep;
 
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
+import dev.cenotaph.postgres.model.Blanks;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -29,6 +30,9 @@ final class Clearing {
       UPDATE ONLY ${table} t SET ${changes} FROM given WHERE ${at_places} AND t.ctid = given.place
       RETURNING ${cleared}""";
 
+  private static final String BLANK =
+      "UPDATE ONLY ${table} t SET (${columns}) = (SELECT ${columns} FROM ${blanked}) WHERE ${at_places}";
+
   private Clearing() {}
 
   /** The team's triggers run only for a row in which a column of theirs changes. */
@@ -40,6 +44,23 @@ final class Clearing {
       sql.run("SELECT cenotaph_private.speak(?::text[])", voice);
     }
     update(sql, rows.stream().filter(LockedRow::loud).toList());
+  }
+
+  /** The team's triggers do not run, since a history would keep what this removes. */
+  static void blank(Sql sql, List<LockedRow> rows) throws SQLException {
+    for (var part : LockedRow.byTable(rows).entrySet()) {
+      PersonalTable table = part.getKey().root();
+      String voice = sql.texts("SELECT cenotaph_private.hush()::text").get(0);
+      sql.run(
+          Template.of(BLANK)
+              .with("table", part.getKey().name())
+              .with("columns", Quote.list(table.blanked(), Column::sql))
+              .with("blanked", Blanks.of(table, "t"))
+              .with("at_places", LockedRow.AT_PLACES)
+              .sql(),
+          LockedRow.places(part.getValue()));
+      sql.run("SELECT cenotaph_private.speak(?::text[])", voice);
+    }
   }
 
   private static void update(Sql sql, List<LockedRow> all) throws SQLException {

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.sweep;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.Retention;
+import dev.cenotaph.postgres.model.Blanks;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.Retained;
@@ -17,6 +18,9 @@ public final class Counts {
       SELECT w.n, count(*) - count(due), count(due),
         ceil(extract(epoch FROM min(due)) * 1000)::bigint, ceil(extract(epoch FROM max(due)) * 1000)::bigint
       FROM w, LATERAL (%s OFFSET 0) t GROUP BY w.n""";
+
+  /** A row counts as kept only once it has been blanked. */
+  private static final String DUE = "CASE WHEN NOT %s THEN (%s)::timestamptz END AS due";
 
   private Counts() {}
 
@@ -54,7 +58,8 @@ public final class Counts {
       targets.query(
           sql,
           LEFT.formatted(
-              OwnedRows.named(table, "(" + Fates.due(table, retention) + ")::timestamptz AS due")),
+              OwnedRows.named(
+                  table, DUE.formatted(Blanks.owed(table, "t"), Fates.due(table, retention)))),
           row -> {
             Finding.Builder finding = findings.get(row.getInt(1));
             if (row.getLong(3) > 0) {

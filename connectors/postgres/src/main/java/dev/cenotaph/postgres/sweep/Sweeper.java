@@ -6,6 +6,7 @@ import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Subscriptions;
 import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.fence.Retention;
+import dev.cenotaph.postgres.model.Blanks;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Template;
@@ -31,7 +32,7 @@ final class Sweeper {
   private static final String LOCK =
       """
       SELECT w.n, found.* FROM w, LATERAL (
-        SELECT t.tableoid::bigint, t.ctid::text, ${owner}, ${loud} ${rows} AND ${due} AND ${condition}
+        SELECT t.tableoid::bigint, t.ctid::text, ${owner}, ${loud} ${rows} AND ${condition}
         LIMIT w.room FOR UPDATE OF t SKIP LOCKED) found""";
 
   private static final String ANY = "SELECT FROM w, LATERAL (SELECT ${rows} LIMIT 1) found LIMIT 1";
@@ -83,6 +84,9 @@ final class Sweeper {
     }
     if (reach == Sweeps.Reach.ALL) {
       deleteTheRest(resumed);
+      for (PersonalTable table : own) {
+        blank(table);
+      }
       Credits.redeem(sql, open(this::room))
           .forEach((target, rows) -> changed.merge(target, rows, Long::sum));
     } else {
@@ -113,11 +117,28 @@ final class Sweeper {
     List<LockedRow> locked;
     List<LockedRow> distinct;
     do {
-      locked = lock(way, stays, Fates.changes(table, going), this::room);
+      locked = lockDue(way, stays, Fates.changes(table, going), this::room);
       distinct = LockedRow.distinct(locked);
       Clearing.clear(sql, distinct);
       distinct.forEach(this::count);
     } while (distinct.size() < locked.size());
+  }
+
+  /** A row that only mentions the subject is its own owner's to blank. */
+  private void blank(PersonalTable table) throws SQLException {
+    if (table.blanked().isEmpty()) {
+      return;
+    }
+    for (OwnedRows.Way way : ways(table)) {
+      if (way.link().owns()) {
+        String owed =
+            "%s AND %s AND %s"
+                .formatted(erased(way), Blanks.owed(table, "t"), retention.kept(table, "t"));
+        List<LockedRow> locked = lock(way, owed, "true", this::room);
+        Clearing.blank(sql, locked);
+        locked.forEach(this::count);
+      }
+    }
   }
 
   private void deleteTheRest(boolean resumed) throws SQLException {
@@ -147,7 +168,7 @@ final class Sweeper {
 
   private void delete(OwnedRows.Way way) throws SQLException {
     String free = Blockers.absent(schema, way.link().table());
-    List<LockedRow> locked = lock(way, goes(way) + " AND " + free, "true", this::room);
+    List<LockedRow> locked = lockDue(way, goes(way) + " AND " + free, "true", this::room);
     for (var part : LockedRow.byTable(locked).entrySet()) {
       String delete =
           "DELETE FROM ONLY %s t WHERE %s AND %s RETURNING t.ctid::text"
@@ -189,7 +210,7 @@ final class Sweeper {
     List<LockedRow> rows = new ArrayList<>();
     for (OwnedRows.Way way : ways) {
       String free = Blockers.noStrayChild(schema, way.link().table());
-      rows.addAll(lock(way, goes(way) + " AND " + free, "true", target -> Long.MAX_VALUE));
+      rows.addAll(lockDue(way, goes(way) + " AND " + free, "true", target -> Long.MAX_VALUE));
     }
     List<LockedRow> gone = CycleRemoval.delete(sql, schema, rows);
     gone.forEach(this::count);
@@ -207,6 +228,12 @@ final class Sweeper {
     return targets.byPlace() ? OwnedRows.waysByPlace(table.links) : OwnedRows.ways(table.links);
   }
 
+  private List<LockedRow> lockDue(
+      OwnedRows.Way way, String condition, String loud, ToLongFunction<Target> most)
+      throws SQLException {
+    return lock(way, due(way) + " AND " + condition, loud, most);
+  }
+
   private List<LockedRow> lock(
       OwnedRows.Way way, String condition, String loud, ToLongFunction<Target> most)
       throws SQLException {
@@ -219,7 +246,6 @@ final class Sweeper {
             .with("owner", way.owner())
             .with("loud", loud)
             .with("rows", way.rows(table.name))
-            .with("due", due(way))
             .with("condition", condition)
             .sql(),
         row -> {
@@ -236,11 +262,14 @@ final class Sweeper {
         });
   }
 
-  /** That the row {@code t} is not kept, not a reopened subject's new one, and not in dispute. */
   private String due(OwnedRows.Way way) {
-    PersonalTable table = way.link().table();
-    return "%s <> w.reopened AND NOT %s AND NOT %s"
-        .formatted(way.owner(), Fates.kept(table, retention), Blockers.disputed(table));
+    return erased(way) + " AND NOT " + Fates.kept(way.link().table(), retention);
+  }
+
+  /** That the row {@code t} is not a reopened subject's new one, and not in dispute. */
+  private static String erased(OwnedRows.Way way) {
+    return "%s <> w.reopened AND NOT %s"
+        .formatted(way.owner(), Blockers.disputed(way.link().table()));
   }
 
   private Targets open(ToLongFunction<Target> most) {

@@ -37,12 +37,18 @@ FROM member m WHERE EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid AND ev
   OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgtype & 8 <> 0
     AND tgname !~ '^(aaa|zzz)_cen' AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))
 UNION ALL
--- Only a leakproof condition may be tested before a policy, and an index comes first.
+-- Only a leakproof condition may be tested before a policy, and an index comes first. The functions that change case
+-- raise no error that depends on the text, so an administrator can safely mark them.
 SELECT indexrelid::regclass::text, 'is of little or no use to roles that row-level security binds, '
-  'because its expression or operators are not leakproof; check the plans of their queries'
-FROM member m JOIN pg_index ON indrelid = m.oid WHERE NOT m.relispartition AND indexrelid::regclass::text !~ '\.cenotaph_' AND (indkey[0] = 0 OR EXISTS (
-  SELECT FROM pg_opclass c JOIN pg_am a ON a.oid = opcmethod
-  JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype
-  JOIN pg_operator o ON o.oid = amopopr JOIN pg_proc p ON p.oid = oprcode
-  WHERE c.oid = indclass[0] AND NOT proleakproof
-    AND (amoprighttype = opcintype OR amname NOT IN ('btree', 'hash', 'brin'))))
+  'because its expression or operators are not leakproof; ' || CASE
+    WHEN leaky <@ '{lower(text), upper(text)}'::regprocedure[] THEN 'have a superuser run '
+      || (SELECT string_agg(format('ALTER FUNCTION pg_catalog.%s LEAKPROOF;', f), ' ') FROM unnest(leaky) f)
+    ELSE 'check the plans of their queries' END
+FROM member m JOIN pg_index ON indrelid = m.oid, LATERAL (
+  SELECT array_agg(p.oid::regprocedure) FROM pg_proc p WHERE NOT proleakproof AND p.oid IN (
+    SELECT called[1]::oid FROM regexp_matches(indexprs::text, 'funcid ([0-9]+)', 'g') called WHERE indkey[0] = 0
+    UNION ALL
+    SELECT oprcode FROM pg_opclass c JOIN pg_am a ON a.oid = opcmethod
+    JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype JOIN pg_operator o ON o.oid = amopopr
+    WHERE c.oid = indclass[0] AND (amoprighttype = opcintype OR amname NOT IN ('btree', 'hash', 'brin')))) l (leaky)
+WHERE NOT m.relispartition AND indexrelid::regclass::text !~ '\.cenotaph_' AND leaky IS NOT NULL

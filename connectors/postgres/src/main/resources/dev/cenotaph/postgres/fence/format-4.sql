@@ -31,3 +31,14 @@ CREATE TABLE cenotaph.undated_subject (
   PRIMARY KEY (subject, generation, attached)
 );
 ALTER TABLE cenotaph.undated_subject ENABLE ROW LEVEL SECURITY;
+
+-- These are logged, so standbys get them. See Standbys.java.
+CREATE SEQUENCE cenotaph.standby_installed_by;
+CREATE SEQUENCE cenotaph.standby_ticket;
+CREATE SEQUENCE cenotaph.standbys_leased_until_ms;
+DO $$
+BEGIN
+  FOR slot IN 0..7 LOOP
+    EXECUTE format('CREATE SEQUENCE cenotaph.standby_lease_%s MINVALUE -9223372036854775808', slot);
+  END LOOP;
+END $$;

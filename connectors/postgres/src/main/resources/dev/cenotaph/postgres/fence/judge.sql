@@ -4,7 +4,7 @@
 CREATE OR REPLACE FUNCTION cenotaph_private.attaching() RETURNS boolean STABLE LANGUAGE plpgsql AS $$
 BEGIN
   -- An old snapshot still sees the flag, and the sequence shows it that an agent has come since.
-  RETURN pg_sequence_last_value('cenotaph.installed_by') IS NULL AND EXISTS (SELECT FROM cenotaph.state s WHERE s.attaching);
+  RETURN pg_sequence_last_value('cenotaph.standby_installed_by') IS NULL AND EXISTS (SELECT FROM cenotaph.state s WHERE s.attaching);
 END $$;
 
 -- Whether the fences here can be trusted.
@@ -18,7 +18,9 @@ RETURN coalesce(nullif(current_setting('role'), 'none')::name, session_user);
 CREATE OR REPLACE FUNCTION cenotaph.closed() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE 'cenotaph: this database cannot verify its fences, so it is closed'
-    USING ERRCODE = 'CE002', HINT = 'Retrying is safe. It opens once its agent has caught up.';
+    USING ERRCODE = 'CE002', HINT = CASE WHEN pg_is_in_recovery()
+      THEN 'Retrying is safe. A standby serves while it is in the agent''s "standbys", and keeps up with its primary.'
+      ELSE 'Retrying is safe. It opens once its agent has caught up.' END;
 END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph.generation(subject text) RETURNS bigint LANGUAGE plpgsql

@@ -14,9 +14,25 @@ BEGIN
 END $$;
 
 -- From 1 to 65,536 ms are left. No lease is longer than 60.5 s.
+CREATE OR REPLACE FUNCTION cenotaph.is_running(lease bigint) RETURNS boolean
+RETURN ((lease - (cenotaph.planned_epoch() + 1) - cenotaph.now_ms()) >> 16 = 0) IS TRUE;
+
+-- A standby gets no unlogged sequence, so its lease comes in one of these. Each means something to one start of one
+-- server only. See Standbys.java.
+CREATE OR REPLACE FUNCTION cenotaph.leased_as_standby() RETURNS boolean LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  FOR slot IN 0..7 LOOP
+    IF cenotaph.is_running(pg_sequence_last_value(('cenotaph.standby_lease_' || slot)::regclass)) THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
 CREATE OR REPLACE FUNCTION cenotaph.leased() RETURNS boolean
-RETURN ((pg_sequence_last_value('cenotaph.lease') - (cenotaph.planned_epoch() + 1)
-  - cenotaph.now_ms()) >> 16 = 0) IS TRUE;
+RETURN CASE WHEN pg_is_in_recovery() THEN cenotaph.leased_as_standby()
+  ELSE cenotaph.is_running(pg_sequence_last_value('cenotaph.lease')) END;
 
 CREATE OR REPLACE FUNCTION cenotaph.is_agent() RETURNS boolean STABLE LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
@@ -30,16 +46,24 @@ CREATE OR REPLACE FUNCTION cenotaph.sweeping() RETURNS boolean STABLE
 RETURN (current_setting('cenotaph.sweeping', true) IS NOT DISTINCT FROM 'on'
   AND cenotaph.is_agent()) IS TRUE;
 
+-- On a standby, pg_current_snapshot() does not list the transactions that were running.
+CREATE OR REPLACE FUNCTION cenotaph.sees_all_as_standby() RETURNS boolean STABLE LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT installed_by::text::bigint FROM cenotaph.state) >= pg_sequence_last_value('cenotaph.standby_installed_by');
+END $$;
+
 -- Whether the caller's snapshot shows every installed fence.
 CREATE OR REPLACE FUNCTION cenotaph.sees_all() RETURNS boolean
-RETURN pg_visible_in_snapshot(
-  xid8in(int8out(pg_sequence_last_value('cenotaph.installed_by'))), pg_current_snapshot());
+RETURN CASE WHEN pg_is_in_recovery() THEN cenotaph.sees_all_as_standby() ELSE pg_visible_in_snapshot(
+  xid8in(int8out(pg_sequence_last_value('cenotaph.installed_by'))), pg_current_snapshot()) END;
 
 -- Called after fences have been committed. The lock keeps a late call from setting an older value.
 CREATE OR REPLACE FUNCTION cenotaph.publish() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock('cenotaph.installed_by'::regclass::oid::integer, 0);
-  PERFORM setval('cenotaph.installed_by', installed_by::text::bigint) FROM cenotaph.state;
+  PERFORM setval('cenotaph.installed_by', installed_by::text::bigint),
+    setval('cenotaph.standby_installed_by', installed_by::text::bigint) FROM cenotaph.state;
 END $$;
 
 -- Whether no later agent has claimed the database, which none can until this transaction ends.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.attach.Doctor;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.v1.CoveredTable;
 import dev.cenotaph.protocol.v1.StoreFault;
@@ -114,5 +115,18 @@ class NoHarmTest extends AttachedBank {
 
     assertThat(erase("ann")).isEqualTo(62);
     assertFails("CE001", app, "INSERT INTO all_notes VALUES ('ann')");
+  }
+
+  @Test
+  void theDoctorPrintsTheStatementThatMakesACaseBlindIndexServeApps() throws Exception {
+    server.sql("CREATE INDEX by_name ON accounts (lower(name))");
+    sql(app, "SET enable_seqscan = off");
+    String plan = "EXPLAIN SELECT * FROM accounts WHERE lower(name) = lower('Name of Bo')";
+    assertThat(sql(app, plan).toString()).doesNotContain("by_name");
+
+    server.sql(new Doctor(config).examine().get(0).problem().replaceFirst(".* run ", ""));
+
+    assertThat(sql(app, plan).toString()).contains("by_name");
+    assertThat(new Doctor(config).examine()).isEmpty();
   }
 }

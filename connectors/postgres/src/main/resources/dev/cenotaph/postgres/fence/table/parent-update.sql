@@ -4,7 +4,8 @@ was := OLD.${stamp};
   END IF;
   NEW.${stamp} := was;
   IF ${same_key} THEN
-    IF NOT (by_key OR cenotaph_private.prove(cenotaph_private.live(coalesce(was, '{}')), '${reuse_in_updates}')) THEN
+    IF NOT (by_key OR cenotaph_private.carries_each_row()
+        OR cenotaph_private.prove(cenotaph_private.live(coalesce(was, '{}')), '${reuse_in_updates}')) THEN
       RETURN NULL;
     END IF;
   ELSE

@@ -9,8 +9,9 @@ was := ${old_owners};
       RETURN NULL;
     END IF;
   ELSE
-    NEW.${generation} := cenotaph_private.observed(
-      subject, OLD.${generation}, NEW.${generation}, '${link}', TG_RELID::text || OLD.ctid::text);
+    NEW.${generation} := CASE WHEN cenotaph_private.carries_each_row() AND subject COLLATE "C" = cenotaph_private.subject_of(was[1])
+      THEN cenotaph_private.generation_of(was[1])
+      ELSE cenotaph_private.observed(subject, OLD.${generation}, NEW.${generation}, '${link}', TG_RELID::text || OLD.ctid::text) END;
     IF NOT (cenotaph_private.admit(subject, NEW.${generation}) AND ${admit_spelling}
         AND cenotaph_private.allow_move(was, ARRAY[NEW.${generation} || ':' || subject], ${moves}, ${id})) THEN
       RETURN NULL;

@@ -48,6 +48,15 @@ BEGIN
   RETURN (SELECT ${shows_id} FROM cenotaph_private.as_target($1, $2) w);
 END ${quote};
 
+-- For cenotaph.fill_hidden.
+CREATE OR REPLACE FUNCTION ${fill_hidden}(regclass, name, text) RETURNS void LANGUAGE plpgsql SET jit = off AS ${quote}
+DECLARE
+  voice text[] := cenotaph_private.hush();
+BEGIN
+  EXECUTE format('UPDATE %s t SET %2$I = %3$L WHERE num_nulls(t.%2$I) = 1 AND NOT ', $1, $2, $3) || ${shows};
+  PERFORM cenotaph_private.speak(voice);
+END ${quote};
+
 -- For cenotaph.restamp.
 CREATE OR REPLACE FUNCTION ${restamp}(OUT total bigint) LANGUAGE plpgsql AS ${quote}
 #variable_conflict use_variable

@@ -1,0 +1,109 @@
+package dev.cenotaph.postgres.agent;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.TestServer;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import java.io.IOException;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Read replicas of an attached database. */
+class StandbysTest extends AttachedBank {
+  private static final String NOTES = "SELECT customer FROM notes ORDER BY 1";
+  private static final Duration LONG = Duration.ofMinutes(1);
+  private static final Duration SHORT = Duration.ofSeconds(5);
+
+  @Test
+  void onlyAListedOneServesAndItHidesAReportedErasureFromEverySnapshot() throws Exception {
+    try (TestServer listed = server.newStandby();
+        TestServer other = server.newStandby();
+        Connection reader = listed.connect("app");
+        Connection older = listed.connect("app");
+        Connection stranger = other.connect("app")) {
+      list(listed);
+      assertThat(new Attachment(config).plan()).contains("Check: standbys lists fewer");
+      lease(reader, LONG);
+      sql(older, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertThat(sql(older, NOTES)).containsExactly("ann", "bo");
+
+      report("ann");
+
+      assertThat(sql(reader, NOTES)).containsExactly("bo");
+      assertThat(sql(older, NOTES)).containsExactly("bo");
+      String ticket = "SELECT last_value FROM cenotaph.standby_ticket";
+      await().atMost(LONG).until(() -> other.sql(ticket).equals(server.sql(ticket)));
+      assertFails("CE002", stranger, NOTES);
+
+      listed.promote();
+      assertFails("CE002", reader, NOTES);
+    }
+  }
+
+  @Test
+  void oneThatLagsIsClosedBeforeAnErasureIsReportedByThisAgentOrTheNext() throws Exception {
+    try (TestServer standby = server.newStandby();
+        Connection reader = standby.connect("app")) {
+      list(standby);
+      lease(reader, SHORT);
+      pause(standby);
+      report("ann");
+      assertFails("CE002", reader, NOTES);
+
+      standby.sql("SELECT pg_wal_replay_resume()");
+      lease(reader, SHORT);
+      pause(standby);
+      claim();
+      assertFails("CE002", reader, NOTES);
+
+      standby.kill();
+      standby.boot();
+      try (Connection again = standby.connect("app")) {
+        assertFails("CE002", again, NOTES);
+        lease(again, LONG);
+        assertThat(sql(again, NOTES)).containsExactly("bo");
+      }
+    }
+  }
+
+  private void list(TestServer standby) throws IOException {
+    config =
+        new PostgresConfig(
+            config.url(),
+            config.tables(),
+            config.impersonal(),
+            null,
+            true,
+            List.of(standby.url("postgres")));
+    claim();
+  }
+
+  private void lease(Connection reader, Duration length) {
+    await()
+        .atMost(LONG)
+        .until(
+            () -> {
+              store.engine().grant(() -> length);
+              return sql(reader, "SELECT cenotaph.leased()").contains("t");
+            });
+  }
+
+  private static void pause(TestServer standby) throws Exception {
+    standby.sql("SELECT pg_wal_replay_pause()");
+    await()
+        .atMost(LONG)
+        .until(() -> standby.sql("SELECT pg_get_wal_replay_pause_state()").contains("paused"));
+  }
+
+  /** Does all that precedes an erasure's acknowledgement. */
+  private void report(String subject) throws IOException {
+    fence(subject, 2);
+    store.engine().refuseUnconcealed();
+  }
+}
