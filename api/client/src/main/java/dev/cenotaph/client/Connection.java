@@ -67,6 +67,10 @@ final class Connection implements AutoCloseable {
     return thread.get().schedule(step, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  ScheduledExecutorService thread() {
+    return thread.get();
+  }
+
   boolean closed() {
     return channel.isShutdown();
   }

@@ -53,10 +53,21 @@ final class FlushSchedule {
     quick = crowded && answerNanos < limit * lingerNanos;
   }
 
-  /** The time until the next flush. Unlike the other methods, any thread may call it. */
-  Duration untilNext(Instant now) {
-    long periodNanos = quick ? lingerNanos / 2 : lingerNanos;
-    long sinceLast = Math.floorMod(Instant.EPOCH.until(now, NANOS) - phaseNanos, periodNanos);
-    return Duration.ofNanos(periodNanos - sinceLast);
+  /** Whether there are two flushes in each linger period. Any thread may ask. */
+  boolean isQuick() {
+    return quick;
+  }
+
+  Times times(boolean quickly) {
+    long periodNanos = quickly ? lingerNanos / 2 : lingerNanos;
+    return new Times(periodNanos, phaseNanos % periodNanos);
+  }
+
+  /** Evenly spaced moments. */
+  record Times(long periodNanos, long phaseNanos) {
+    Duration untilNext(Instant now) {
+      long sinceLast = Math.floorMod(Instant.EPOCH.until(now, NANOS) - phaseNanos, periodNanos);
+      return Duration.ofNanos(periodNanos - sinceLast);
+    }
   }
 }

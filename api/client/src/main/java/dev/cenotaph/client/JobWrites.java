@@ -26,7 +26,7 @@ final class JobWrites {
   private static final int BATCH_WRITES = 512;
 
   /** Not the handlers' executor, all of whose threads may be waiting for these writes. */
-  private static final Executor COMPLETIONS = ForkJoinPool.commonPool();
+  private static final Executor COMPLETIONS = new GroupedTasks(ForkJoinPool.commonPool());
 
   private record LineName(String store, String key) {}
 
@@ -35,7 +35,7 @@ final class JobWrites {
   private final WorkerListener listener;
   private final long visibleAtNanos;
   private final Consumer<Outcome> notAccepted;
-  private final Map<LineName, Line> lines = new ConcurrentHashMap<>();
+  private final Map<LineName, Line> lines = new ConcurrentHashMap<>(2);
 
   /**
    * @param notAccepted is told of a failure before the write's future fails
@@ -80,41 +80,85 @@ final class JobWrites {
     }
 
     private void attempt(boolean urgent, long backoffMs) {
-      List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
-      store.writer().tryWriteTogether(first(), urgent, write -> watch(write, outcomes));
-      Futures.all(outcomes, outcome -> outcome)
-          .whenCompleteAsync(
-              (all, broken) -> {
-                if (broken == null) {
-                  answered(all, urgent, backoffMs);
-                } else {
-                  fail(broken);
-                }
-              },
-              COMPLETIONS);
+      Attempt attempt = new Attempt(urgent, backoffMs);
+      store.writer().tryWriteTogether(first(), urgent, attempt::watch);
+      attempt.countDown();
     }
 
     private synchronized List<Write> first() {
-      return writes.stream().limit(BATCH_WRITES).map(Waiting::write).toList();
+      return writes.size() == 1
+          ? List.of(writes.element().write)
+          : writes.stream().limit(BATCH_WRITES).map(Waiting::write).toList();
     }
 
-    /** A listener that throws fails the line. */
-    private Consumer<Outcome> watch(Write write, List<CompletableFuture<Outcome>> outcomes) {
-      CompletableFuture<Outcome> answered = new CompletableFuture<>();
-      outcomes.add(
-          CompletableFuture.completedFuture(write)
-              .thenApply(now -> listener.sending(store.name(), write))
-              .thenCompose(
-                  watcher -> answered.whenComplete((outcome, never) -> watcher.accept(outcome))));
-      return answered::complete;
+    /** One sending of the line's first writes. A listener that throws fails the line. */
+    private final class Attempt {
+      private final boolean urgent;
+      private final long backoffMs;
+      private final List<Outcome> outcomes = new ArrayList<>(1);
+
+      /** The writes with no outcome, and one more until all have been sent. */
+      private int open = 1;
+
+      private volatile @Nullable Throwable broken;
+
+      Attempt(boolean urgent, long backoffMs) {
+        this.urgent = urgent;
+        this.backoffMs = backoffMs;
+      }
+
+      Consumer<Outcome> watch(Write write) {
+        int place = reserve();
+        Consumer<Outcome> watcher = watcherOf(write);
+        return outcome -> {
+          try {
+            watcher.accept(outcome);
+          } catch (Throwable e) {
+            broken = e;
+          }
+          ended(place, outcome);
+        };
+      }
+
+      private Consumer<Outcome> watcherOf(Write write) {
+        try {
+          return listener.sending(store.name(), write);
+        } catch (Throwable e) {
+          broken = e;
+          return outcome -> {};
+        }
+      }
+
+      private synchronized int reserve() {
+        open++;
+        outcomes.add(Outcomes.CLOSED);
+        return outcomes.size() - 1;
+      }
+
+      private synchronized void ended(int place, Outcome outcome) {
+        outcomes.set(place, outcome);
+        countDown();
+      }
+
+      synchronized void countDown() {
+        if (--open == 0) {
+          Throwable cause = broken;
+          COMPLETIONS.execute(
+              cause == null ? () -> answered(outcomes, urgent, backoffMs) : () -> fail(cause));
+        }
+      }
     }
 
     /**
      * The rest are sent again only if none of them was stored, since the order is lost if one was.
      */
     private void answered(List<Outcome> outcomes, boolean urgent, long backoffMs) {
-      List<Outcome> rest = outcomes.stream().dropWhile(Outcome.Accepted.class::isInstance).toList();
-      boolean more = accept(outcomes.size() - rest.size());
+      int stored = 0;
+      while (stored < outcomes.size() && outcomes.get(stored) instanceof Outcome.Accepted) {
+        stored++;
+      }
+      List<Outcome> rest = outcomes.subList(stored, outcomes.size());
+      boolean more = accept(stored);
       if (rest.isEmpty()) {
         if (more) {
           // They have waited already, so they do not linger too.

@@ -13,8 +13,8 @@ final class PendingWrite extends Sendings {
   final int bytes;
   final boolean urgent;
 
-  /** Whether the next write in the queue must go in the same batch. */
-  boolean followed;
+  /** Its length in a {@link PackedBatch}. */
+  int packedBytes;
 
   final long queuedAtNanos = System.nanoTime();
   private final Consumer<Outcome> callback;

@@ -2,7 +2,6 @@ package dev.cenotaph.client;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -39,9 +38,13 @@ final class WriteQueue {
 
   private final SentWrites sent;
   private final long lingerNanos;
-  private final Deque<PendingWrite> queue = new ArrayDeque<>();
-  private long queuedBytes;
-  private int queuedUrgent;
+  private final Deque<PackedBatch> queue = new ArrayDeque<>(2);
+  private int queuedWrites;
+  private int lastBatchBytes;
+
+  /** How many writes must leave before no urgent one is left. */
+  private int throughLastUrgent;
+
   private long overlapUntilNanos = System.nanoTime();
 
   /** {@code sent} holds the batches that are ahead of the queue. */
@@ -54,27 +57,31 @@ final class WriteQueue {
     return queue.isEmpty();
   }
 
-  void add(PendingWrite pending) {
-    if (!queue.isEmpty() || !sent.isEmpty()) {
+  /** A write that {@code joins} the one before it goes in the same batch, however full. */
+  void add(PendingWrite pending, boolean joins) {
+    PackedBatch last = queue.peekLast();
+    if (last != null || !sent.isEmpty()) {
       overlapUntilNanos = pending.queuedAtNanos + OVERLAP_MEMORY_NANOS;
     }
-    queue.add(pending);
-    queuedBytes += pending.bytes;
-    queuedUrgent += pending.urgent ? 1 : 0;
+    if (last == null
+        || (!joins
+            && (last.size() >= MAX_BATCH_WRITES
+                || last.length() + pending.bytes > MAX_BATCH_BYTES))) {
+      last = new PackedBatch(pending.bytes + Math.min(lastBatchBytes, WORTHWHILE_BYTES));
+      queue.add(last);
+    }
+    last.add(pending);
+    queuedWrites++;
+    if (pending.urgent) {
+      throughLastUrgent = queuedWrites;
+    }
   }
 
-  List<PendingWrite> takeBatch() {
-    List<PendingWrite> writes = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_WRITES));
-    int bytes = 0;
-    boolean followed = false;
-    while (!queue.isEmpty()
-        && (followed || (writes.size() < MAX_BATCH_WRITES && bytes < MAX_BATCH_BYTES))) {
-      PendingWrite pending = dequeue();
-      followed = pending.followed;
-      writes.add(pending);
-      bytes += pending.bytes;
-    }
-    return writes;
+  PackedBatch takeBatch() {
+    PackedBatch batch = queue.remove();
+    lastBatchBytes = batch.length();
+    removed(batch.size());
+    return batch;
   }
 
   boolean due(long nowNanos, boolean scheduled, boolean crowded) {
@@ -84,14 +91,15 @@ final class WriteQueue {
     if (scheduled && sent.silentBatches(MAX_LINGERS) < SILENT_BATCHES_WHEN_SCHEDULED) {
       return true;
     }
-    if ((crowded || queuedUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
-      return queue.size() >= WORTHWHILE_WHEN_CROWDED
-          || (scheduled && lingered(nowNanos - queue.element().queuedAtNanos));
+    if ((crowded || throughLastUrgent == 0) && nowNanos - overlapUntilNanos < 0) {
+      return queuedWrites >= WORTHWHILE_WHEN_CROWDED
+          || (scheduled && lingered(nowNanos - queue.element().oldest().queuedAtNanos));
     }
     return !sent.awaitsReply()
-        || queue.size() >= WORTHWHILE_WRITES
-        || queuedBytes >= WORTHWHILE_BYTES
-        || lingered(nowNanos - queue.element().queuedAtNanos);
+        || queuedWrites >= WORTHWHILE_WRITES
+        || queue.size() > 1
+        || queue.element().length() >= WORTHWHILE_BYTES
+        || lingered(nowNanos - queue.element().oldest().queuedAtNanos);
   }
 
   /** The linger grows with each silent batch, so that a node short of CPU gets fewer messages. */
@@ -104,15 +112,17 @@ final class WriteQueue {
   }
 
   void expire(long queuedByNanos, Supplier<Outcome> outcome, List<PendingWrite> ended) {
-    while (!queue.isEmpty() && queue.element().queuedAtNanos - queuedByNanos <= 0) {
-      ended.add(dequeue().ending(outcome.get()));
+    while (!queue.isEmpty() && queue.element().oldest().queuedAtNanos - queuedByNanos <= 0) {
+      ended.add(queue.element().removeOldest().ending(outcome.get()));
+      removed(1);
+      if (queue.element().size() == 0) {
+        queue.remove();
+      }
     }
   }
 
-  private PendingWrite dequeue() {
-    PendingWrite pending = queue.remove();
-    queuedBytes -= pending.bytes;
-    queuedUrgent -= pending.urgent ? 1 : 0;
-    return pending;
+  private void removed(int writes) {
+    queuedWrites -= writes;
+    throughLastUrgent = Math.max(0, throughLastUrgent - writes);
   }
 }

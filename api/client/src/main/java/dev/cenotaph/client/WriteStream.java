@@ -1,5 +1,9 @@
 package dev.cenotaph.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Rejection;
@@ -170,12 +174,10 @@ final class WriteStream {
       if (closed) {
         return false;
       }
-      int last = together.size() - 1;
-      for (int i = 0; i <= last; i++) {
-        together.get(i).followed = i < last;
-        queue.add(together.get(i));
+      for (int i = 0; i < together.size(); i++) {
+        queue.add(together.get(i), /* joins= */ i > 0);
       }
-      opening = advance(together.get(last).queuedAtNanos, /* scheduled= */ false);
+      opening = advance(together.get(0).queuedAtNanos, /* scheduled= */ false);
     }
     open(opening);
     ticker.wake();
@@ -241,9 +243,9 @@ final class WriteStream {
       return;
     }
     while (on.equals(call) && queue.due(nowNanos, scheduled, crowded) && on.rpc.isReady()) {
-      List<PendingWrite> writes = queue.takeBatch();
-      long firstId = sent.add(writes.toArray(PendingWrite[]::new), nowNanos);
-      transmit(on, new SentWrites.Run(firstId, writes), nowNanos);
+      PackedBatch batch = queue.takeBatch();
+      PendingWrite[] writes = batch.writes();
+      transmit(on, sent.add(writes, nowNanos), writes, batch.packed(), nowNanos);
     }
   }
 
@@ -256,26 +258,32 @@ final class WriteStream {
       on.caughtUp = run == null;
       if (run != null) {
         on.unansweredResends += run.writes().size();
-        transmit(on, run, nowNanos);
+        PackedBatch batch = new PackedBatch(0);
+        run.writes().forEach(batch::add);
+        transmit(on, run.firstId(), batch.writes(), batch.packed(), nowNanos);
       }
     }
     return on.caughtUp;
   }
 
-  private void transmit(Call on, SentWrites.Run run, long nowNanos) {
+  private void transmit(
+      Call on, long firstId, PendingWrite[] writes, ByteString packed, long nowNanos) {
+    long leftNanos =
+        deadlineNanos - (on.caughtUp ? 0 : sent.ageNanos(firstId + writes.length - 1, nowNanos));
     WriteBatch.Builder batch =
         WriteBatch.newBuilder()
-            .setFirstId(run.firstId())
+            .setFirstId(firstId)
+            .setPacked(packed)
+            .setTimeoutMs(Ints.saturatedCast(Math.max(0, NANOSECONDS.toMillis(leftNanos)) + 1))
             .setSender(
                 sender.toBuilder().setSettledBelow(sent.settledBelow()).setResent(!on.caughtUp));
     if (confirmed != null && !on.confirms) {
       batch.setConfirmed(confirmed);
     }
-    for (PendingWrite pending : run.writes()) {
+    for (PendingWrite pending : writes) {
       if (pending.sent()) {
         resending.accept(pending.write);
       }
-      batch.addWrites(pending.write.toMessage());
     }
     on.expect(nowNanos);
     on.rpc.sendMessage(batch.build());
@@ -378,24 +386,33 @@ final class WriteStream {
     private @Nullable Rejection reject(WriteReply reply, List<PendingWrite> ended) {
       Rejection passing = null;
       for (Rejection rejection : reply.getRejectionsList()) {
-        PendingWrite pending = sent.get(rejection.getId());
-        if (Sendings.asksForRestart(rejection)) {
-          restartAsked = rejection;
-          if (pending != null) {
-            pending.notReceived();
+        for (int i = 0; i <= rejection.getMore(); i++) {
+          if (!settle(rejection.getId() + i, rejection, ended)) {
+            passing = rejection;
           }
-          continue;
-        }
-        // A write that has passed its deadline is gone, but its answer still shows progress.
-        Outcome outcome =
-            pending == null ? Outcomes.CLOSED : pending.rejected(node.node(), rejection);
-        if (outcome == null || Sendings.notPrimary(rejection)) {
-          passing = rejection;
-        } else {
-          answer(rejection.getId(), 1, outcome, ended);
         }
       }
       return passing;
+    }
+
+    /** Returns false if the write must be sent again on another stream. */
+    private boolean settle(long id, Rejection rejection, List<PendingWrite> ended) {
+      PendingWrite pending = sent.get(id);
+      if (Sendings.asksForRestart(rejection)) {
+        restartAsked = rejection;
+        if (pending != null) {
+          pending.notReceived();
+        }
+        return true;
+      }
+      // A write that has passed its deadline is gone, but its answer still shows progress.
+      Outcome outcome =
+          pending == null ? Outcomes.CLOSED : pending.rejected(node.node(), rejection);
+      if (outcome == null || Sendings.notPrimary(rejection)) {
+        return false;
+      }
+      answer(id, 1, outcome, ended);
+      return true;
     }
 
     private void answer(long firstId, long count, Outcome outcome, List<PendingWrite> ended) {

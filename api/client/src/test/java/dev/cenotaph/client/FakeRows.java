@@ -3,6 +3,7 @@ package dev.cenotaph.client;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.PackedWrites;
 import dev.cenotaph.protocol.v1.AckReply;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CountReply;
@@ -46,6 +47,7 @@ class FakeRows extends RowsGrpc.RowsImplBase {
 
   final Queue<Received> writes = new ConcurrentLinkedQueue<>();
   final Queue<Long> recalledOffsets = new ConcurrentLinkedQueue<>();
+  final Queue<Integer> timeoutsMs = new ConcurrentLinkedQueue<>();
   final AtomicInteger batches = new AtomicInteger();
   final Map<String, ByteString> blobs = new ConcurrentHashMap<>();
   final Queue<Row> jobs = new ConcurrentLinkedQueue<>();
@@ -137,10 +139,11 @@ class FakeRows extends RowsGrpc.RowsImplBase {
           if (batch.hasConfirmed()) {
             recalledOffsets.add(batch.getConfirmed().getOffset());
           }
-          for (int i = 0; i < batch.getWritesCount(); i++) {
+          List<Mutation> sent = PackedWrites.unpack(batch.getPacked());
+          timeoutsMs.add(batch.getTimeoutMs());
+          for (int i = 0; i < sent.size(); i++) {
             Received write =
-                new Received(
-                    batch.getFirstId() + i, batch.getSender(), batch.getWrites(i), replies);
+                new Received(batch.getFirstId() + i, batch.getSender(), sent.get(i), replies);
             Consumer<Received> answer = script;
             writes.add(write);
             answer.accept(write);

@@ -14,10 +14,10 @@ class FlushScheduleTest {
 
   @Test
   void clientsOfOneNodeShareItsMomentsAndItsSiblingHasOthers() {
-    assertThat(new FlushSchedule("ledger-0", LINGER).untilNext(NOW))
-        .isEqualTo(schedule.untilNext(NOW));
-    assertThat(new FlushSchedule("ledger-1", LINGER).untilNext(NOW))
-        .isNotEqualTo(schedule.untilNext(NOW));
+    assertThat(new FlushSchedule("ledger-0", LINGER).times(false).untilNext(NOW))
+        .isEqualTo(schedule.times(false).untilNext(NOW));
+    assertThat(new FlushSchedule("ledger-1", LINGER).times(false).untilNext(NOW))
+        .isNotEqualTo(schedule.times(false).untilNext(NOW));
   }
 
   @Test
@@ -49,6 +49,7 @@ class FlushScheduleTest {
   }
 
   private Duration period() {
-    return schedule.untilNext(NOW.plus(schedule.untilNext(NOW)));
+    FlushSchedule.Times times = schedule.times(schedule.isQuick());
+    return times.untilNext(NOW.plus(times.untilNext(NOW)));
   }
 }

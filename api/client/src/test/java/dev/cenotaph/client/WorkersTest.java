@@ -307,4 +307,10 @@ class WorkersTest {
           Row.newBuilder().setOffset(id).setSubject("s" + id).setGeneration(3).setKey("k").build());
     }
   }
+
+  @Test
+  void aStageThatBlocksOnAnotherWriteHoldsUpNothing() {
+    Workers.Handler blocking = job -> writeResult(job).thenRun(() -> writeResult(job).join());
+    assertThat(runOneJob(blocking)).isEqualTo(Job.Result.DONE);
+  }
 }

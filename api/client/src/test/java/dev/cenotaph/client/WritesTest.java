@@ -378,4 +378,32 @@ class WritesTest {
 
     assertThat(second).isDone();
   }
+
+  @Test
+  void oneRejectionAnswersARunOfWrites() throws Exception {
+    node.staySilent();
+    StoreClient ledger = ledger(OPTIONS);
+    var outcomes = Futures.all(List.of("a", "b", "c"), key -> ledger.tryWrite(put(key)));
+    await().until(() -> node.writes.size() == 3);
+    TurnedAway.Builder busy = TurnedAway.newBuilder().setCause(TurnedAway.Cause.OVERLOADED);
+    node.writes.element().reject(Rejection.newBuilder().setTurnedAway(busy).setMore(1));
+    List.copyOf(node.writes).get(2).accept();
+
+    assertThat(outcomes.get())
+        .extracting(outcome -> outcome.getClass().getSimpleName())
+        .containsExactly("Overloaded", "Overloaded", "Accepted");
+  }
+
+  @Test
+  void aResendCarriesWhatIsLeftOfItsDeadline() throws Exception {
+    node.script =
+        write -> {
+          node.script = FakeRows.Received::accept;
+          write.replies().onError(Status.UNAVAILABLE.asException());
+        };
+    ledger(OPTIONS).write(put("a")).get();
+
+    assertThat(node.timeoutsMs.remove()).isBetween(14_000, 15_001);
+    assertThat(node.timeoutsMs.remove()).isBetween(1, 14_995);
+  }
 }
