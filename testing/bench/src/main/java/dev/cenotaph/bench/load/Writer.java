@@ -147,6 +147,7 @@ public final class Writer {
     private final Ending ending;
     private final Write write;
     private final Shard shard;
+    private final boolean small;
     private long sentUs;
     private long backoffUs;
 
@@ -158,6 +159,7 @@ public final class Writer {
       String subject = run.names.subject(draft.subject());
       shard = run.stores.owner(draft.store(), subject);
       ByteString value = value(draft.id(), draft.store());
+      small = value.size() <= Limits.VALUE_BYTES;
       write = Write.put(subject, draft.generation(), Names.key(draft.key()), value);
     }
 
@@ -171,7 +173,7 @@ public final class Writer {
     public void accept(Outcome outcome) {
       long doneUs = run.clock.nowUs();
       // The client keeps the order of one thread's writes, but not of retries or large values.
-      boolean ordered = backoffUs == 0 && write.value().size() <= Limits.VALUE_BYTES;
+      boolean ordered = backoffUs == 0 && small;
       record(draft, ordered ? client : Event.NONE, sentUs, outcome, doneUs);
       if (backoffUs > 0) {
         retrying.decrementAndGet(shard.number());

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
@@ -20,10 +21,15 @@ public final class Population {
   /** A prime above any count, so that multiplying by it permutes the subjects. */
   private static final long SCATTER = 2_654_435_761L;
 
+  private static final int FILTER_BITS = 1 << 20;
   private static final int DRAWS_BEFORE_WALKING = 64;
 
   private final Workload.Subjects subjects;
   private final byte[] changes;
+
+  /** Says of most subjects that they were never erased, and unlike the bytes fits in a cache. */
+  private final AtomicLongArray everErased = new AtomicLongArray(FILTER_BITS / Long.SIZE);
+
   private final int[] erased;
   private volatile int erasedCount;
 
@@ -42,7 +48,9 @@ public final class Population {
   }
 
   public int generation(int subject) {
-    return 1 + (byte) BYTES.getAcquire(changes, subject);
+    int bit = subject & (FILTER_BITS - 1);
+    boolean maybeErased = (everErased.get(bit / Long.SIZE) & (1L << bit)) != 0;
+    return maybeErased ? 1 + (byte) BYTES.getAcquire(changes, subject) : 1;
   }
 
   public boolean live(int subject) {
@@ -58,6 +66,8 @@ public final class Population {
   public synchronized void markErased(int subject) {
     if (subject < changes.length && changes[subject] == 0) {
       BYTES.setRelease(changes, subject, (byte) 1);
+      int bit = subject & (FILTER_BITS - 1);
+      everErased.updateAndGet(bit / Long.SIZE, word -> word | (1L << bit));
       int before = erasedCount;
       erased[before] = subject;
       erasedCount = before + 1;

@@ -18,7 +18,9 @@ public final class Values {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
   private static final int SIZE_STEPS = 4096;
-  private static final byte[][] WORDS = vocabulary();
+
+  /** Each word is up to eight letters, the first in the lowest byte. */
+  private static final long[] WORDS = vocabulary();
 
   private final int[] valueSizes;
   private final int[] blobSizes;
@@ -74,9 +76,19 @@ public final class Values {
   private static void fillWithWords(byte[] value, long state) {
     for (int at = 0; at < value.length; ) {
       state += GOLDEN;
-      byte[] word = WORDS[(int) mix(state) & (WORDS.length - 1)];
-      System.arraycopy(word, 0, value, at, Math.min(word.length, value.length - at));
-      at += word.length;
+      long word = WORDS[(int) mix(state) & (WORDS.length - 1)];
+      int end = at + Long.BYTES - Long.numberOfLeadingZeros(word) / Byte.SIZE;
+      if (at + Long.BYTES <= value.length) {
+        LONGS.set(value, at, word);
+      } else {
+        for (; at < Math.min(end, value.length); at++, word >>>= Byte.SIZE) {
+          value[at] = (byte) word;
+        }
+      }
+      if (end < value.length) {
+        value[end] = ' ';
+      }
+      at = end + 1;
     }
   }
 
@@ -86,16 +98,14 @@ public final class Values {
         .toArray();
   }
 
-  private static byte[][] vocabulary() {
+  private static long[] vocabulary() {
     SplittableRandom random = new SplittableRandom(1);
-    byte[][] words = new byte[1 << 16][];
+    long[] words = new long[1 << 16];
     for (int i = 0; i < words.length; i++) {
-      byte[] word = new byte[random.nextInt(4, 10)];
-      for (int at = 0; at < word.length - 1; at++) {
-        word[at] = (byte) ('a' + random.nextInt(26));
+      int letters = random.nextInt(4, 10) - 1;
+      for (int at = 0; at < letters; at++) {
+        words[i] |= (long) ('a' + random.nextInt(26)) << (Byte.SIZE * at);
       }
-      word[word.length - 1] = ' ';
-      words[i] = word;
     }
     return words;
   }
