@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +20,19 @@ public interface Writes<W extends Claim> {
 
   /** The memory that the batch holds until it is settled. */
   long bytes();
+
+  /** How long the caller waits for the batch. After that the gate turns it away unjudged. */
+  default Duration timeout() {
+    return Duration.ofDays(1);
+  }
+
+  /**
+   * Whether holding the batch back makes its caller send less. If not, an overloaded gate turns it
+   * away after a moment.
+   */
+  default boolean slowsWhenHeld() {
+    return true;
+  }
 
   /** The node's fences, for a store that keeps its writes as bytes. */
   interface Fences {

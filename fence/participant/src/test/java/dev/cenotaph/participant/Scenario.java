@@ -34,6 +34,9 @@ abstract class Scenario {
     CompletableFuture<Void> mayLand = CompletableFuture.completedFuture(null);
     CompletableFuture<Void> inCharge = CompletableFuture.completedFuture(null);
 
+    Duration timeout = Duration.ofDays(1);
+    boolean slowsWhenHeld = true;
+
     Batch(Row... writes) {
       this.writes = List.of(writes);
     }
@@ -41,6 +44,16 @@ abstract class Scenario {
     @Override
     public List<Row> writes() {
       return writes;
+    }
+
+    @Override
+    public Duration timeout() {
+      return timeout;
+    }
+
+    @Override
+    public boolean slowsWhenHeld() {
+      return slowsWhenHeld;
     }
 
     @Override

@@ -50,6 +50,7 @@ public final class Batch extends AbstractList<Write> implements RandomAccess {
   private Write @Nullable [] objects;
   private int size;
   private long heldBytes;
+  private long timeoutMs;
 
   private Batch(byte[] bytes, @Nullable Sender sender, int room) {
     this.bytes = bytes;
@@ -59,6 +60,12 @@ public final class Batch extends AbstractList<Write> implements RandomAccess {
 
   /** Throws {@link IllegalArgumentException} if the message is malformed or has too many writes. */
   public static Batch of(WriteBatch sent) {
+    Batch batch = read(sent);
+    batch.timeoutMs = Integer.toUnsignedLong(sent.getTimeoutMs());
+    return batch;
+  }
+
+  private static Batch read(WriteBatch sent) {
     Sender sender = sent.hasSender() ? sent.getSender() : null;
     long id = sent.getFirstId();
     if (sent.getPacked().isEmpty()) {
@@ -201,6 +208,11 @@ public final class Batch extends AbstractList<Write> implements RandomAccess {
     return heldBytes;
   }
 
+  /** How long the caller said that it would wait, or 0. */
+  public long timeoutMs() {
+    return timeoutMs;
+  }
+
   public long id(int index) {
     return table[ROW * index + ID];
   }
@@ -255,7 +267,9 @@ public final class Batch extends AbstractList<Write> implements RandomAccess {
       }
     }
     // A small part must not keep a large message alive, since it is charged only for itself.
-    return bytes.length > 2 * part.heldBytes + 1024 ? of(new ArrayList<>(part)) : part;
+    Batch compact = bytes.length > 2 * part.heldBytes + 1024 ? of(new ArrayList<>(part)) : part;
+    compact.timeoutMs = timeoutMs;
+    return compact;
   }
 
   /** What the packed writes lie in. The caller must not change it. */

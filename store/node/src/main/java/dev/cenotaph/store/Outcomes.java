@@ -1,5 +1,6 @@
 package dev.cenotaph.store;
 
+import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import java.util.List;
@@ -11,6 +12,11 @@ import java.util.List;
 public interface Outcomes {
   /** Whether the submitter may still write, asked once its writes have passed the gate. */
   default boolean permitted() {
+    return true;
+  }
+
+  /** See {@link Writes#slowsWhenHeld}. */
+  default boolean slowsWhenHeld() {
     return true;
   }
 

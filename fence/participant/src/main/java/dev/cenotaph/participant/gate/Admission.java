@@ -34,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 public final class Admission {
   private static final Duration AFTER_LOST_AUDIT = Duration.ofSeconds(1);
 
+  private static final CompletableFuture<?> NOTHING = CompletableFuture.completedFuture(null);
+
+  /** These complete when a batch's admitted writes, and its refused ones, have all settled. */
+  record Judged(CompletableFuture<?> stored, CompletableFuture<?> refused) {}
+
   private record Writer(String subject, long generation) {}
 
   private final Loop loop;
@@ -91,12 +96,11 @@ public final class Admission {
     List.copyOf(unrecorded.values()).forEach(Runnable::run);
   }
 
-  /** Judges a batch. The result completes when every write in it has settled. */
-  <W extends Claim> CompletableFuture<?> write(Writes<W> batch) {
+  <W extends Claim> Judged write(Writes<W> batch) {
     loop.checkOnLoop();
     List<W> writes = batch.writes();
     BitSet stopped = new BitSet(0);
-    List<CompletableFuture<?>> open = new ArrayList<>(1);
+    List<CompletableFuture<?>> open = new ArrayList<>();
     Refusing<W> refusing = null;
     for (int i = 0; i < writes.size(); i++) {
       if (batch.passesAsItLies(i, judge)) {
@@ -119,14 +123,14 @@ public final class Admission {
       refusing.start();
     }
     List<W> passed = stopped.isEmpty() ? writes : batch.without(stopped);
-    if (!passed.isEmpty()) {
-      long admittedAt = loop.nanos();
-      CompletableFuture<?> stored = batch.admit(passed, position()).toCompletableFuture();
-      drain.track(position(), stored);
-      admittedWrites.increment(passed.size());
-      open.add(stored.thenRun(() -> sweepBudget.wrote(admittedAt)));
+    if (passed.isEmpty()) {
+      return new Judged(NOTHING, allOf(open));
     }
-    return allOf(open);
+    long admittedAt = loop.nanos();
+    CompletableFuture<?> stored = batch.admit(passed, position()).toCompletableFuture();
+    drain.track(position(), stored);
+    admittedWrites.increment(passed.size());
+    return new Judged(stored.thenRun(() -> sweepBudget.wrote(admittedAt)), allOf(open));
   }
 
   <W extends Claim> CompletableFuture<?> refuseUnverified(Writes<W> batch) {

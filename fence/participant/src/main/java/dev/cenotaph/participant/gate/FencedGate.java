@@ -13,6 +13,7 @@ import dev.cenotaph.participant.audit.AuditShipper;
 import dev.cenotaph.participant.barrier.Barrier;
 import dev.cenotaph.participant.barrier.BarrierPacer;
 import dev.cenotaph.participant.barrier.HeldLease;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -24,11 +25,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * The gate's waiting room. It holds each request, within a memory budget, until a barrier sent
  * after its arrival has passed or a lease covers it, and then gives it to {@link Admission}.
+ *
+ * <p>Under {@link Overload}, writes are held back after their barrier until the store has room.
+ * Reads and replays pass them. Nothing is judged or logged for a write that cannot wait so long.
  */
 public final class FencedGate implements Gate {
   /** Roughly what the objects around a write or a read occupy. */
@@ -36,6 +39,14 @@ public final class FencedGate implements Gate {
 
   private static final long READ_BYTES = 16 << 10;
 
+  /** How long a write is held back if that does not slow its caller down. */
+  private static final long SHED_AFTER_NANOS = Duration.ofMillis(60).toNanos();
+
+  private static final Duration LOOK_FOR_ROOM = Duration.ofMillis(4);
+
+  private static final String OVERLOADED =
+      "Writes are arriving faster than the store can take them";
+  private static final String TOO_LATE = "The caller's deadline passed while the write waited";
   private static final String STOPPED = "The node is stopping or opening its store again";
 
   /** What the gate needs of the node around it. */
@@ -54,7 +65,6 @@ public final class FencedGate implements Gate {
   private abstract static class Request {
     long round;
     long arrivedAt;
-    boolean write;
 
     abstract void pass();
 
@@ -82,6 +92,9 @@ public final class FencedGate implements Gate {
 
   private final Deque<Request> waiting = new ArrayDeque<>();
   private final Deque<Replay> replays = new ArrayDeque<>();
+  private final Overload overload;
+  private final Deque<WriteRequest<?>> heldBack = new ArrayDeque<>();
+  private boolean looksForRoom;
   private volatile boolean stopped;
 
   public FencedGate(
@@ -91,6 +104,7 @@ public final class FencedGate implements Gate {
     this.admission = admission;
     this.node = node;
     this.pacer = pacer;
+    overload = new Overload(settings.memoryBytes(), loop.nanos());
   }
 
   public long heldBytes() {
@@ -116,12 +130,7 @@ public final class FencedGate implements Gate {
     } else if (!reserve(bytes)) {
       batch.turnAway(batch.writes(), "The node has too many requests waiting");
     } else {
-      arrive(
-          true,
-          bytes,
-          () -> andThen(by.write(batch), judged),
-          () -> andThen(by.refuseUnverified(batch), judged),
-          () -> batch.turnAway(batch.writes(), STOPPED));
+      arrive(new WriteRequest<>(batch, bytes, by, judged));
     }
   }
 
@@ -136,12 +145,7 @@ public final class FencedGate implements Gate {
       return closed(Kind.OVERLOADED, "The node has too many requests waiting");
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    arrive(
-        false,
-        READ_BYTES,
-        () -> forward(admission.read(work), result),
-        () -> forward(closed(Kind.UNVERIFIED, "The node could not verify its fences"), result),
-        () -> forward(closed(Kind.UNVERIFIED, STOPPED), result));
+    arrive(new ReadRequest<>(work, result));
     return result;
   }
 
@@ -205,6 +209,7 @@ public final class FencedGate implements Gate {
   }
 
   public void expireTimedOut() {
+    overload.sample(loop.nanos(), heldBytes.get());
     collect();
     long cutoff = loop.nanos() - settings.deadline().toNanos();
     while (!waiting.isEmpty() && waiting.peek().arrivedAt - cutoff <= 0) {
@@ -219,12 +224,13 @@ public final class FencedGate implements Gate {
    */
   public void stop() {
     stopped = true;
+    dropAll(heldBack);
     dropAll(waiting);
     dropAll(arrivals);
     admission.dropUnrecorded();
   }
 
-  private static void dropAll(Queue<Request> requests) {
+  private static void dropAll(Queue<? extends Request> requests) {
     for (Request request; (request = requests.poll()) != null; ) {
       request.drop();
     }
@@ -237,7 +243,7 @@ public final class FencedGate implements Gate {
     for (Request request; (request = arrivals.poll()) != null; ) {
       request.round = node.barrier().nextRound();
       waiting.add(request);
-      writes += request.write ? 1 : 0;
+      writes += request instanceof WriteRequest ? 1 : 0;
     }
     return writes;
   }
@@ -255,36 +261,9 @@ public final class FencedGate implements Gate {
     return true;
   }
 
-  private void arrive(
-      boolean write,
-      long bytes,
-      Supplier<CompletableFuture<?>> pass,
-      Supplier<CompletableFuture<?>> expire,
-      Runnable drop) {
-    Request request =
-        new Request() {
-          @Override
-          void pass() {
-            settle(pass.get());
-          }
-
-          @Override
-          void expire() {
-            settle(expire.get());
-          }
-
-          @Override
-          void drop() {
-            heldBytes.addAndGet(-bytes);
-            drop.run();
-          }
-
-          private void settle(CompletableFuture<?> settled) {
-            settled.whenComplete((ignored, error) -> heldBytes.addAndGet(-bytes));
-          }
-        };
+  private void arrive(Request request) {
+    boolean write = request instanceof WriteRequest;
     request.arrivedAt = loop.nanos();
-    request.write = write;
     arrivals.add(request);
     if (stopped) {
       dropAll(arrivals);
@@ -297,9 +276,133 @@ public final class FencedGate implements Gate {
     }
   }
 
-  private static CompletableFuture<?> andThen(CompletableFuture<?> settled, Runnable step) {
-    step.run();
-    return settled;
+  private void lookForRoomSoon() {
+    if (!looksForRoom && !heldBack.isEmpty()) {
+      looksForRoom = true;
+      loop.schedule(LOOK_FOR_ROOM, this::lookForRoom);
+    }
+  }
+
+  private void lookForRoom() {
+    looksForRoom = false;
+    long now = loop.nanos();
+    while (!heldBack.isEmpty() && overload.hasRoom() && node.condition() == Condition.SERVING) {
+      heldBack.remove().judge();
+    }
+    heldBack.removeIf(request -> request.shedIfDue(now));
+    admission.flush();
+    lookForRoomSoon();
+  }
+
+  private final class WriteRequest<W extends Claim> extends Request {
+    private final Writes<W> batch;
+    private final long bytes;
+    private final Admission by;
+    private final Runnable judged;
+    private long shedAt;
+
+    WriteRequest(Writes<W> batch, long bytes, Admission by, Runnable judged) {
+      this.batch = batch;
+      this.bytes = bytes;
+      this.by = by;
+      this.judged = judged;
+    }
+
+    @Override
+    void pass() {
+      if (heldBack.isEmpty() && overload.hasRoom()) {
+        judge();
+      } else {
+        shedAt =
+            batch.slowsWhenHeld()
+                ? arrivedAt + settings.deadline().toNanos()
+                : loop.nanos() + SHED_AFTER_NANOS;
+        heldBack.add(this);
+        lookForRoomSoon();
+      }
+    }
+
+    void judge() {
+      if (isGivenUp()) {
+        turnAway(TOO_LATE);
+        return;
+      }
+      Admission.Judged verdicts = by.write(batch);
+      judged.run();
+      overload.admitted(bytes);
+      verdicts
+          .stored()
+          .whenComplete(
+              (ignored, error) -> {
+                overload.settled(bytes);
+                releaseAfter(verdicts.refused(), bytes);
+              });
+    }
+
+    boolean shedIfDue(long nowNanos) {
+      boolean due = nowNanos - shedAt >= 0;
+      if (due) {
+        turnAway(OVERLOADED);
+      }
+      return due;
+    }
+
+    @Override
+    void expire() {
+      if (isGivenUp()) {
+        turnAway(TOO_LATE);
+      } else {
+        releaseAfter(by.refuseUnverified(batch), bytes);
+        judged.run();
+      }
+    }
+
+    @Override
+    void drop() {
+      turnAway(STOPPED);
+    }
+
+    private boolean isGivenUp() {
+      return loop.nanos() - arrivedAt > batch.timeout().toNanos();
+    }
+
+    private void turnAway(String why) {
+      heldBytes.addAndGet(-bytes);
+      batch.turnAway(batch.writes(), why);
+    }
+  }
+
+  private final class ReadRequest<T> extends Request {
+    private final Function<ReadFilter, CompletionStage<T>> work;
+    private final CompletableFuture<T> result;
+
+    ReadRequest(Function<ReadFilter, CompletionStage<T>> work, CompletableFuture<T> result) {
+      this.work = work;
+      this.result = result;
+    }
+
+    @Override
+    void pass() {
+      answer(admission.read(work));
+    }
+
+    @Override
+    void expire() {
+      answer(closed(Kind.UNVERIFIED, "The node could not verify its fences"));
+    }
+
+    @Override
+    void drop() {
+      answer(closed(Kind.UNVERIFIED, STOPPED));
+    }
+
+    private void answer(CompletableFuture<T> outcome) {
+      releaseAfter(forward(outcome, result), READ_BYTES);
+    }
+  }
+
+  private void releaseAfter(CompletableFuture<?> settled, long bytes) {
+    settled.whenComplete((ignored, error) -> heldBytes.addAndGet(-bytes));
   }
 
   private static <T> CompletableFuture<T> closed(Kind kind, String why) {

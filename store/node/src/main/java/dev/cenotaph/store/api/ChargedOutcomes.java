@@ -22,6 +22,11 @@ record ChargedOutcomes(WriteShares.Share share, Outcomes told) implements Outcom
   }
 
   @Override
+  public boolean slowsWhenHeld() {
+    return told.slowsWhenHeld();
+  }
+
+  @Override
   public void accepted(List<Write> writes) {
     share.release(bytes(writes));
     told.accepted(writes);

@@ -1,6 +1,9 @@
 package dev.cenotaph.store.api;
 
+import static java.lang.Integer.toUnsignedLong;
+
 import dev.cenotaph.participant.Settings;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.capacity.ResourcePool.Size;
 import dev.cenotaph.protocol.rpc.CallCosts;
@@ -57,6 +60,9 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private static final TurnedAway TOO_MUCH_IN_FLIGHT =
       Messages.turnedAway(
           TurnedAway.Cause.OVERLOADED, "This stream or its token has too many writes in flight");
+
+  private static final TurnedAway NO_SUCH_SHARD =
+      Messages.turnedAway(TurnedAway.Cause.WRONG_SHARD, "The store has no such shard");
 
   private final Requests requests;
   private final StreamWriters writers;
@@ -134,13 +140,16 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   }
 
   private void route(Batch writes, WriteBatch batch) {
+    ShardMap map = requests.router().shardMap();
     if (!batch.hasSender()) {
       writers.route(writes).forEach(this::submit);
     } else if (!batch.getSender().getRestarts()) {
       reject(writes, Messages.OLD_SENDER);
+    } else if (toUnsignedLong(batch.getShard()) >= map.shards()) {
+      reject(writes, NO_SUCH_SHARD);
     } else {
       // A sender writes to one shard, whose copy turns away any write that is not its own.
-      int shard = writes.shard(0, requests.router().shardMap());
+      int shard = batch.hasShard() ? batch.getShard() : writes.shard(0, map);
       noteSender(shard, batch);
       submit(shard, writes);
     }
@@ -167,6 +176,12 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   @Override
   public boolean permitted() {
     return tokenStands.getAsBoolean();
+  }
+
+  /** Each client limits what it has in flight, but a crowd's limits add up to seconds of work. */
+  @Override
+  public boolean slowsWhenHeld() {
+    return openStreams.get() < CROWD_STREAMS;
   }
 
   @Override

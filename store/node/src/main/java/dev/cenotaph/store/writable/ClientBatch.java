@@ -16,6 +16,7 @@ import dev.cenotaph.store.log.FrameBuilder;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.replication.NotPrimaryException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,16 @@ public record ClientBatch(
   @Override
   public long bytes() {
     return writes.heldBytes();
+  }
+
+  @Override
+  public Duration timeout() {
+    return writes.timeoutMs() == 0 ? Writes.super.timeout() : Duration.ofMillis(writes.timeoutMs());
+  }
+
+  @Override
+  public boolean slowsWhenHeld() {
+    return answers.outcomes().slowsWhenHeld();
   }
 
   @Override

@@ -1,0 +1,117 @@
+package dev.cenotaph.participant;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store that can settle four batches in each step of 10 ms. */
+class OverloadedGateTest extends Scenario {
+  private static final int STEP_MS = 10;
+  private static final int CAPACITY = 4;
+  private static final Row[] ROWS = Collections.nCopies(30, new Row("live", 1)).toArray(Row[]::new);
+
+  private record Sent(Batch batch, int atMs) {}
+
+  private final List<Sent> unjudged = new ArrayList<>();
+  private final Queue<Batch> backlog = new ArrayDeque<>();
+  private final List<Integer> shedAfterMs = new ArrayList<>();
+  private boolean slowsWhenHeld;
+  private int nowMs;
+  private int settled;
+
+  @Test
+  void aCrowdsExcessIsTurnedAwayQuicklyWhileTheStoreWorksAtCapacity() {
+    run(2000, 1, CAPACITY);
+    run(6000, 3 * CAPACITY, CAPACITY);
+    settled = 0;
+    run(3000, 3 * CAPACITY, CAPACITY);
+
+    assertThat(settled).isEqualTo(CAPACITY * 3000 / STEP_MS);
+    assertThat(backlog).hasSizeLessThan(CAPACITY * 300 / STEP_MS);
+    assertThat(shedAfterMs).isNotEmpty().allMatch(ms -> ms <= 100);
+    assertThat(authority.audited).isEmpty();
+    var read = node.gate().read(filter -> completedFuture("row"));
+    pass(STEP_MS);
+    assertThat(read).isCompleted();
+
+    run(100, 1, CAPACITY);
+    shedAfterMs.clear();
+    run(1000, 1, CAPACITY);
+    assertThat(shedAfterMs).isEmpty();
+    assertThat(unjudged).isEmpty();
+    assertThat(backlog).isEmpty();
+  }
+
+  @Test
+  void aStallAfterWhichTheStoreCatchesUpCostsNoWrite() {
+    run(2000, CAPACITY - 1, CAPACITY);
+    run(4000, CAPACITY - 1, 0);
+    assertThat(unjudged).isEmpty();
+    run(13_000, CAPACITY - 1, CAPACITY);
+
+    assertThat(shedAfterMs).isEmpty();
+    assertThat(backlog).isEmpty();
+  }
+
+  @Test
+  void aBulkLoaderIsSlowedDownAndLosesNoWrite() {
+    slowsWhenHeld = true;
+    for (int step = 0; step < 2000; step++) {
+      run(STEP_MS, unjudged.size() < 1000 ? 3 * CAPACITY : 0, CAPACITY);
+    }
+
+    assertThat(shedAfterMs).isEmpty();
+    assertThat(backlog).hasSizeLessThan(CAPACITY * 300 / STEP_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 11_000})
+  void aWriteWhoseCallerHasGivenUpIsNeitherStoredNorAudited(int outageMs) {
+    Arrays.fill(authority.silent, true);
+    Batch late = new Batch(new Row("live", 1));
+    late.timeout = Duration.ofSeconds(1);
+    node.gate().write(late);
+    pass(outageMs);
+    Arrays.fill(authority.silent, false);
+    pass(5000);
+
+    assertThat(late.turnedAway).hasSize(1);
+    assertThat(rows).isEmpty();
+    assertThat(authority.audited).isEmpty();
+  }
+
+  private void run(int ms, int offeredEachStep, int settledEachStep) {
+    for (int until = nowMs + ms; nowMs < until; ) {
+      for (int i = 0; i < offeredEachStep; i++) {
+        Batch batch = new Batch(ROWS);
+        batch.mayLand = new CompletableFuture<>();
+        batch.slowsWhenHeld = slowsWhenHeld;
+        unjudged.add(new Sent(batch, nowMs));
+        node.gate().write(batch);
+      }
+      pass(STEP_MS);
+      nowMs += STEP_MS;
+      unjudged.removeIf(this::noteVerdict);
+      for (int i = 0; i < settledEachStep && !backlog.isEmpty(); i++) {
+        backlog.remove().mayLand.complete(null);
+        settled++;
+      }
+    }
+  }
+
+  private boolean noteVerdict(Sent sent) {
+    return (!sent.batch.admitted.isEmpty() && backlog.add(sent.batch))
+        || (!sent.batch.turnedAway.isEmpty() && shedAfterMs.add(nowMs - sent.atMs));
+  }
+}
