@@ -32,7 +32,7 @@ final class Overload {
   private int calmSamples;
 
   Overload(long memoryBytes, long nowNanos) {
-    leastLimitBytes = memoryBytes / 24;
+    leastLimitBytes = memoryBytes / 48;
     nearlyFullBytes = memoryBytes * 2 / 3;
     sampledAt = nowNanos;
   }
@@ -82,7 +82,7 @@ final class Overload {
     for (int i = 0; i < SAMPLES; i++) {
       idleSamples += settledBy[i] == settledBy[i + 1] ? 1 : 0;
     }
-    long muchBytes = Math.min(Math.max(settledIn(SAMPLES), 2 * leastLimitBytes), nearlyFullBytes);
+    long muchBytes = Math.min(Math.max(settledIn(SAMPLES), 4 * leastLimitBytes), nearlyFullBytes);
     return idleSamples <= MOST_IDLE_SAMPLES
         && backlogBytes() > muchBytes
         && grew(SAMPLES, SAMPLES / 2)
