@@ -91,6 +91,28 @@ class OverloadedGateTest extends Scenario {
     assertThat(authority.audited).isEmpty();
   }
 
+  @Test
+  void theQueueThatAnOutageLeavesPassesInTurnsWithOtherWorkBetween() {
+    Arrays.fill(authority.silent, true);
+    List<Integer> storedAtOtherWork = new ArrayList<>();
+    var unused =
+        node.gate()
+            .read(
+                filter -> {
+                  loop.execute(() -> storedAtOtherWork.add(rows.size()));
+                  return completedFuture("row");
+                });
+    for (int i = 0; i < 20_000; i++) {
+      node.gate().write(new Batch(new Row("live", 1)));
+    }
+    pass(1000);
+    Arrays.fill(authority.silent, false);
+    pass(1000);
+
+    assertThat(storedAtOtherWork).singleElement().matches(stored -> stored < 5000);
+    assertThat(rows).hasSize(20_000);
+  }
+
   private void run(int ms, int offeredEachStep, int settledEachStep) {
     for (int until = nowMs + ms; nowMs < until; ) {
       for (int i = 0; i < offeredEachStep; i++) {

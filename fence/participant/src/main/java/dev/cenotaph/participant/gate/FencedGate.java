@@ -42,6 +42,10 @@ public final class FencedGate implements Gate {
   /** How long a write is held back if that does not slow its caller down. */
   private static final long SHED_AFTER_NANOS = Duration.ofMillis(60).toNanos();
 
+  // Heartbeats share the gate's thread, so a long queue passes in turns of a few milliseconds.
+  private static final long BYTES_PER_TURN = 4 << 20;
+  private static final int REQUESTS_PER_TURN = 1024;
+
   private static final Duration LOOK_FOR_ROOM = Duration.ofMillis(4);
 
   private static final String OVERLOADED =
@@ -63,8 +67,13 @@ public final class FencedGate implements Gate {
   }
 
   private abstract static class Request {
+    final long bytes;
     long round;
     long arrivedAt;
+
+    Request(long bytes) {
+      this.bytes = bytes;
+    }
 
     abstract void pass();
 
@@ -95,6 +104,7 @@ public final class FencedGate implements Gate {
   private final Overload overload;
   private final Deque<WriteRequest<?>> heldBack = new ArrayDeque<>();
   private boolean looksForRoom;
+  private boolean releasesNextTurn;
   private volatile boolean stopped;
 
   public FencedGate(
@@ -193,7 +203,13 @@ public final class FencedGate implements Gate {
     loop.checkOnLoop();
     long passed = onLease ? Long.MAX_VALUE : node.barrier().passed();
     Condition condition = node.condition();
+    long turnBytes = 0;
     while (condition == Condition.SERVING && !waiting.isEmpty() && waiting.peek().round <= passed) {
+      if (turnBytes >= BYTES_PER_TURN) {
+        releaseInNextTurn();
+        break;
+      }
+      turnBytes += Math.max(waiting.element().bytes, BYTES_PER_TURN / REQUESTS_PER_TURN);
       waiting.remove().pass();
     }
     // A replayed record also waits for the fences that it was first judged by. A primary may have
@@ -206,6 +222,19 @@ public final class FencedGate implements Gate {
       replays.remove().pass.run();
     }
     admission.flush();
+  }
+
+  /** A timer lets the thread read its sockets first, which a plain task would not. */
+  private void releaseInNextTurn() {
+    if (!releasesNextTurn) {
+      releasesNextTurn = true;
+      loop.schedule(
+          Duration.ZERO,
+          () -> {
+            releasesNextTurn = false;
+            release();
+          });
+    }
   }
 
   public void expireTimedOut() {
@@ -296,14 +325,13 @@ public final class FencedGate implements Gate {
 
   private final class WriteRequest<W extends Claim> extends Request {
     private final Writes<W> batch;
-    private final long bytes;
     private final Admission by;
     private final Runnable judged;
     private long shedAt;
 
     WriteRequest(Writes<W> batch, long bytes, Admission by, Runnable judged) {
+      super(bytes);
       this.batch = batch;
-      this.bytes = bytes;
       this.by = by;
       this.judged = judged;
     }
@@ -377,6 +405,7 @@ public final class FencedGate implements Gate {
     private final CompletableFuture<T> result;
 
     ReadRequest(Function<ReadFilter, CompletionStage<T>> work, CompletableFuture<T> result) {
+      super(READ_BYTES);
       this.work = work;
       this.result = result;
     }
@@ -397,7 +426,7 @@ public final class FencedGate implements Gate {
     }
 
     private void answer(CompletableFuture<T> outcome) {
-      releaseAfter(forward(outcome, result), READ_BYTES);
+      releaseAfter(forward(outcome, result), bytes);
     }
   }
 

@@ -30,6 +30,12 @@ final class RefusedWrites {
   private final Map<Long, NavigableMap<Long, Refused>> idlestFirst = new LinkedHashMap<>();
   private int size;
 
+  // A batch's writes share a sender, so only the first looks up between which ids its refusals lie.
+  private boolean knowsSpan;
+  private long spanSender;
+  private long lowestId;
+  private long highestId;
+
   RefusedWrites(StoredWrites.Bounds bounds) {
     room = bounds.senderBytes() / BUDGET_BYTES_EACH;
     clock = bounds.keys().clock();
@@ -47,8 +53,19 @@ final class RefusedWrites {
   }
 
   @Nullable Refused get(Sender sender, long id) {
-    NavigableMap<Long, Refused> byId = size == 0 ? null : idlestFirst.get(sender.getId());
+    findSpan(sender.getId());
+    NavigableMap<Long, Refused> byId = id > highestId ? null : idlestFirst.get(sender.getId());
     return byId == null ? null : byId.get(id);
+  }
+
+  private void findSpan(long sender) {
+    if (!knowsSpan || sender != spanSender) {
+      NavigableMap<Long, Refused> byId = size == 0 ? null : idlestFirst.get(sender);
+      knowsSpan = true;
+      spanSender = sender;
+      lowestId = byId == null ? Long.MAX_VALUE : byId.firstKey();
+      highestId = byId == null ? Long.MIN_VALUE : byId.lastKey();
+    }
   }
 
   /** Returns the one that had to go for lack of room, if any. */
@@ -57,6 +74,7 @@ final class RefusedWrites {
     byId = byId == null ? new TreeMap<>() : byId;
     idlestFirst.put(sender, byId);
     lastAddedNanos.put(sender, clock.read());
+    knowsSpan = false;
     size += byId.put(id, event) == null ? 1 : 0;
     if (size <= room) {
       return null;
@@ -68,7 +86,12 @@ final class RefusedWrites {
   }
 
   void dropThrough(long sender, long id) {
-    NavigableMap<Long, Refused> byId = size == 0 ? null : idlestFirst.get(sender);
+    findSpan(sender);
+    if (id < lowestId) {
+      return;
+    }
+    knowsSpan = false;
+    NavigableMap<Long, Refused> byId = idlestFirst.get(sender);
     while (byId != null && !byId.isEmpty() && byId.firstKey() <= id) {
       byId.pollFirstEntry();
       size--;
