@@ -167,6 +167,11 @@ public final class LocalCluster {
     await(List.of(node(node)), LocalNode::isReady);
   }
 
+  /** Like {@link #awaitReady}, but the node may still be waiting for others. */
+  public void awaitListening(String node) throws IOException {
+    await(List.of(node(node)), LocalNode::isListening);
+  }
+
   private static void await(Collection<LocalNode> nodes, Predicate<LocalNode> ready)
       throws IOException {
     Stopwatch waited = Stopwatch.createStarted();

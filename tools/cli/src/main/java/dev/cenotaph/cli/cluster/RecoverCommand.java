@@ -63,6 +63,7 @@ public class RecoverCommand extends NodeCommand {
       recovery.commit();
       remarks().println("The state is on " + node + "'s disk. Starting it.");
       cluster.node(node).start();
+      cluster.awaitListening(node);
       recovery.admit();
       cluster.awaitReady(node);
       print(
