@@ -22,3 +22,15 @@ tests:
       - {series: 'cenotaph_lapses_recorded{instance="rebuilt"}', values: 0x70 2x50}
     alert_rule_test:
       - {eval_time: 75m, alertname: CenotaphErasedRowsCameBack}
+  - name: The archive pages only when no node keeps it current
+    interval: 1m
+    input_series:
+      - {series: 'cenotaph_archive_lag_seconds{instance="first"}', values: 0+60x20}
+      - {series: 'cenotaph_archive_lag_seconds{instance="second"}', values: 1x10 60+60x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: CenotaphNoArchiveCurrent}
+      - eval_time: 13m
+        alertname: CenotaphNoArchiveCurrent
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No archive is current, so losing every machine would undo erasures"}

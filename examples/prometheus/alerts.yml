@@ -84,6 +84,15 @@ groups:
         expr: max(cenotaph_faults_open) > 0
         labels: {severity: page}
         annotations: {summary: "A store has a fault, and may confirm no erasure; cenotaph alerts names it"}
+      - alert: CenotaphArchiveBehind
+        expr: cenotaph_archive_lag_seconds > 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The archive of {{ $labels.instance }} is behind; cenotaph archive status says why"}
+      - alert: CenotaphNoArchiveCurrent
+        expr: min(cenotaph_archive_lag_seconds) > 60
+        labels: {severity: page}
+        annotations: {summary: "No archive is current, so losing every machine would undo erasures"}
       - alert: CenotaphRefusalsNotShipped
         expr: max without (shard) (cenotaph_audit_spool_bytes) > 1e6
         for: 10m

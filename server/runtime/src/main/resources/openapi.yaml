@@ -1014,6 +1014,26 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/Alert"}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/archive:
+    get:
+      operationId: showArchive
+      tags: [authority]
+      summary: How this node's archive stands. Every field is null if it has none.
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [folder, lag_ms, problem]
+                additionalProperties: false
+                properties:
+                  folder: {type: [string, "null"]}
+                  lag_ms: {type: [integer, "null"], description: "How long ago it last had every committed change, or else since the node started."}
+                  problem: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/webhooks:
     get:
       operationId: listWebhooks

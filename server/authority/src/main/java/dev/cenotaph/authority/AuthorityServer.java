@@ -6,6 +6,8 @@ import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.api.NodeRoutes;
+import dev.cenotaph.authority.archive.ArchiveRoute;
+import dev.cenotaph.authority.archive.Archiver;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.LapseAlarms;
@@ -107,6 +109,13 @@ public final class AuthorityServer implements AutoCloseable {
     parts.add(rpc::shutdownNow);
     AuthorityApi api = own(new AuthorityApi(config, authority, audit));
     ProofApi proof = own(new ProofApi(config.cluster().id(), authority, audit));
+    BackupRoute backups = new BackupRoute(config, replication, audit);
+    Archiver archiver =
+        config.archive() == null
+            ? null
+            : own(
+                new Archiver(
+                    config.archive(), config, replication, authority.controls(), backups::writeTo));
     own(
         HttpServer.start(
             node,
@@ -118,11 +127,15 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new UpgradeRoutes(config.cluster(), authority.controls(), levels))
                 .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
                 .andThen(nodeRoutes(config, logic, peers))
-                .andThen(new BackupRoute(config, replication, audit))));
+                .andThen(new ArchiveRoute(archiver, node.meters()))
+                .andThen(backups)));
     StateMeters.bind(fences, node.meters());
     ShardMeters.bind(fences, node.meters());
     ErasureMeters.bind(authority, fences, node.meters());
     replication.start();
+    if (archiver != null) {
+      archiver.start();
+    }
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
   }
 

@@ -169,7 +169,7 @@ class OpenApiTest {
         .expect(200);
     get("/readyz", "/metrics", "/openapi.yaml", "/v1/routes", "/v1/cluster", "/v1/me");
     get("/v1/shards", "/v1/shards?store=jobs", "/v1/nodes");
-    get("/v1/tokens", "/v1/stores", "/v1/alerts", "/v1/webhooks");
+    get("/v1/tokens", "/v1/stores", "/v1/alerts", "/v1/webhooks", "/v1/archive");
 
     // A stopped store keeps the erasure partial, and so open to a retry.
     cluster.node("search-0").kill();

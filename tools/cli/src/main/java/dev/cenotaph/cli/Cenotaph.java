@@ -1,6 +1,7 @@
 package dev.cenotaph.cli;
 
 import dev.cenotaph.cli.cluster.AcceptLossCommand;
+import dev.cenotaph.cli.cluster.ArchiveCommands;
 import dev.cenotaph.cli.cluster.BackupCommand;
 import dev.cenotaph.cli.cluster.DownCommand;
 import dev.cenotaph.cli.cluster.InitCommand;
@@ -87,6 +88,7 @@ public final class Cenotaph {
           StopCommand.class,
           UpgradeCommand.class,
           BackupCommand.class,
+          ArchiveCommands.class,
           RestoreCommand.class,
           RecoverCommand.class,
           ScrubCommand.class,

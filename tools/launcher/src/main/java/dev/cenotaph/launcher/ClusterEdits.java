@@ -108,6 +108,16 @@ public final class ClusterEdits {
         .toList();
   }
 
+  /** Rewrites those of the files that are authority nodes'. */
+  static void editAuthority(List<Path> configs, UnaryOperator<NodeConfig> edit) throws IOException {
+    for (Path file : configs) {
+      NodeConfig config = NodeConfig.read(file);
+      if (config.self().store() == null) {
+        Secrets.write(file, edit.apply(config));
+      }
+    }
+  }
+
   /** Keeps what an administrator may have edited in the nodes' files: tokens and leases. */
   static LayoutWriter writerOf(Layout layout, ClusterMap map, Map<String, String> nodeTokens) {
     ClusterFile.Tokens tokens = layout.cluster().tokens();

@@ -243,7 +243,8 @@ public final class Deployment {
         node.store() == null ? null : host.foldersOf(node.name()),
         node.store() == null ? WebhooksFile.read(dir) : List.of(),
         node.store() == null || node.hub() ? null : relays.of(host, node.name()),
-        node.store() == null ? keys.sealKey() : null);
+        node.store() == null ? keys.sealKey() : null,
+        node.store() == null ? ArchiveFile.read(dir) : null);
   }
 
   private ClusterFile clusterFile(ClusterFile.Tokens given) {

@@ -83,7 +83,8 @@ final class LayoutWriter {
               node.store() == null ? null : createStoreFolders(folder),
               node.store() == null ? webhooks : List.of(),
               null,
-              node.store() == null ? sealKey : null));
+              node.store() == null ? sealKey : null,
+              node.store() == null ? ArchiveFile.read(dir) : null));
     }
     DurableFiles.sync(NodeFolder.parent(dir));
   }

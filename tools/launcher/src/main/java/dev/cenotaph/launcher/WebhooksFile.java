@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
-import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Webhook;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,12 +30,7 @@ public record WebhooksFile(int format, List<Webhook> webhooks) {
   public static void write(Path dir, List<Webhook> webhooks) throws IOException {
     List<Path> configs = ClusterEdits.configsIn(dir);
     Secrets.write(in(dir), new WebhooksFile(FORMAT, webhooks));
-    for (Path file : configs) {
-      NodeConfig config = NodeConfig.read(file);
-      if (config.self().store() == null) {
-        Secrets.write(file, config.withWebhooks(webhooks));
-      }
-    }
+    ClusterEdits.editAuthority(configs, config -> config.withWebhooks(webhooks));
   }
 
   private static Path in(Path dir) {

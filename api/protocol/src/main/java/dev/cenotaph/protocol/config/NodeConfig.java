@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param relay the store node through which this one sends its barriers, if any
  * @param sealKey on an authority node, the key of its seals. Only a cluster that 0.2.0 or earlier
  *     created lacks it, until its upgrade.
+ * @param archive where an authority node copies its state, if anywhere
  */
 public record NodeConfig(
     int format,
@@ -35,7 +36,8 @@ public record NodeConfig(
     @Nullable Folders folders,
     List<Webhook> webhooks,
     @Nullable String relay,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sealKey) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sealKey,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ArchiveSettings archive) {
   public static final int FORMAT = 1;
 
   /** What a store node keeps apart from its data folder, so that a restore leaves it alone. */
@@ -81,17 +83,22 @@ public record NodeConfig(
       @Nullable Folders folders,
       List<Webhook> webhooks,
       @Nullable String relay) {
-    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, null);
+    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, null, null);
   }
 
   public NodeConfig withSealKey(String key) {
     return new NodeConfig(
-        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, key);
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, key, archive);
   }
 
   public NodeConfig withWebhooks(List<Webhook> others) {
     return new NodeConfig(
-        format, name, cluster, bind, token, grants, tls, folders, others, relay, sealKey);
+        format, name, cluster, bind, token, grants, tls, folders, others, relay, sealKey, archive);
+  }
+
+  public NodeConfig withArchive(@Nullable ArchiveSettings other) {
+    return new NodeConfig(
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, sealKey, other);
   }
 
   /** Whether this is a loopback IP address. A name is not, since it may resolve to anything. */

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * The audit group's commands: a format byte, a kind byte, and then a note or length-prefixed
  * batches of refusals.
  */
-final class AuditCommands {
+public final class AuditCommands {
   private static final byte FORMAT = 2;
   private static final byte REFUSALS = 'r';
   private static final byte NOTE = 'n';
@@ -33,6 +33,19 @@ final class AuditCommands {
 
   static ByteString encode(Note note) {
     return ByteString.copyFrom(new byte[] {FORMAT, NOTE}).concat(note.toByteString());
+  }
+
+  /** The command as it may leave the node. A recovery makes a new key, and needs no old one. */
+  public static ByteString withoutPrivateKey(ByteString command) {
+    if (command.byteAt(1) != NOTE) {
+      return command;
+    }
+    Note.Builder note = Io.call(() -> Note.parseFrom(command.substring(2))).toBuilder();
+    if (!note.hasKey()) {
+      return command;
+    }
+    note.getKeyBuilder().getKeyBuilder().clearPrivateKey();
+    return command.substring(0, 2).concat(note.build().toByteString());
   }
 
   static void decode(

@@ -103,6 +103,10 @@ public final class AuthorityRecovery implements Closeable {
     images.addOwnDisk();
     survey.members().keySet().forEach(member -> images.addSurvivor(member, peers));
     Long backupTakenAtMs = order.backup == null ? null : images.addBackup(order.backup);
+    List<String> archived =
+        config.archive() == null
+            ? List.of()
+            : images.addArchive(config.archive().of(config.cluster()));
     List<Mark> marks = Lists.transform(survey.stores(), store -> store.status().getMark());
     List<StoreCopy> mirrors =
         survey.stores().stream().filter(copy -> !order.overruled.contains(copy.name())).toList();
@@ -154,7 +158,8 @@ public final class AuthorityRecovery implements Closeable {
             recovered,
             backupTakenAtMs,
             ImmutableList.copyOf(
-                Iterables.concat(peers.notesOn(survey), survivingTokens.notes(), rebuild.notes())));
+                Iterables.concat(
+                    archived, peers.notesOn(survey), survivingTokens.notes(), rebuild.notes())));
     audit.record(report.toAction(by, order));
     if (order.keys != null) {
       AuditMerge.keys(audit.trail(), order.keys);

@@ -10,6 +10,7 @@ import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.storage.Folders;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Backs a serving node up, into {@code backups} beside its data folder. */
 public final class BackupRoute implements Consumer<Routes> {
@@ -43,26 +45,34 @@ public final class BackupRoute implements Consumer<Routes> {
         Role.OPERATOR);
   }
 
-  private synchronized Backup take(String by) throws IOException {
-    // The time is read first, so the backup holds all that was acknowledged by that time.
-    Archive.Manifest manifest = Archive.Manifest.now(config);
-    catchUp(replication.fence());
+  private Backup take(String by) throws IOException {
     catchUp(replication.audit());
     Calls.await(audit.record(Action.of("backup_requested", by).with("node", config.name())));
-    Path data = Path.of(config.self().dataDir());
-    // Snapshots are hard links, so they are taken on the data's own file system.
-    Path snapshots = data.resolve("backing-up");
-    Path backups = data.resolveSibling("backups");
-    Path file = backups.resolve(config.name() + "-" + manifest.takenAtMs() + ".zip");
+    Path backups = Path.of(config.self().dataDir()).resolveSibling("backups");
     DurableFiles.createFolder(backups);
+    return write(takenAtMs -> backups.resolve(config.name() + "-" + takenAtMs + ".zip"));
+  }
+
+  /** Takes one of the archive's backups. */
+  public void writeTo(Path file) throws IOException {
+    Backup unused = write(takenAtMs -> file);
+  }
+
+  private synchronized Backup write(LongFunction<Path> naming) throws IOException {
+    // The time is read first, so the backup holds all that was acknowledged by that time.
+    BackupZip.Manifest manifest = BackupZip.Manifest.now(config);
+    catchUp(replication.fence());
+    catchUp(replication.audit());
+    // Snapshots are hard links, so they are taken on the data's own file system.
+    Path snapshots = Path.of(config.self().dataDir(), "backing-up");
+    Path file = naming.apply(manifest.takenAtMs());
     Folders.empty(snapshots);
-    // Only its owner can read a temporary file.
-    Path draft = Files.createTempFile(backups, "draft", null);
+    Path draft = file.resolveSibling("draft");
     try {
       Path raft = snapshots.resolve("raft");
       replication.saveTo(raft);
       leaveOutPrivateKey(raft, snapshots);
-      Archive.pack(raft, manifest, new BufferedOutputStream(Files.newOutputStream(draft)));
+      BackupZip.pack(raft, manifest, new BufferedOutputStream(PrivateFiles.newOutputStream(draft)));
       DurableFiles.sync(draft);
       DurableFiles.rename(draft, file);
     } finally {

@@ -109,7 +109,14 @@ final class Image implements Chain, Closeable {
     whole = commands == Long.MAX_VALUE;
     Machine first =
         new FirstCommands(
-            fences, commands, (command, number) -> steps().applied(number, command, view()));
+            fences,
+            commands,
+            (command, number) -> {
+              // An archive's commands were all committed, so they count as part of its snapshot.
+              if (steps != null) {
+                steps.applied(number, command, view());
+              }
+            });
     fenceEnd =
         fenceGroup.into(
             first,
@@ -278,7 +285,7 @@ final class Image implements Chain, Closeable {
   }
 
   boolean isBackup() {
-    return name.equals(Images.BACKUP);
+    return name.equals(Images.BACKUP) || name.startsWith(Images.ARCHIVE_OF);
   }
 
   void record(Action action) {

@@ -1,5 +1,9 @@
 package dev.cenotaph.authority.recovery;
 
+import dev.cenotaph.authority.archive.ArchiveFolder;
+import dev.cenotaph.authority.archive.v1.Shipment;
+import dev.cenotaph.authority.archive.v1.Stretch;
+import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.storage.Folders;
@@ -9,12 +13,16 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Opens a recovery's working copies, in a folder that the next recovery empties. */
 final class Images implements Closeable {
   static final String BACKUP = "backup";
+  static final String ARCHIVE_OF = "archive-of-";
 
   private final NodeConfig config;
   private final Path work;
@@ -59,14 +67,55 @@ final class Images implements Closeable {
     return takenAtMs;
   }
 
+  /** Adds each node's part of the archive, and gives a note on each. */
+  List<String> addArchive(Path archive) {
+    List<ArchiveFolder> folders =
+        Files.isDirectory(archive)
+            ? reading("the archive", () -> ArchiveFolder.allIn(archive))
+            : List.of();
+    if (folders.isEmpty()) {
+      throw new RecoveryRefusedException(
+          archive
+              + " holds no backup; mount the archive, name another place with --archive, or give --no-archive");
+    }
+    return folders.stream()
+        .map(folder -> reading(folder.path().toString(), () -> addArchived(folder)))
+        .toList();
+  }
+
+  private String addArchived(ArchiveFolder folder) throws IOException {
+    String name = ARCHIVE_OF + folder.path().getFileName();
+    long backup = folder.newestBackup();
+    long takenAtMs = unpack(name, folder.backup(backup)).takenAtMs();
+    ArchiveFolder copy = folder.copyCommands(backup, work.resolve(name).resolve("commands"));
+    BiFunction<String, Function<Shipment, Stretch>, Image.Replay> replay =
+        (group, stretch) ->
+            (machine, allCommitted) -> {
+              LogPosition loaded = new StoppedGroup(raft(name), group).replay(machine, () -> {});
+              LogPosition end =
+                  copy.replay(
+                      backup, loaded, stretch, (command, index) -> machine.apply(index, command));
+              allCommitted.run();
+              return end;
+            };
+    open(name)
+        .load(
+            replay.apply(Replication.FENCE, Shipment::getFence),
+            replay.apply(Replication.AUDIT, Shipment::getAudit));
+    return name
+        + " took its last change at "
+        + Instant.ofEpochMilli(Math.max(takenAtMs, copy.endsAtMs(backup)))
+        + ".";
+  }
+
   /** Adds an empty image, for use when every other image is overruled or has signed other lines. */
   Image addEmpty() {
     add("nothing", () -> raft("nothing"));
     return opened.get(opened.size() - 1);
   }
 
-  private Archive.Manifest unpack(String name, Path archive) throws IOException {
-    Archive.Manifest manifest = Archive.unpack(archive, raft(name));
+  private BackupZip.Manifest unpack(String name, Path archive) throws IOException {
+    BackupZip.Manifest manifest = BackupZip.unpack(archive, raft(name));
     if (!manifest.cluster().equals(config.cluster().id())) {
       throw new IOException("it is of another cluster, " + manifest.cluster());
     }
@@ -77,7 +126,7 @@ final class Images implements Closeable {
     return work.resolve(name).resolve("raft");
   }
 
-  private void add(String name, Io.Call<Path> raft) {
+  private Image open(String name) {
     Image image =
         new Image(
             name,
@@ -86,6 +135,11 @@ final class Images implements Closeable {
             System::currentTimeMillis,
             command -> {});
     opened.add(image);
+    return image;
+  }
+
+  private void add(String name, Io.Call<Path> raft) {
+    Image image = open(name);
     reading(
         name,
         () -> {

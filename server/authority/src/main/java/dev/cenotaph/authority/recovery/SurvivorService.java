@@ -84,9 +84,9 @@ public final class SurvivorService extends SurvivorGrpc.SurvivorImplBase {
 
   private void send(ServerCallStreamObserver<Chunk> call) {
     try {
-      Archive.pack(
+      BackupZip.pack(
           Replication.folder(config),
-          Archive.Manifest.now(config),
+          BackupZip.Manifest.now(config),
           new BufferedOutputStream(new Chunks(call), CHUNK_BYTES));
       call.onCompleted();
     } catch (IOException | RuntimeException e) {

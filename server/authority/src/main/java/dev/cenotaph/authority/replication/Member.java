@@ -109,6 +109,10 @@ final class Member implements Group, AutoCloseable {
     requireNonNull(startup).admit(recovered);
   }
 
+  CommittedLog log() {
+    return new RatisLog(requireNonNull(server).log(), applied);
+  }
+
   void saveTo(Path raft) throws IOException {
     requireNonNull(server).saveTo(raft.resolve(memberConfig.group()));
   }

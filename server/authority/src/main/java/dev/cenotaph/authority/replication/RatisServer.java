@@ -31,6 +31,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.ProtoUtils;
@@ -198,6 +199,10 @@ final class RatisServer implements AutoCloseable {
 
   void saveTo(Path folder) throws IOException {
     machine.saveTo(folder);
+  }
+
+  RaftLog log() {
+    return division.getRaftLog();
   }
 
   long term() {

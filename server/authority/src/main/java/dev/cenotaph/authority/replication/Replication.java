@@ -42,6 +42,16 @@ public final class Replication implements AutoCloseable {
     return audit;
   }
 
+  /** Only once started. */
+  public CommittedLog fenceLog() {
+    return fence.log();
+  }
+
+  /** Only once started. */
+  public CommittedLog auditLog() {
+    return audit.log();
+  }
+
   /** What the node's gRPC server must offer to the other members. */
   public BindableService service() {
     return service;

@@ -154,7 +154,8 @@ class SurvivingTokensTest {
             null,
             List.of(),
             null,
-            "secret");
+            "secret",
+            null);
     List.of("dpo", "leaver", "third").forEach(this::create);
     List<Image> images = found.backup(history).images;
     history.control(SealKey.configured(founded).adoption().getControlBuilder());

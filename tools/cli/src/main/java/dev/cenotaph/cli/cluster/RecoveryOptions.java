@@ -1,5 +1,9 @@
 package dev.cenotaph.cli.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.protocol.config.ArchiveSettings;
+import dev.cenotaph.protocol.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -32,6 +36,17 @@ final class RecoveryOptions {
   SortedSet<String> unread = new TreeSet<>();
 
   @Option(
+      names = "--archive",
+      paramLabel = "FOLDER",
+      description = "The archive, if it is not where the node's configuration says.")
+  @Nullable Path archive;
+
+  @Option(
+      names = "--no-archive",
+      description = "Do without the archive. Subjects whom only it has erased are served again.")
+  boolean noArchive;
+
+  @Option(
       names = "--keys",
       paramLabel = "FILE",
       description =
@@ -52,4 +67,13 @@ final class RecoveryOptions {
 
   @Option(names = "--yes", description = "Do not ask before the authority's state is replaced.")
   boolean yes;
+
+  NodeConfig withChosenArchive(NodeConfig config) {
+    checkArgument(archive == null || !noArchive, "Give --archive or --no-archive, not both");
+    if (archive != null) {
+      return config.withArchive(
+          new ArchiveSettings(archive.toAbsolutePath().toString(), ArchiveSettings.DAILY_S));
+    }
+    return noArchive ? config.withArchive(null) : config;
+  }
 }

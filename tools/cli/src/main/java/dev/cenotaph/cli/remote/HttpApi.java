@@ -197,6 +197,10 @@ public final class HttpApi {
     return json(places.call(node, at -> send(at, "POST", "/v1/backup", NO_TIMEOUT)));
   }
 
+  public JsonNode archive(String node) throws IOException {
+    return json(places.call(node, at -> send(at, "GET", "/v1/archive", STATUS_TIMEOUT)));
+  }
+
   public JsonNode scrub(String node) throws IOException {
     return json(askStore(node, at -> send(at, "POST", "/v1/scrub", NO_TIMEOUT)));
   }

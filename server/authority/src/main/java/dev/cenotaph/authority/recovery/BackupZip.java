@@ -20,7 +20,7 @@ import java.util.zip.ZipOutputStream;
  * A node's Raft folders as one zip file: a backup, or a survivor's state on its way to a recovery.
  * It knows nothing of what the machines keep. The manifest comes last, so a cut file lacks it.
  */
-final class Archive {
+final class BackupZip {
   private static final int FORMAT = 1;
   private static final String MANIFEST = "manifest.json";
 
@@ -35,7 +35,7 @@ final class Archive {
     }
   }
 
-  private Archive() {}
+  private BackupZip() {}
 
   /** Closes the stream. The folder must not change meanwhile. */
   static void pack(Path raft, Manifest manifest, OutputStream to) throws IOException {

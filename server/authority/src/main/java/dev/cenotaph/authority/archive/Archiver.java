@@ -1,0 +1,230 @@
+package dev.cenotaph.authority.archive;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.cenotaph.authority.archive.v1.Shipment;
+import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.replication.Replication;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.config.ArchiveSettings;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.v1.Attestation;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one node's part of the archive current, on threads of its own. A failure only makes it lag.
+ */
+public final class Archiver implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final String NAME = "archive";
+  private static final String BACKUP_FAILED = "The last backup failed; the node's log says why";
+  private static final int RETRY_BACKUP_S = 30;
+  private static final Duration STOP_WITHIN = Duration.ofSeconds(4);
+
+  /** Writes a backup of the node to a file. */
+  public interface Backups {
+    void take(Path file) throws IOException;
+  }
+
+  private final Path root;
+  private final ArchiveFolder folder;
+  private final Duration backupEvery;
+  private final Replication replication;
+  private final Controls controls;
+  private final Backups backups;
+
+  /** One thread ships while the other takes a backup. */
+  private final ScheduledExecutorService threads =
+      Executors.newScheduledThreadPool(
+          2, new ThreadFactoryBuilder().setNameFormat(NAME + "-%d").setDaemon(true).build());
+
+  private @Nullable Shipper shipper;
+  private volatile boolean backupFailed;
+  private Future<?> backingUp = CompletableFuture.completedFuture(null);
+  private volatile long currentAtNanos = System.nanoTime();
+  private volatile @Nullable String problem = "The node has not caught up";
+
+  public Archiver(
+      ArchiveSettings settings,
+      NodeConfig config,
+      Replication replication,
+      Controls controls,
+      Backups backups) {
+    root = Path.of(settings.folder());
+    folder = new ArchiveFolder(settings.of(config.cluster()).resolve(config.name()));
+    backupEvery = Duration.ofSeconds(settings.backupEveryS());
+    this.replication = replication;
+    this.controls = controls;
+    this.backups = backups;
+  }
+
+  /** For when the groups have started. */
+  public void start() {
+    var unused = threads.scheduleWithFixedDelay(this::tryStep, 0, 1, SECONDS);
+  }
+
+  Path folder() {
+    return folder.path();
+  }
+
+  /** How long ago the archive last had every committed command, or else since the node started. */
+  Duration lag() {
+    return Duration.ofNanos(System.nanoTime() - currentAtNanos);
+  }
+
+  /** Why the last attempt left the archive behind, if it did. */
+  @Nullable String problem() {
+    return problem;
+  }
+
+  private void tryStep() {
+    try {
+      if (replication.fence().caughtUp() && replication.audit().caughtUp()) {
+        problem = step();
+      }
+    } catch (IOException | RuntimeException e) {
+      Throwable cause = Throwables.getRootCause(e);
+      String why = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
+      if (!Objects.equals(why, problem)) {
+        LOG.error("The archive is falling behind. {}", why);
+      }
+      problem = why;
+      closeShipper();
+    }
+  }
+
+  private @Nullable String step() throws IOException {
+    long beganNanos = System.nanoTime();
+    Shipper open = shipper == null ? open() : shipper;
+    boolean current = succeeds(replication.audit().catchUp());
+    long auditThrough = replication.auditLog().end().index();
+    current &= succeeds(replication.fence().catchUp());
+    checkStateHas(open.last());
+    open.ship(current ? auditThrough : LogPosition.NONE.index());
+    long backup = folder.newestBackup();
+    if (current && backingUp.isDone()) {
+      backUpIfDue(open);
+    }
+    if (!current) {
+      return "The node cannot confirm that its state is up to date";
+    }
+    if (backup < open.last().getUnbrokenFrom()) {
+      return backupFailed ? BACKUP_FAILED : "It waits for a backup";
+    }
+    currentAtNanos = beganNanos;
+    return backupFailed ? BACKUP_FAILED : null;
+  }
+
+  private Shipper open() throws IOException {
+    if (!Files.isDirectory(root)) {
+      throw new IOException("The folder " + root + " does not exist");
+    }
+    DurableFiles.createFolder(folder.path());
+    Optional<Shipment> shipped = folder.lastShipment();
+    if (shipped.isPresent()) {
+      checkStateHas(shipped.get());
+    }
+    shipper = new Shipper(folder, replication.fenceLog(), replication.auditLog(), this::state);
+    return shipper;
+  }
+
+  private Shipment.Builder state() {
+    return controls
+        .peek(
+            view ->
+                Shipment.newBuilder()
+                    .setMark(view.controls().saved().getMark())
+                    .setHead(view.head()))
+        .orElseThrow()
+        .setAtMs(System.currentTimeMillis());
+  }
+
+  private void checkStateHas(Shipment shipped) throws IOException {
+    if (!controls.peek(view -> view.controls().remembers(shipped.getMark())).orElseThrow()) {
+      Attestation.Builder proof =
+          Attestation.newBuilder().setNode("the " + NAME).setMark(shipped.getMark());
+      boolean unused = succeeds(controls.change(Control.newBuilder().setForgotten(proof), NAME));
+      throw new IOException(
+          folder.path() + " has changes that the authority lacks. Run \"cenotaph recover\"");
+    }
+    LogHead head = shipped.getHead();
+    if (!controls
+        .peek(
+            view ->
+                head.getPosition() <= view.position()
+                    && view.headAt(head.getPosition()).equals(head))
+        .orElseThrow()) {
+      throw new IOException(
+          folder.path()
+              + " has erasures that the last recovery did not follow. Recover with it, or move it away");
+    }
+  }
+
+  private void backUpIfDue(Shipper open) throws IOException {
+    long backup = folder.newestBackup();
+    if (backup == open.number()) {
+      Instant takenAt = Files.getLastModifiedTime(folder.backup(backup)).toInstant();
+      if (takenAt.plus(backupEvery).isAfter(Instant.now())) {
+        return;
+      }
+      open.beginNextFile();
+    }
+    Path file = folder.backup(open.number());
+    long delayS = backupFailed ? RETRY_BACKUP_S : 0;
+    backingUp = threads.schedule(() -> tryBackUp(file), delayS, SECONDS);
+  }
+
+  private void tryBackUp(Path file) {
+    try {
+      backups.take(file);
+      folder.prune();
+      backupFailed = false;
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Cannot write {}", file, e);
+      backupFailed = true;
+    }
+  }
+
+  private static boolean succeeds(CompletableFuture<?> call) {
+    return call.handle((done, failure) -> failure == null).join();
+  }
+
+  private void closeShipper() {
+    Shipper open = shipper;
+    shipper = null;
+    if (open != null) {
+      try {
+        open.close();
+      } catch (UncheckedIOException e) {
+        LOG.warn("Cannot close the archive's file", e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (MoreExecutors.shutdownAndAwaitTermination(threads, STOP_WITHIN)) {
+      closeShipper();
+    }
+  }
+}

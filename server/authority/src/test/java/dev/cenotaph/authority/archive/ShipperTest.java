@@ -1,0 +1,151 @@
+package dev.cenotaph.authority.archive;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.archive.v1.Shipment;
+import dev.cenotaph.authority.audit.FreshKey;
+import dev.cenotaph.authority.replication.CommittedLog;
+import dev.cenotaph.authority.replication.LogPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ObjLongConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShipperTest {
+  private final ListLog fences = new ListLog();
+  private final ListLog audit = new ListLog();
+  @TempDir Path dir;
+  private ArchiveFolder folder;
+  private Shipper shipper;
+
+  @BeforeEach
+  void open() throws IOException {
+    folder = new ArchiveFolder(dir);
+    shipper = new Shipper(folder, fences, audit, Shipment::newBuilder);
+  }
+
+  @AfterEach
+  void close() {
+    shipper.close();
+  }
+
+  @Test
+  void eachCommandAfterTheBackupIsReplayedOnceAcrossFilesAndCrashes() throws IOException {
+    ship("a", "b");
+    shipper.beginNextFile();
+    close();
+    open();
+    ship("c");
+    close();
+    Files.write(dir.resolve("2.commands"), new byte[] {0, 0, 0, 90, 7}, APPEND);
+    open();
+    ship("d");
+
+    assertThat(replay(1, 0)).containsExactly("b", "c", "d");
+    assertThat(replay(2, 1)).containsExactly("c", "d");
+  }
+
+  @Test
+  void commandsAfterAGapAreNotAppliedToAnEarlierBackup() throws IOException {
+    ship("a");
+    fences.purgedThrough = 1;
+    ship("purged", "c");
+    ship("d");
+
+    assertThat(shipper.last().getUnbrokenFrom()).isEqualTo(2);
+    assertThat(replay(1, -1)).containsExactly("a");
+    assertThat(replay(2, 2)).containsExactly("d");
+  }
+
+  @Test
+  void noPrivateKeyIsShipped() throws IOException {
+    FreshKey fresh = FreshKey.after(0, "ann");
+    audit.commands.add(fresh.command());
+    shipper.ship(0);
+
+    var key = fresh.note().getKey().getKey();
+    assertThat(Files.readString(dir.resolve("1.commands"), ISO_8859_1))
+        .contains(key.getPublicKey().toString(ISO_8859_1))
+        .doesNotContain(key.getPrivateKey().toString(ISO_8859_1));
+  }
+
+  @Test
+  void damageAndAMissingFileAreRefused(@TempDir Path copy) throws IOException {
+    ship("first", "second");
+    Path file = dir.resolve("1.commands");
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace("first", "worst"), ISO_8859_1);
+    assertThatIOException().isThrownBy(() -> replay(1, -1)).withMessageContaining("damaged");
+
+    shipper.beginNextFile();
+    Files.delete(file);
+    assertThatIOException()
+        .isThrownBy(() -> folder.copyCommands(1, copy))
+        .withMessageContaining("1.commands");
+  }
+
+  @Test
+  void twoBackupsStayWithTheCommandsThatFollowThem() throws IOException {
+    for (int number = 1; number <= 3; number++) {
+      Files.createFile(folder.backup(number));
+      shipper.beginNextFile();
+    }
+    folder.prune();
+
+    assertThat(dir.toFile().list())
+        .containsExactlyInAnyOrder("2.zip", "2.commands", "3.zip", "3.commands", "4.commands");
+  }
+
+  private void ship(String... commands) throws IOException {
+    for (String command : commands) {
+      fences.commands.add(ByteString.copyFromUtf8(command));
+    }
+    shipper.ship(-1);
+  }
+
+  private List<String> replay(long backup, long loadedIndex) throws IOException {
+    List<String> commands = new ArrayList<>();
+    folder.replay(
+        backup,
+        new LogPosition(1, loadedIndex),
+        Shipment::getFence,
+        (command, index) -> commands.add(command.toStringUtf8()));
+    return commands;
+  }
+
+  /** Gives one command at a time. */
+  private static final class ListLog implements CommittedLog {
+    final List<ByteString> commands = new ArrayList<>();
+    long purgedThrough = -1;
+
+    @Override
+    public LogPosition end() {
+      return new LogPosition(1, commands.size() - 1);
+    }
+
+    @Override
+    public Optional<LogPosition> read(
+        LogPosition after, long through, long maxBytes, ObjLongConsumer<ByteString> reader) {
+      long next = after.index() + 1;
+      if (next > through) {
+        return Optional.of(after);
+      }
+      if (next <= purgedThrough) {
+        return Optional.empty();
+      }
+      reader.accept(commands.get((int) next), next);
+      return Optional.of(new LogPosition(1, next));
+    }
+  }
+}
