@@ -46,8 +46,8 @@ module_tests() {
   local jvms seen
   jvms=$(at_most "$2" $(((machine_cores + 3) / 4)))
   seen=$(at_most $((CORES / jvms > 4 ? CORES / jvms : 4)) "$machine_cores")
-  # A test's nodes live for seconds, so optimized code and a heap touched in advance never pay.
-  CENOTAPH_NODE_OPTS="-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch ${CENOTAPH_NODE_OPTS:-}" \
+  # A test's nodes live for seconds, so optimized code never pays.
+  CENOTAPH_NODE_OPTS="-XX:TieredStopAtLevel=1 ${CENOTAPH_NODE_OPTS:-}" \
     maven -Dquick "-Dmaven.repo.local=$repository" -pl "$1" surefire:test@default-test \
     "-DforkCount=$jvms" "-DargLine=-XX:ActiveProcessorCount=$seen" "${@:3}"
 }

@@ -1,17 +1,21 @@
 package dev.cenotaph.system;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.launcher.Jvm;
 import java.io.File;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The archive of {@code .ci/archive-classes}, if {@code system.archive} names its folder. */
+/**
+ * The archive that {@code bin/cenotaph} keeps beside its jars, if {@code cenotaph.classes} names
+ * it.
+ */
 final class ArchivedClasses {
-  private static final String FOLDER = System.getProperty("system.archive");
+  private static final String ARCHIVE = System.getProperty(Jvm.ARCHIVE_PROPERTY);
 
   private ArchivedClasses() {}
 
@@ -20,8 +24,13 @@ final class ArchivedClasses {
    * serves only a class path that begins with its own.
    */
   static synchronized void leadClassPath() {
-    if (FOLDER != null) {
-      String jars = Io.call(() -> Files.readString(Path.of(FOLDER, "classpath"))).strip();
+    if (ARCHIVE != null) {
+      String jars =
+          Io.call(() -> MoreFiles.listFiles(Path.of(ARCHIVE).getParent())).stream()
+              .map(Path::toString)
+              .filter(file -> file.endsWith(".jar"))
+              .sorted()
+              .collect(Collectors.joining(File.pathSeparator));
       // A jar that is there twice would make Logback print a warning.
       Stream<String> others =
           Splitter.on(File.pathSeparator)
@@ -36,11 +45,9 @@ final class ArchivedClasses {
     }
   }
 
-  /** For a JVM that is no node. Nodes get the same option from {@code CENOTAPH_NODE_OPTS}. */
+  /** For a JVM that is no node. */
   static List<String> options() {
     leadClassPath();
-    return FOLDER == null
-        ? List.of()
-        : List.of("-XX:SharedArchiveFile=" + Path.of(FOLDER, "classes.jsa"));
+    return Jvm.classArchive();
   }
 }

@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +21,16 @@ import java.util.stream.Collectors;
 
 /** The command line of a node's JVM, sized for a machine that it shares with the other nodes. */
 public final class Jvm {
+  /** Names the class-data archive that {@code bin/cenotaph} makes for this class path. */
+  public static final String ARCHIVE_PROPERTY = "cenotaph.classes";
+
   private static final String OPTIONS_VARIABLE = "CENOTAPH_NODE_OPTS";
 
   /** With native memory and the index of 40M tombstones, this keeps a process under 3 GiB. */
   private static final long MAX_HEAP_MIB = 1792;
 
   private static final long MIN_HEAP_MIB = 256;
+  private static final long LEAST_YOUNG_MIB = 64;
   private static final long MAX_DEDICATED_HEAP_MIB = 8192;
 
   /** Classes, compiled code, threads and buffers. */
@@ -103,11 +108,20 @@ public final class Jvm {
       command.add("--enable-native-access=ALL-UNNAMED");
       command.add("--sun-misc-unsafe-memory-access=allow");
     }
+    command.addAll(classArchive());
     command.addAll(chosen);
     command.addAll(List.of("-cp", classPath()));
     command.addAll(extra);
     command.addAll(List.of(mainClass(layout.spec(node)), folder.config().toString()));
     return command;
+  }
+
+  /** The archive may not be ready yet. A JVM that it does not fit goes without it, silently. */
+  public static List<String> classArchive() {
+    String archive = System.getProperty(ARCHIVE_PROPERTY);
+    return archive == null || !Files.exists(Path.of(archive))
+        ? List.of()
+        : List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds=off");
   }
 
   /**
@@ -135,6 +149,9 @@ public final class Jvm {
             List.of(
                 "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                 "-Dorg.apache.ratis.thirdparty.io.netty.leakDetection.level=disabled",
+                // Netty's events would load Java's flight recorder at every start.
+                "-Dio.grpc.netty.shaded.io.netty.jfr.enabled=false",
+                "-Dorg.apache.ratis.thirdparty.io.netty.jfr.enabled=false",
                 "-Xmx" + heapMib + "m",
                 // The fence index is in direct buffers, and grows for as long as the cluster lives.
                 "-XX:MaxDirectMemorySize=" + machine.memoryMib() + "m",
@@ -145,13 +162,15 @@ public final class Jvm {
     options.addAll(
         nodes > cores * CROWDED_NODES_PER_CORE
             ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMib / 8 + "m")
-            : fewShortPauses(heapMib, indexesOnHeap(layout, node)));
+            : shortPauses(heapMib));
     if (Runtime.version().feature() < FIRST_JAVA_WITHOUT_PREVENTIVE_GC) {
       // Those collections copy all of the old generation's candidates in one long pause.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UsePreventiveGC"));
     }
     if (nodes * CORES_FOR_FULL_COMPILING > cores) {
       options.addAll(BRIEF_COMPILING);
+      // A pause lasts until the last of its threads has found a core.
+      options.add("-XX:ParallelGCThreads=" + Math.min(cores, 2));
     }
     return options;
   }
@@ -195,18 +214,21 @@ public final class Jvm {
   }
 
   /**
-   * A request's objects die young and the rest live long, so a large young generation that promotes
-   * at once copies little, and rarely. Touching it first keeps page faults off the write path.
-   * Growing the heap touches it during a pause, so it starts large enough and never shrinks.
+   * A request's objects die young and the rest live long, so a young generation that promotes at
+   * once copies little. The heap starts small, and grows when long-lived objects fill half of it or
+   * pauses become frequent. It never shrinks, because a page's first touch is slow. The
+   * measurements are in journal/jvm-defaults.md.
    */
-  private static List<String> fewShortPauses(long heapMib, boolean indexesOnHeap) {
+  private static List<String> shortPauses(long heapMib) {
+    long leastYoungMib = Math.min(heapMib / 5, LEAST_YOUNG_MIB);
     return List.of(
         "-XX:+UseG1GC",
-        "-Xms" + heapMib * (indexesOnHeap ? 5 : 3) / 7 + "m",
-        "-Xmn" + heapMib / 5 + "m",
+        "-Xms" + 2 * leastYoungMib + "m",
+        "-XX:NewSize=" + leastYoungMib + "m",
+        "-XX:MaxNewSize=" + Math.max(leastYoungMib, heapMib / 10) + "m",
         "-XX:MaxTenuringThreshold=1",
-        "-XX:+AlwaysPreTouch",
-        "-XX:MinHeapFreeRatio=10",
+        "-XX:GCTimeRatio=4",
+        "-XX:MinHeapFreeRatio=50",
         "-XX:MaxHeapFreeRatio=100",
         "-XX:MaxGCPauseMillis=10",
         "-XX:G1HeapRegionSize=4m",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,9 +44,24 @@ class JvmTest {
 
   @Test
   void theOtherSizesFollowAnOperatorsHeap() {
-    assertThat(command(new Machine(8, 65536, false), "-Xmx1g -Xmx448m"))
-        .filteredOn(option -> option.matches("-Xm[sn].*"))
-        .containsExactly("-Xms192m", "-Xmn89m");
+    assertThat(command(new Machine(8, 65536, false), "-Xmx1g -Xmx120m"))
+        .filteredOn(option -> option.matches("-Xms.*|-XX:.*NewSize.*"))
+        .containsExactly("-Xms48m", "-XX:NewSize=24m", "-XX:MaxNewSize=24m");
+  }
+
+  @Test
+  void nodesUseTheClassArchiveOnceItIsThere(@TempDir Path lib) throws IOException {
+    Path archive = lib.resolve("classes.jsa");
+    String option = "-XX:SharedArchiveFile=" + archive;
+    var machine = new Machine(2, 6144, false);
+    System.setProperty(Jvm.ARCHIVE_PROPERTY, archive.toString());
+    try {
+      assertThat(command(machine, "")).doesNotContain(option);
+      Files.createFile(archive);
+      assertThat(command(machine, "")).contains(option);
+    } finally {
+      System.clearProperty(Jvm.ARCHIVE_PROPERTY);
+    }
   }
 
   private List<String> command(Machine machine, String options) {
