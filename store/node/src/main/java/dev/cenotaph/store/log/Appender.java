@@ -1,10 +1,9 @@
 package dev.cenotaph.store.log;
 
-import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,8 +16,13 @@ import org.slf4j.LoggerFactory;
  * ready the current one simply grows, so a write never waits for it. Segments start small and
  * double, which keeps an idle store small.
  *
- * <p>A segment is prepared as zeros, so that a sync changes no metadata. That writes every byte
- * twice, so a log that fills segments quickly, and whose syncs each carry much, goes without.
+ * <p>A sync is quickest over blocks that are written already, since it then changes no metadata. So
+ * the next segment reuses the file of one that was dropped. If there is none it is prepared as
+ * zeros. That writes every byte twice, so a log whose syncs each carry much goes without.
+ *
+ * <p>A reused file holds old records past its last frame, and some may be of erased subjects. It is
+ * filled to its end or cut short before it is left. So only retired files, the next segment and the
+ * current one can hold such bytes, and {@link #clearUnusedSpace} removes them for a purge.
  */
 final class Appender implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
@@ -30,12 +34,19 @@ final class Appender implements AutoCloseable {
   /** Side files go only with their segment, so one ends when they would fill this many. */
   private static final int SEGMENTS_OF_SIDE_FILES = 8;
 
+  /** A segment that is to be prepared, unless the log has been cut since. */
+  private record Order(long sequence, long bytes, boolean withZeros, int cuts) {}
+
+  /** A segment that is ready to be the next. */
+  private record Spare(SegmentFile file, boolean reused) {}
+
   private final SegmentIndex segments;
   private final ValueFiles files;
   private final long maxSegmentBytes;
   private final Loop preparer;
-  private final AtomicReference<@Nullable SegmentFile> spare = new AtomicReference<>();
+  private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
   private SegmentFile file;
+  private boolean reused;
   private long sequence;
   private long position;
   private long preparedBytes;
@@ -46,6 +57,9 @@ final class Appender implements AutoCloseable {
 
   /** Held while a segment is prepared, so that a cut cannot delete the ones before it meanwhile. */
   private final Object preparing = new Object();
+
+  /** The segment whose preparation has failed, and may have left a file behind. */
+  private @Nullable String halfPrepared;
 
   Appender(
       SegmentIndex segments,
@@ -68,28 +82,16 @@ final class Appender implements AutoCloseable {
     position = tail.position();
     offset = tail.offset();
     marked = false;
+    reused = false;
     preparedBytes = 0;
     spareBytes = Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes);
-    prepare(sequence + 1, spareBytes);
+    prepare(true);
   }
 
-  /** Writes and syncs a frame whose records start after room for a header in {@code buffer}. */
-  synchronized void append(byte[] buffer, int length, long last, long fencePosition) {
-    if (position + SegmentFile.FRAME_HEADER_BYTES + length > preparedBytes || isFullOfSideFiles()) {
-      roll();
-    }
-    int crc = Checksum.of(ByteBuffer.wrap(buffer, SegmentFile.FRAME_HEADER_BYTES, length));
-    var header = new SegmentFile.Header(position, length, offset, last, fencePosition, crc);
-    file.writeFrame(buffer, header);
-    sync(header.end(), last);
-  }
-
-  /** Writes another copy's frames, which must continue this log, with one sync for them all. */
+  /** Writes frames that continue this log, with one sync for them all. */
   synchronized void append(List<Frame> frames) {
+    rollIfFull();
     byte[] bytes = file.encodeTogether(frames);
-    if (position + bytes.length > preparedBytes || isFullOfSideFiles()) {
-      roll();
-    }
     file.write(bytes, position);
     sync(position + bytes.length, frames.get(frames.size() - 1).last());
   }
@@ -130,6 +132,46 @@ final class Appender implements AutoCloseable {
     return sequence > segment;
   }
 
+  /** Durably removes what is left of the segments that were dropped before this call. */
+  void clearUnusedSpace(Throttle throttle) {
+    for (String name : segments.retiredOnDisk()) {
+      synchronized (preparing) {
+        segments.deleteUnused(name);
+      }
+      throttle.rest();
+    }
+    // The steps follow the way that a file moves, so none can slip past them.
+    clearSpare();
+    clearTail();
+  }
+
+  private void clearSpare() {
+    synchronized (preparing) {
+      if (halfPrepared != null) {
+        segments.deleteUnused(halfPrepared);
+      }
+      Spare next = spare.get();
+      if (next != null && next.reused() && spare.compareAndSet(next, null)) {
+        try {
+          next.file().clearFrom(SegmentFile.FIRST_FRAME);
+        } finally {
+          spare.set(next);
+        }
+      }
+    }
+  }
+
+  private synchronized void clearTail() {
+    if (reused) {
+      file.clearFrom(usedBytes());
+      reused = false;
+    }
+  }
+
+  private long usedBytes() {
+    return position + (marked ? SegmentFile.FRAME_HEADER_BYTES : 0);
+  }
+
   /** The end of the last frame that is synced. */
   long offset() {
     return offset;
@@ -141,45 +183,63 @@ final class Appender implements AutoCloseable {
         && files.bytesAfter(start) / SEGMENTS_OF_SIDE_FILES >= maxSegmentBytes;
   }
 
+  private void rollIfFull() {
+    if (position >= preparedBytes || isFullOfSideFiles()) {
+      roll();
+    }
+  }
+
   private void roll() {
+    if (usedBytes() < file.size()) {
+      clearTail();
+    }
     // An empty segment is never left, because a start takes a gap between frames for damage.
-    SegmentFile next = position == SegmentFile.FIRST_FRAME ? null : spare.getAndSet(null);
+    Spare next = position == SegmentFile.FIRST_FRAME ? null : spare.getAndSet(null);
     if (next != null) {
       long now = preparer.nanos();
       boolean busy =
           isFullOfSideFiles() || position > BUSY_BYTES_PER_S * ((now - rolledAtNanos) / 1e9);
       rolledAtNanos = now;
       file.close();
-      file = next;
+      file = next.file();
+      reused = next.reused();
+      marked = false;
       sequence++;
       position = SegmentFile.FIRST_FRAME;
       preparedBytes = spareBytes;
       spareBytes = Math.min(2 * preparedBytes, maxSegmentBytes);
-      prepare(sequence + 1, busy ? SegmentFile.FIRST_FRAME : spareBytes);
+      prepare(!busy);
     }
   }
 
-  private void prepare(long nextSequence, long bytes) {
-    int cuts = segments.cuts();
-    preparer.execute(() -> create(nextSequence, bytes, cuts));
+  private void prepare(boolean withZeros) {
+    var next = new Order(sequence + 1, spareBytes, withZeros, segments.cuts());
+    preparer.execute(() -> create(next));
   }
 
-  private void create(long nextSequence, long bytes, int cuts) {
+  private void create(Order order) {
     synchronized (preparing) {
+      if (order.cuts() != segments.cuts()) {
+        return;
+      }
+      halfPrepared = SegmentFile.name(order.sequence());
       try {
-        if (cuts == segments.cuts()) {
-          spare.set(segments.create(nextSequence, bytes));
-        }
+        SegmentFile old = segments.reuse(order.sequence(), order.bytes());
+        long zeros = order.withZeros() ? order.bytes() : SegmentFile.FIRST_FRAME;
+        spare.set(
+            new Spare(old == null ? segments.create(order.sequence(), zeros) : old, old != null));
+        halfPrepared = null;
       } catch (IOException | UncheckedIOException e) {
         LOG.warn("Cannot prepare the next log segment: {}", e.toString());
-        preparer.schedule(RETRY, () -> create(nextSequence, bytes, cuts));
+        preparer.schedule(RETRY, () -> create(order));
       }
     }
   }
 
   @Override
   public void close() {
-    SegmentFile unused = spare.getAndSet(null);
+    Spare next = spare.getAndSet(null);
+    SegmentFile unused = next == null ? null : next.file();
     try (unused) {
       file.close();
     }

@@ -64,6 +64,8 @@ final class LogPurge {
         segments.dropStrays();
       }
     }
+    // This comes last, because a segment may be dropped before its turn.
+    appender.clearUnusedSpace(throttle);
     files.deleteThrough(segments.start());
     files.syncFolder();
   }

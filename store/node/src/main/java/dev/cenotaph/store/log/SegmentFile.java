@@ -8,12 +8,12 @@ import dev.cenotaph.core.Framing;
 import dev.cenotaph.core.RecordScan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of one segment: a header, frames at multiples of 8 bytes, then perhaps zeros.
+ * The bytes of one segment: a header, frames at multiples of 8 bytes, then perhaps zeros, or what
+ * the file held as an earlier segment.
  *
  * <pre>
  * header: magic:4 version:4 log id:8 sequence:8
@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A frame header's CRC also covers the log id, which no client knows, so the bytes of a value
- * cannot pass for a frame. A frame that holds no offsets is a sync mark; see {@link RecordScan}.
+ * cannot pass for a frame. From version 3 it covers the sequence too, so neither can the frames
+ * that a reused file still holds. A frame that holds no offsets is a sync mark; see {@link
+ * RecordScan}.
  *
  * <p>A follower syncs several frames at once. All but the first then have another magic number,
  * since they do not show that the frames before them were synced.
@@ -33,8 +35,13 @@ final class SegmentFile implements AutoCloseable, Framing {
 
   private static final int MAGIC = 0x43454e4c;
 
-  /** Version 1 has no records of refused writes, until this release appends to its last segment. */
-  private static final int VERSION = 2;
+  /**
+   * Version 1 has no records of refused writes, until a later release appends to its last segment.
+   */
+  private static final int VERSION = 3;
+
+  /** From here on the header has the sequence inverted, so that damage to the version shows. */
+  private static final int FIRST_REUSABLE_VERSION = 3;
 
   private static final int FRAME_MAGIC = 0xf7a3e0c1;
   private static final int JOINED_FRAME_MAGIC = 0xf7a3e0c2;
@@ -54,9 +61,12 @@ final class SegmentFile implements AutoCloseable, Framing {
   private final Disk folder;
   private final String name;
   private final long logId;
+  private final long sequence;
   private final Disk.File file;
+  private int version = VERSION;
 
-  private SegmentFile(Disk folder, String name, long logId, Disk.File file) {
+  private SegmentFile(Disk folder, String name, long logId, long sequence, Disk.File file) {
+    this.sequence = sequence;
     this.folder = folder;
     this.name = name;
     this.logId = logId;
@@ -70,7 +80,7 @@ final class SegmentFile implements AutoCloseable, Framing {
   /** Creates a segment of written zeros, so that syncing a frame later changes no metadata. */
   static void create(Disk folder, long logId, long sequence, long bytes) {
     String draft = "segment.new";
-    try (var segment = new SegmentFile(folder, draft, logId, folder.draft(draft))) {
+    try (var segment = new SegmentFile(folder, draft, logId, sequence, folder.draft(draft))) {
       ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, bytes));
       for (long at = 0; at < bytes; at += zeros.capacity()) {
         segment.file.write(zeros.clear(), at);
@@ -79,17 +89,32 @@ final class SegmentFile implements AutoCloseable, Framing {
           segment.sync();
         }
       }
-      segment.writeHeader(sequence);
+      segment.writeHeader();
       segment.sync();
     }
     folder.rename(draft, name(sequence));
   }
 
+  /** Makes an empty segment of a file that was an earlier one. That needs no zeros. */
+  static void reuse(Disk folder, String retired, long logId, long sequence, long bytes) {
+    try (var segment =
+        new SegmentFile(folder, retired, logId, sequence, folder.openUnsynced(retired))) {
+      segment.truncate(Math.min(bytes, segment.size()));
+      // A write to part of a page that has left the cache would wait for that page to be read.
+      for (long at = 0; at < segment.size(); at += BLOCK_BYTES) {
+        segment.file.readUpTo(at, BLOCK_BYTES);
+      }
+      segment.writeHeader();
+      segment.sync();
+    }
+    folder.rename(retired, name(sequence));
+  }
+
   /** A segment with no frames and no zeros, under any name. */
   static SegmentFile draft(Disk folder, String name, long logId, long sequence) {
-    var segment = new SegmentFile(folder, name, logId, folder.draft(name));
+    var segment = new SegmentFile(folder, name, logId, sequence, folder.draft(name));
     try {
-      segment.writeHeader(sequence);
+      segment.writeHeader();
       return segment;
     } catch (RuntimeException e) {
       segment.close();
@@ -97,9 +122,9 @@ final class SegmentFile implements AutoCloseable, Framing {
     }
   }
 
-  private void writeHeader(long sequence) {
+  private void writeHeader() {
     ByteBuffer header = ByteBuffer.allocate(FIRST_FRAME);
-    file.write(header.putInt(MAGIC).putInt(VERSION).putLong(logId).putLong(sequence).flip(), 0);
+    file.write(header.putInt(MAGIC).putInt(VERSION).putLong(logId).putLong(~sequence).flip(), 0);
   }
 
   static SegmentFile open(Disk folder, long logId, long sequence) throws IOException {
@@ -108,9 +133,9 @@ final class SegmentFile implements AutoCloseable, Framing {
     if (file == null) {
       throw new LogDamagedException(folder + "/" + name + " is missing");
     }
-    var segment = new SegmentFile(folder, name, logId, file);
+    var segment = new SegmentFile(folder, name, logId, sequence, file);
     try {
-      segment.checkHeader(sequence);
+      segment.checkHeader();
       return segment;
     } catch (IOException | RuntimeException e) {
       segment.close();
@@ -118,17 +143,18 @@ final class SegmentFile implements AutoCloseable, Framing {
     }
   }
 
-  private void checkHeader(long sequence) throws IOException {
+  private void checkHeader() throws IOException {
     ByteBuffer header = file.readUpTo(0, FIRST_FRAME);
     if (header.limit() < FIRST_FRAME || header.getInt() != MAGIC) {
       throw damagedAt(0);
     }
-    int version = header.getInt();
+    version = header.getInt();
     if (version < 1 || version > VERSION) {
       throw new IOException(
           path() + ": this release reads formats 1 to " + VERSION + ", not " + version);
     }
-    if (header.getLong() != logId || header.getLong() != sequence) {
+    if (header.getLong() != logId
+        || header.getLong() != (coversSequence() ? ~sequence : sequence)) {
       throw new LogDamagedException(path() + " does not belong at this place in this log");
     }
   }
@@ -235,20 +261,9 @@ final class SegmentFile implements AutoCloseable, Framing {
    * Says that the frames before a position, through an offset, are synced. A frame may replace it.
    */
   void writeSyncMark(long position, long offset) {
-    writeFrame(new byte[FRAME_HEADER_BYTES], new Header(position, 0, offset, offset, 0, 0));
-  }
-
-  /**
-   * Writes a frame in one call.
-   *
-   * @param buffer room for the header, then the records, then room for padding; the header's
-   *     checksum is worked out here
-   */
-  void writeFrame(byte[] buffer, Header header) {
-    ByteBuffer frame = ByteBuffer.wrap(buffer, 0, padded(header.length()));
-    put(FRAME_MAGIC, header, frame);
-    Arrays.fill(buffer, FRAME_HEADER_BYTES + header.length(), frame.limit(), (byte) 0);
-    file.write(frame.rewind(), header.position());
+    ByteBuffer mark = ByteBuffer.allocate(FRAME_HEADER_BYTES);
+    put(FRAME_MAGIC, new Header(position, 0, offset, offset, 0, 0), mark);
+    file.write(mark.flip(), position);
   }
 
   private void put(int magic, Header header, ByteBuffer into) {
@@ -258,7 +273,7 @@ final class SegmentFile implements AutoCloseable, Framing {
     into.putInt(header.crc()).putInt(headerCrc(into, at));
   }
 
-  /** The bytes of frames that one sync will cover, for any place in any segment of this log. */
+  /** The bytes of frames that one sync will cover, for any place in this segment. */
   byte[] encodeTogether(List<Frame> frames) {
     byte[] bytes = new byte[frames.stream().mapToInt(each -> padded(each.records().size())).sum()];
     int at = 0;
@@ -295,6 +310,12 @@ final class SegmentFile implements AutoCloseable, Framing {
     file.truncate(size);
   }
 
+  /** Durably removes whatever lies past a position. */
+  void clearFrom(long position) {
+    truncate(Math.min(position, size()));
+    sync();
+  }
+
   void sync() {
     file.sync();
   }
@@ -309,7 +330,13 @@ final class SegmentFile implements AutoCloseable, Framing {
   }
 
   private int headerCrc(ByteBuffer bytes, int at) {
-    return Checksum.of(bytes, at, at + HEADER_CRC_AT) ^ Long.hashCode(logId);
+    return Checksum.of(bytes, at, at + HEADER_CRC_AT)
+        ^ Long.hashCode(logId)
+        ^ (coversSequence() ? (int) sequence : 0);
+  }
+
+  private boolean coversSequence() {
+    return version >= FIRST_REUSABLE_VERSION;
   }
 
   private static int padded(int length) {

@@ -9,14 +9,16 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Which segment file holds which offsets. Thread-safe. */
+/** Which segment file holds which offsets, and which files wait to be reused. Thread-safe. */
 final class SegmentIndex {
   /**
    * Where the sound frames end.
@@ -32,6 +34,8 @@ final class SegmentIndex {
       @Nullable LogDamagedException damage) {}
 
   private static final String DRAFT = "purged-segment.new";
+  private static final String RETIRED = ".retired";
+  private static final int MOST_RETIRED = 32;
   private static final Pattern NAME = Pattern.compile("\\d{16}\\.log");
 
   private final Disk folder;
@@ -42,6 +46,9 @@ final class SegmentIndex {
 
   /** Each segment's sequence number, by the offset that its first frame comes after. */
   private final NavigableMap<Long, Long> sequences = new ConcurrentSkipListMap<>();
+
+  /** The files of dropped segments, which still hold their records. */
+  private final Queue<String> retired = new ConcurrentLinkedQueue<>();
 
   SegmentIndex(Disk folder, long logId) {
     this.folder = folder;
@@ -58,6 +65,7 @@ final class SegmentIndex {
     if (found.isEmpty() || found.get(found.size() - 1) - found.get(0) != found.size() - 1) {
       throw new LogDamagedException(folder + " is missing a segment file");
     }
+    retired.addAll(retiredOnDisk());
     Tail tail = null;
     for (int i = found.size() - 1; i >= 0; i--) {
       long sequence = found.get(i);
@@ -123,6 +131,27 @@ final class SegmentIndex {
   SegmentFile create(long sequence, long bytes) throws IOException {
     SegmentFile.create(folder, logId, sequence, bytes);
     return open(sequence);
+  }
+
+  /** Makes a segment of a retired file, or gives null if there is none. */
+  @Nullable SegmentFile reuse(long sequence, long bytes) throws IOException {
+    String name = retired.poll();
+    if (name == null) {
+      return null;
+    }
+    SegmentFile.reuse(folder, name, logId, sequence, bytes);
+    return open(sequence);
+  }
+
+  /** Every retired file, including any whose reuse has failed. */
+  synchronized List<String> retiredOnDisk() {
+    return folder.list().stream().filter(name -> name.endsWith(RETIRED)).toList();
+  }
+
+  /** Deletes a file that holds no part of the log. It must not overlap {@link #reuse}. */
+  void deleteUnused(String name) {
+    retired.remove(name);
+    folder.delete(name);
   }
 
   SegmentFile open(long sequence) throws IOException {
@@ -245,7 +274,16 @@ final class SegmentIndex {
 
   /** Drops the oldest segment, and any before it whose first frame is unreadable. */
   synchronized void dropOldest() {
-    deleteThrough(sequences.pollFirstEntry().getValue());
+    // Blocks that have gone bad once are not trusted again.
+    boolean sound = soundStart() == start();
+    long oldest = sequences.pollFirstEntry().getValue();
+    String name = SegmentFile.name(oldest);
+    deleteThrough(oldest - 1);
+    if (sound && retired.size() < MOST_RETIRED && folder.exists(name)) {
+      folder.rename(name, oldest + RETIRED);
+      retired.add(oldest + RETIRED);
+    }
+    delete(oldest);
   }
 
   private void deleteThrough(long oldest) {

@@ -301,9 +301,19 @@ class WriteLogTest {
   @Test
   void anUnknownFormatIsAClearError() throws IOException {
     try (FileChannel file = FileChannel.open(segments().get(0), WRITE)) {
-      file.write(ByteBuffer.allocate(4).putInt(0, 3), 4);
+      file.write(ByteBuffer.allocate(4).putInt(0, 4), 4);
     }
-    assertThatThrownBy(() -> open()).hasMessageContaining("formats 1 to 2, not 3");
+    assertThatThrownBy(() -> open()).hasMessageContaining("formats 1 to 3, not 4");
+  }
+
+  /** An older version's checksums differ, so the frames would all look like a torn write. */
+  @Test
+  void aVersionThatDamageHasLoweredIsReported() throws IOException {
+    fill(1);
+    try (FileChannel file = FileChannel.open(segments().get(0), WRITE)) {
+      file.write(ByteBuffer.allocate(4).putInt(0, 2), 4);
+    }
+    assertThatThrownBy(() -> open()).isInstanceOf(LogDamagedException.class);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.cenotaph.simulation.world;
 
 import com.google.common.primitives.Bytes;
 import dev.cenotaph.core.Disk;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -91,6 +92,9 @@ public final class SimDisk implements Disk {
 
   @Override
   public long size(String name) {
+    if (!files.containsKey(name)) {
+      throw new UncheckedIOException(new FileNotFoundException(name));
+    }
     return files.get(name).bytes().length;
   }
 
