@@ -1,0 +1,73 @@
+# What a write costs the disk, and reusing log segments
+
+## The problem
+
+With three copies, a write of about 160 bytes cost 2,700 at the device. One earlier measurement had the device fall to 500 MB/s.
+All figures are from 32-vCPU EPYC virtual machines with ext4, mounted with `discard` and without a journal.
+
+## Where the bytes went
+
+A script listed every node's files each second, during 33 s of a short `main.json` at 200,000 writes/s. The device took 535 MB/s.
+
+| | MB/s | Bytes a write |
+|---|--:|--:|
+| Write logs, three copies | 129 | 645 |
+| Zeros, written ahead of those logs | 129 | 645 |
+| RocksDB's tables, on up to five nodes | 94 | 470 |
+| The append log's records and indexes, on four | 75 | 375 |
+| Replicas' logs of received frames | 48 | 240 |
+| Blob packs and Lucene | 22 | 110 |
+| The rest: blocks that two syncs share, metadata, and other users of the machine | 38 | 190 |
+
+No format is wasteful. A value has 146 bytes on average, its log record 170, and its row in an engine 177 to 203. The cost is the
+number of places: about four logs and four and a half engines. The bench's values are random, so compression would gain nothing there.
+
+## What the disk can do
+
+`testing/bench/disk` on a quiet machine, one run. First, 36 logs that each sync 250 times a second, all at the same moments:
+
+| How | 4.5 KiB a sync: ms, CPU µs, device kB | 64.5 KiB: ms, CPU µs, device kB |
+|---|---|---|
+| Append | 1.7, 153, 16 | 2.7, 183, 76 |
+| Append, direct | 1.6, 148, 13 | 2.3, 144, 72 |
+| Into space from `fallocate` | 1.5, 132, 12 | 2.3, 164, 74 |
+| Overwrite | 1.2, 111, 11 | 1.8, 116, 72 |
+| Overwrite, direct | 1.4, 104, 7 | 1.6, 104, 67 |
+
+Then ten writers of 1 MiB at a time:
+
+| What | Offered, MB/s | Taken in each 5 s | A sync's p99, ms |
+|---|--:|---|---|
+| The same 6 GB again and again | 1,200 | 1,200, seven times | 2 to 5 |
+| New files | 900 | 900, 853, 521, 518, 540, 523, 900, 900, 900, 651, 480, 481, 473, 492 | 3 to 5 while it kept up, otherwise 23 to 47 |
+
+**This disk's limit is on distinct blocks, and not on bytes.** That fits a host that caches writes and drains them at 500 MB/s, which we could
+not see from inside. We had expected the zeros to be a quarter of the problem. They are none of it here, because the log writes over
+them within seconds. They do count on a disk whose throughput is capped.
+
+Files grow by 1,845 bytes a write. So by arithmetic this disk sustains 270,000 writes/s with three copies, and 350,000 at its mean over 70 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **Reuse the files of dropped segments** | Chosen. It gives an overwrite's sync with no zeros, and frees no blocks. |
+| Direct I/O | Not built. Overwriting is the gain, and direct I/O adds little to it. Java aligns to 4 KiB, so it would not save the bytes above. Readers would lose the page cache, and every sync mark would be a write. |
+| `fallocate` | Not built. Java 17 has no call for it, and it is hardly better than appending. |
+| Trim the log sooner, so that a new cluster reuses too | Rejected. The last 1 GiB is what lets a follower or replica return without a reseed. |
+| The append log points into the write log's segments | Not built. By arithmetic it saves 175 to 335 bytes a write, or 10 to 18% of the new blocks. One bad block would then take a row from the data, its backups and the log together, and the log is what repairs the other two. The log may also be on another disk. |
+
+Nothing is trimmed until a log passes 1 GiB. In `main.json` at 200,000 writes/s that takes two minutes, so **reuse does little or
+nothing for a capacity run on a new cluster**. It is for every cluster that has run longer.
+
+## Keeping old records out
+
+A reused file is full of sound frames, and some hold erased subjects' rows.
+
+- A frame header's checksum now covers its segment's number. The version that says so is in the file's header, which has no checksum.
+  One flipped bit could have turned 3 into 2, and made every frame look like a torn write. So version 3 stores the number inverted.
+- The first plan had a purge look past the last frame of every segment. Instead a segment is now left only after a frame has passed its
+  end, or else it is cut short first. Old bytes can then be in three places only: the files that wait, the next segment and the current one.
+- A purge clears those last, and in that order. A segment can be dropped before the purge has reached it, and a file moves only that way.
+
+`LogReuseTest` writes, trims and purges at random through 400 power cuts, and searches the disk's bytes. Five mutants cover these rules.
