@@ -1,4 +1,4 @@
-# Sourced by run and bench: a throw-away PostgreSQL server and cluster, removed again at exit.
+# Sourced by the examples: a throw-away PostgreSQL server and cluster, removed again at exit.
 # PORT is the first of the 20 loopback ports that they use, and POSTGRES_BIN picks another server.
 here=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 . "$here/../common.sh"
@@ -23,11 +23,23 @@ fi
 
 server() { (cd "$work/server" && "${as[@]}" "$programs/$1" "${@:2}" >/dev/null); }
 sql() { "$programs/psql" -XqAt -v ON_ERROR_STOP=1 -v VERBOSITY=verbose "$@"; }
+operate() { "$cenotaph" "$@" --dir "$work/cluster"; }
+
+# eventually TEXT COMMAND...
+eventually() {
+  for _ in $(seq 60); do
+    (expect "$@" 2>/dev/null) && return
+    sleep 0.5
+  done
+  expect "$@"
+}
 
 clean_up() {
   stop_agents
   [[ ! -f $work/cluster/cluster.json ]] || "$cenotaph" down --dir "$work/cluster" >/dev/null
-  [[ ! -f $work/server/data/postmaster.pid ]] || server pg_ctl -D data -m immediate stop
+  for folder in replica data; do
+    [[ ! -f $work/server/$folder/postmaster.pid ]] || server pg_ctl -D $folder -m immediate stop
+  done
   rm -rf "$work"
 }
 trap clean_up EXIT
@@ -41,6 +53,7 @@ start_server() {
   # As on a stock server, the role that records refusals needs its password.
   printf 'host all %s 127.0.0.1/32 %s\n' postgres,ledger,cenotaph,app trust all scram-sha-256 \
     >"$work/server/data/pg_hba.conf"
+  echo 'host replication postgres 127.0.0.1/32 trust' >>"$work/server/data/pg_hba.conf"
   server pg_ctl -D data -l log start
   server createdb bank
   server createuser app

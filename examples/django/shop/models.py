@@ -1,4 +1,4 @@
-"""A small shop. No model knows of Cenotaph."""
+"""A small shop. No model has a field of Cenotaph's."""
 
 from django.contrib.auth.models import User
 from django.contrib.contenttypes.fields import GenericForeignKey, GenericRelation
@@ -38,3 +38,20 @@ class LedgerEntry(models.Model):
     user = models.ForeignKey(User, models.PROTECT)
     cents = models.BigIntegerField()
     booked_at = models.DateTimeField(auto_now_add=True)
+    kind = models.CharField(max_length=10)
+
+
+# These two came after the attach, so their comments say what they hold.
+class Wish(models.Model):
+    user = models.ForeignKey(User, models.CASCADE)
+    text = models.TextField()
+
+    class Meta:
+        db_table_comment = 'cenotaph: {"subject": "user_id"}'
+
+
+class Flag(models.Model):
+    name = models.CharField(max_length=100)
+
+    class Meta:
+        db_table_comment = "cenotaph: impersonal"
