@@ -4,14 +4,15 @@ from django.db import migrations, models
 
 
 def fill_in(apps, schema_editor):
-    with schema_editor.connection.cursor() as cursor:
-        cursor.execute("SELECT to_regnamespace('cenotaph') IS NOT NULL")
-        if cursor.fetchone()[0]:  # A developer's database is not attached.
-            cursor.execute("SELECT cenotaph.carry_each_row()")
-            cursor.execute("SELECT cenotaph.fill_hidden('shop_ledgerentry', 'kind', 'unknown')")
     entries = apps.get_model("shop", "LedgerEntry").objects
     entries.filter(cents__gte=0).update(kind="sale")
     entries.filter(cents__lt=0).update(kind="refund")
+
+
+def if_attached(call):
+    """A developer's database has no such function."""
+    block = f"DO $$ BEGIN IF to_regnamespace('cenotaph') IS NOT NULL THEN PERFORM {call}; END IF; END $$"
+    return migrations.RunSQL([block], migrations.RunSQL.noop)
 
 
 class Migration(migrations.Migration):
@@ -19,6 +20,8 @@ class Migration(migrations.Migration):
 
     operations = [
         migrations.AddField("ledgerentry", "kind", models.CharField(max_length=10, null=True)),
+        if_attached("cenotaph.carry_each_row()"),
         migrations.RunPython(fill_in, migrations.RunPython.noop),
+        if_attached("cenotaph.fill_hidden('shop_ledgerentry', 'kind', 'unknown')"),
         migrations.AlterField("ledgerentry", "kind", models.CharField(max_length=10)),
     ]

@@ -20,11 +20,22 @@ final class Policies {
       "cenotaph_private.passes(${id}, ${member}.ctid, ${owners}, ${unseen})";
 
   /** A row with one live owner, whose fence the statement's snapshot shows, calls no function. */
-  private static final String SHORT_WAY =
+  private static final String BY_SUBJECT =
       """
       CASE WHEN (${unseen} ? ${subject}) IS FALSE AND coalesce(
-          (SELECT " f".live FROM cenotaph_private.fence " f" WHERE " f".subject = ${subject}), 1)${is_its_generation}
+          (SELECT " f".live FROM cenotaph_private.fence " f" WHERE " f".subject = ${subject}), 1) = ${generation}
         THEN true ELSE ${long_way} END""";
+
+  /**
+   * Nor does a joined row whose owner has no fence. For a large scan, the server hashes the fences
+   * once to answer the EXISTS.
+   */
+  private static final String BY_STAMP =
+      """
+      CASE WHEN (${unseen} ? substr(${owner}, strpos(${owner}, ':') + 1)) IS FALSE
+        THEN starts_with(${owner}, '1:') AND NOT EXISTS (
+          SELECT FROM cenotaph_private.fence " f" WHERE " f".subject = substr(${owner}, 3)) OR ${by_the_snapshot}
+        ELSE ${long_way} END""";
 
   private Policies() {}
 
@@ -32,14 +43,13 @@ final class Policies {
   static String script(Schema schema, PersonalTable table) {
     String owners = Owners.byCall(table.owningLinks(), MEMBER);
     boolean oneOwner = table.owningLinks().size() == 1 && !table.mayShare();
-    String longWay =
-        Scripts.withTable(Template.of(LONG_WAY), table)
-            .with("owners", owners)
-            .with("unseen", oneOwner ? "NULL" : "(SELECT cenotaph_private.unseen(0))")
-            .sql();
     String fence =
         Template.of(FENCE)
-            .with("shows", oneOwner ? shortWay(table.owningLinks().get(0), longWay) : longWay)
+            .with(
+                "shows",
+                oneOwner
+                    ? shortWay(table.owningLinks().get(0))
+                    : longWay(table, "(SELECT cenotaph_private.unseen(0))"))
             .with("owners", owners)
             .with("validating", Scripts.VALIDATING)
             .with("oid", Scripts.MEMBER_OID)
@@ -60,16 +70,22 @@ final class Policies {
         + KeptRowGuard.truncateTrigger(schema, table);
   }
 
-  private static String shortWay(Link link, String longWay) {
-    Template way = Template.of(SHORT_WAY).with("unseen", Scripts.UNSEEN).with("long_way", longWay);
-    if (link instanceof Link.Subject subject) {
-      return way.with("subject", subject.subject(MEMBER))
-          .with("is_its_generation", " = " + subject.generation().in(MEMBER))
-          .sql();
-    }
-    String owner = link.stamp().in(MEMBER) + "[1]";
-    return way.with("subject", "substr(%1$s, strpos(%1$s, ':') + 1)".formatted(owner))
-        .with("is_its_generation", "::text = split_part(%1$s, ':', 1)".formatted(owner))
+  private static String longWay(PersonalTable table, String unseen) {
+    return Scripts.withTable(Template.of(LONG_WAY), table)
+        .with("owners", Owners.byCall(table.owningLinks(), MEMBER))
+        .with("unseen", unseen)
         .sql();
+  }
+
+  private static String shortWay(Link link) {
+    Template way =
+        link instanceof Link.Subject subject
+            ? Template.of(BY_SUBJECT)
+                .with("subject", subject.subject(MEMBER))
+                .with("generation", subject.generation().in(MEMBER))
+            : Template.of(BY_STAMP)
+                .with("owner", link.stamp().in(MEMBER) + "[1]")
+                .with("by_the_snapshot", longWay(link.table(), "'{}'"));
+    return way.with("unseen", Scripts.UNSEEN).with("long_way", longWay(link.table(), "NULL")).sql();
   }
 }
