@@ -15,4 +15,6 @@ It reads the last entry from the closed log's files. The old bound remains for f
 
 ## Test
 
-Only that test, which meets the election by chance. No test forces it yet.
+That test meets the election only by chance. `ClosedLogTest` forces it: it raises a real server's term with no entry, and closes it. The mutant `parting-names-no-entry` puts the old bound back.
+
+A second reader found the fix sound, but it took an unreadable log for an empty one in silence. Such a member now logs the error and leaves no parting.

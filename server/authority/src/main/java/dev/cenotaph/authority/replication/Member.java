@@ -27,9 +27,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A {@link Group} on Ratis. */
 final class Member implements Group, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final int TICK_MS = 25;
   private static final int REDIAL_S = 2;
 
@@ -263,11 +266,22 @@ final class Member implements Group, AutoCloseable {
       if (running != null) {
         Io.run(running::close);
         if (gate.mayPart()) {
-          long term = Math.max(gate.votingTerm(), running.term());
-          LogPosition end = running.boundOfLog(memberConfig.folder());
-          ShutdownHandoff.leave(memberConfig, peers, new Floor(term, end));
+          part(running);
         }
       }
+    }
+  }
+
+  private void part(RatisServer closed) {
+    try {
+      long term = Math.max(gate.votingTerm(), closed.term());
+      LogPosition end = closed.boundOfLog(memberConfig.folder());
+      ShutdownHandoff.leave(memberConfig, peers, new Floor(term, end));
+    } catch (IOException e) {
+      LOG.error(
+          "Cannot read the {} log, so the next start counts as one after a crash",
+          memberConfig.group(),
+          e);
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.cenotaph.authority.replication;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.DurableFiles;
@@ -42,6 +44,17 @@ record RaftLogFiles(Path groupFolder) {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
         .toList();
+  }
+
+  /** The position of the last entry that is not torn. It throws if damage may hide a later one. */
+  LogPosition last() throws IOException {
+    for (LogSegmentPath segment : Lists.reverse(list())) {
+      LogEntryProto last = Iterables.getLast(read(segment), null);
+      if (last != null) {
+        return new LogPosition(last.getTerm(), last.getIndex());
+      }
+    }
+    return LogPosition.NONE;
   }
 
   /** Every entry but a torn last one. It throws if damage hides some. */

@@ -3,8 +3,6 @@ package dev.cenotaph.authority.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.DurableFiles;
 import java.io.IOException;
@@ -238,29 +236,14 @@ final class RatisServer implements AutoCloseable {
    * log's true end, unless the files have lost entries. Any later position might be one that nobody
    * can reach.
    */
-  LogPosition boundOfLog(Path folder) {
+  LogPosition boundOfLog(Path folder) throws IOException {
     SnapshotInfo snapshot = machine.getLatestSnapshot();
-    LogPosition end = lastInFiles(folder);
+    LogPosition end = new RaftLogFiles(folder).last();
     if (snapshot != null) {
       end = Comparators.max(end, new LogPosition(snapshot.getTerm(), snapshot.getIndex()));
     }
     long synced = division.getRaftLog().getFlushIndex();
     return end.index() >= synced ? end : new LogPosition(term(), synced);
-  }
-
-  /** Files that cannot be read count as having lost their entries. */
-  private static LogPosition lastInFiles(Path folder) {
-    try {
-      for (var segment : Lists.reverse(new RaftLogFiles(folder).list())) {
-        var last = Iterables.getLast(RaftLogFiles.read(segment), null);
-        if (last != null) {
-          return new LogPosition(last.getTerm(), last.getIndex());
-        }
-      }
-      return LogPosition.NONE;
-    } catch (IOException unreadable) {
-      return LogPosition.NONE;
-    }
   }
 
   /** Halts if the member has entered a term that it could not save, as a candidate may have. */
