@@ -11,18 +11,17 @@ import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.members.MemberConnections;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.shards.ShardWatcher;
-import dev.cenotaph.protocol.v1.NodeAddress;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.StoreShards;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,9 +44,9 @@ public final class CenotaphClient implements AutoCloseable {
   private final ClientOptions options;
   private final AuthorityClient authority;
   private final Map<String, StoreClient> stores = new ConcurrentHashMap<>();
-  private final List<Connection> members;
+  private final MemberConnections<Connection> members;
   private final NodeGroup authorityNodes;
-  private final Set<String> memberAddresses = new HashSet<>();
+
   private @Nullable ShardWatcher watcher;
   private boolean closed;
 
@@ -70,10 +69,10 @@ public final class CenotaphClient implements AutoCloseable {
     this.cluster = cluster;
     this.dial = dial;
     this.options = options;
-    members = cluster.authority().stream().map(this::connectTo).toList();
-    authorityNodes = new NodeGroup("authority node", members, options.deadline());
+    members = new MemberConnections<>(cluster.authority(), this::connectTo, Connection::close);
+    authorityNodes =
+        new NodeGroup("authority node", members.all().values().asList(), options.deadline());
     authority = new AuthorityClient(authorityNodes);
-    cluster.authority().forEach(node -> memberAddresses.add(node.rpc()));
   }
 
   /** As {@link #connect(List, String, String, ClientOptions)}, with the default options. */
@@ -121,10 +120,15 @@ public final class CenotaphClient implements AutoCloseable {
       return store;
     }
     boolean inFile = cluster.stores().stream().anyMatch(spec -> spec.name().equals(name));
-    return open(inFile || members.isEmpty() ? StoreLookup.inFile(cluster, name) : lookUp(name));
+    return open(
+        inFile || members.all().isEmpty() ? StoreLookup.inFile(cluster, name) : lookUp(name));
   }
 
-  public AuthorityClient authority() {
+  public synchronized AuthorityClient authority() {
+    if (!closed && !members.all().isEmpty()) {
+      // The watch also tells of changes to the authority's members.
+      watcher();
+    }
     return authority;
   }
 
@@ -140,6 +144,7 @@ public final class CenotaphClient implements AutoCloseable {
     uploads.shutdown();
     stores.values().forEach(StoreClient::close);
     authority.close();
+    members.close();
   }
 
   private StoreShards lookUp(String name) {
@@ -160,37 +165,30 @@ public final class CenotaphClient implements AutoCloseable {
         name -> {
           StoreKind kind = Json.MAPPER.convertValue(first.getKind(), StoreKind.class);
           StoreRoutes routes = new StoreRoutes(first, this::connectTo, options.deadline());
-          if (!members.isEmpty() && kind != StoreKind.EXTERNAL) {
+          if (!members.all().isEmpty() && kind != StoreKind.EXTERNAL) {
             routes.follow(watcher());
           }
           return new StoreClient(name, kind, routes, options, uploads);
         });
   }
 
-  /**
-   * Started at first need, so a client with a file that only calls the authority does not watch.
-   */
+  /** Started at first need. */
   private synchronized ShardWatcher watcher() {
     checkState(!closed, "The client is closed");
     if (watcher == null) {
       watcher =
           ShardWatcher.start(
-              Lists.transform(members, Connection::channel), List.of(), this::dialOthers);
+              Lists.transform(members.all().values().asList(), Connection::channel),
+              List.of(),
+              this::follow);
     }
     return watcher;
   }
 
-  /** A cluster file has every member already, perhaps by other addresses. */
-  private synchronized List<ManagedChannel> dialOthers(List<NodeAddress> all) {
-    List<ManagedChannel> added = new ArrayList<>();
-    for (NodeAddress member : closed || !cluster.id().isEmpty() ? List.<NodeAddress>of() : all) {
-      if (memberAddresses.add(member.getRpc())) {
-        Connection connection = connectTo(NodeSpec.heardOf(member, null, all.indexOf(member)));
-        authorityNodes.add(connection);
-        added.add(connection.channel());
-      }
-    }
-    return added;
+  private List<ManagedChannel> follow(MemberList list) {
+    List<Connection> now = members.follow(list);
+    authorityNodes.replace(now);
+    return Lists.transform(now, Connection::channel);
   }
 
   private Connection connectTo(NodeSpec node) {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class NodeGroup implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMillis(200);
 
+  private record Choice(List<Connection> nodes, Failover failover) {}
+
   private final String kind;
-  private final List<Connection> nodes;
   private final Duration deadline;
-  private volatile Failover failover;
+  private volatile Choice choice;
 
   /** {@code kind} says what the nodes are, for an error message. */
   NodeGroup(String kind, List<Connection> nodes, Duration deadline) {
     this.kind = kind;
-    this.nodes = new CopyOnWriteArrayList<>(nodes);
+
     this.deadline = deadline;
-    failover = new Failover(nodes.size(), 0);
+    choice = new Choice(List.copyOf(nodes), new Failover(nodes.size(), 0));
   }
 
   /** Makes a call that a healthy node should answer within {@code expected}. */
@@ -44,12 +44,18 @@ final class NodeGroup implements AutoCloseable {
             /* maxDoublings= */ 0,
             /* repeatsToSilent= */ false);
     Call<Q, R> call = new Call<>(method, request, expected);
-    failover.call(policy, this::schedule, () -> !call.answer.isDone(), call::send);
+    Choice among = choice;
+    among.failover.call(
+        policy,
+        this::schedule,
+        () -> !call.answer.isDone(),
+        attempt -> call.send(among.nodes.get(attempt.member()), attempt));
     return call.answer;
   }
 
   Connection answeredLast() {
-    return nodes.get(failover.preferred());
+    Choice among = choice;
+    return among.nodes.get(among.failover.preferred());
   }
 
   /** Streams from the node that answered last. A stream that breaks is not resumed. */
@@ -64,18 +70,20 @@ final class NodeGroup implements AutoCloseable {
   }
 
   boolean closed() {
-    return nodes.get(0).closed();
+    return choice.nodes.stream().allMatch(Connection::closed);
   }
 
-  /** Calls that begin from now on may use this node too. */
-  synchronized void add(Connection node) {
-    nodes.add(node);
-    failover = new Failover(nodes.size(), failover.preferred());
+  /** Calls that begin from now on use these nodes. The caller closes those that are left out. */
+  synchronized void replace(List<Connection> nodes) {
+    if (!nodes.equals(choice.nodes)) {
+      int first = Math.max(0, nodes.indexOf(answeredLast()));
+      choice = new Choice(nodes, new Failover(nodes.size(), first));
+    }
   }
 
   @Override
   public void close() {
-    nodes.forEach(Connection::close);
+    choice.nodes.forEach(Connection::close);
   }
 
   private Runnable schedule(Duration delay, Runnable step) {
@@ -106,10 +114,8 @@ final class NodeGroup implements AutoCloseable {
       endNanos = System.nanoTime() + deadline.plus(expected).toNanos();
     }
 
-    void send(Failover.Attempt attempt) {
-      nodes
-          .get(attempt.member())
-          .unary(method, request, Duration.ofNanos(endNanos - System.nanoTime()))
+    void send(Connection node, Failover.Attempt attempt) {
+      node.unary(method, request, Duration.ofNanos(endNanos - System.nanoTime()))
           .whenComplete((reply, failure) -> ended(attempt, reply, failure));
     }
 

@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
@@ -23,6 +24,18 @@ import java.util.function.ObjIntConsumer;
  */
 public interface AuthorityLink {
   int members();
+
+  /** The version of the member list by which they are numbered. It is 0 for a configuration's. */
+  default long membersVersion() {
+    return 0;
+  }
+
+  /**
+   * Numbers the members by this list, or by a newer one that the process has heard of, unless they
+   * already are. Nothing else changes their numbers. A late answer may come under either number. No
+   * caller may be in the middle of counting an answer.
+   */
+  default void follow(MemberList heard) {}
 
   /** Whether the node has a relay. Barriers reach that as member number {@link #members}. */
   default boolean hasRelay() {

@@ -46,7 +46,7 @@ public final class GuestSaga {
     var storage = new Participant.Storage(guest.engine(), guest.verifier(), null);
     loop = new ClosableLoop(node.loop);
     int members = env.link().members();
-    calls = new AuthorityCalls(loop, members, env.random().nextInt(members));
+    calls = new AuthorityCalls(loop, env.link(), env.random().nextInt(members));
     tools =
         node.toolsFor(
             guest.identity(), storage, new Worker(guest.engineLoop(), loop), guest::newLoop);

@@ -10,6 +10,7 @@ import dev.cenotaph.participant.audit.SpoolShipper;
 import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.rpc.GrpcAuthorityLink;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -54,7 +55,7 @@ public final class LiveSpool implements AutoCloseable {
     NetworkThread thread = new NetworkThread("audit-spool");
     loop = new ThreadLoop(thread.executor());
     link = new GrpcAuthorityLink(config, thread, metrics);
-    var calls = new AuthorityCalls(loop, link.members(), 0);
+    var calls = new AuthorityCalls(loop, link, 0);
     shipper = new SpoolShipper(spool, new Worker(loop, loop), link, calls);
     shipper.ship();
   }
@@ -69,6 +70,11 @@ public final class LiveSpool implements AutoCloseable {
     Runnable forward = () -> loop.execute(forwarder::forward);
     forward.run();
     return forward;
+  }
+
+  /** Has the spool follow the member list of these grants. */
+  public void keepCurrent(Grants grants) {
+    link.keepCurrent(grants);
   }
 
   /** The other half is kept for this node's own refusals, since it takes no writes without room. */

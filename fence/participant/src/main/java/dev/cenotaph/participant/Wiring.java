@@ -63,7 +63,7 @@ final class Wiring {
     bootId = env.random().nextLong();
     fences = new FenceLog(env.fenceDisk(), identity.clusterId());
     AuthorityLink link = env.link();
-    calls = new AuthorityCalls(loop, link.members(), env.random().nextInt(link.members()));
+    calls = new AuthorityCalls(loop, link, env.random().nextInt(link.members()));
 
     SpoolShipper shared = env.sharedSpool();
     if (shared == null) {

@@ -3,8 +3,10 @@ package dev.cenotaph.authority;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
+import dev.cenotaph.authority.api.MemberRoutes;
 import dev.cenotaph.authority.api.NodeRoutes;
 import dev.cenotaph.authority.archive.ArchiveRoute;
 import dev.cenotaph.authority.archive.Archiver;
@@ -19,7 +21,7 @@ import dev.cenotaph.authority.rpc.ErasuresService;
 import dev.cenotaph.authority.rpc.NodeEvents;
 import dev.cenotaph.authority.rpc.ParticipationService;
 import dev.cenotaph.authority.rpc.PeerService;
-import dev.cenotaph.authority.rpc.RemotePeer;
+import dev.cenotaph.authority.rpc.RemoteMembers;
 import dev.cenotaph.authority.rpc.ShardsService;
 import dev.cenotaph.authority.rpc.TokensService;
 import dev.cenotaph.authority.rpc.WitnessService;
@@ -39,17 +41,15 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.members.KnownMembers;
 import dev.cenotaph.protocol.rpc.Servers;
 import io.grpc.Server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Wires one authority node to its disk, threads and ports. */
 public final class AuthorityServer implements AutoCloseable {
@@ -74,23 +74,26 @@ public final class AuthorityServer implements AutoCloseable {
     Path data = Folders.dataOf(config);
     FenceMachine fences = own(new FenceMachine(data.resolve("state"), config.cluster().id()));
     AuditMachine refusals = own(new AuditMachine(data.resolve("audit")));
-    Replication replication = own(new Replication(config, fences, refusals));
+    KnownMembers known = node.grants().authority();
+    fences.watch(
+        () -> fences.read(view -> view.controls().saved().getMembers()).ifPresent(known::learn));
+    Replication replication = own(new Replication(config, node.grants(), fences, refusals));
 
     Replica replica = new Replica(replication.fence(), fences);
-    Map<String, RemotePeer> peers = peers(config);
+    RemoteMembers members = own(new RemoteMembers(config, known, replication));
     AuthorityNode logic =
         new AuthorityNode(
             config.cluster(),
             SealKey.configured(config),
             replica,
-            List.copyOf(peers.values()),
+            members,
             new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));
     Authority authority = logic.operations();
     AuditLog audit =
         new AuditLog(
             refusals, replication.audit(), own(new ThreadLoop("audit-reads")), logic::checkCurrent);
 
-    LevelsService levels = new LevelsService(replica);
+    LevelsService levels = new LevelsService(replica, known);
     Server rpc =
         Servers.start(
             config,
@@ -124,11 +127,16 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(own(new Webhooks(node, authority.controls(), proof::acknowledgedAtMs)))
                 .andThen(new ConsoleFiles())
                 .andThen(new CsvRoutes())
-                .andThen(new UpgradeRoutes(config.cluster(), authority.controls(), levels))
+                .andThen(new UpgradeRoutes(authority.controls(), levels))
                 .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
-                .andThen(nodeRoutes(config, logic, peers))
-                .andThen(new ArchiveRoute(archiver, node.meters()))
-                .andThen(backups)));
+
+                .andThen(new NodeRoutes(authority.controls(), () -> sightings(logic, members)))
+                .andThen(
+                    new MemberRoutes(
+                        authority.controls(),
+                        () -> sightings(logic, members),
+                        config.tls() != null))
+                .andThen(new ArchiveRoute(archiver, node.meters())).andThen(backups)));
     StateMeters.bind(fences, node.meters());
     ShardMeters.bind(fences, node.meters());
     ErasureMeters.bind(authority, fences, node.meters());
@@ -137,22 +145,18 @@ public final class AuthorityServer implements AutoCloseable {
       archiver.start();
     }
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
+    // Parts close in reverse, so this comes while the node still answers.
+    parts.add(replication::handOver);
   }
 
-  private Map<String, RemotePeer> peers(NodeConfig config) {
-    Map<String, RemotePeer> peers = new LinkedHashMap<>();
-    config.cluster().authority().stream()
-        .filter(other -> !other.name().equals(config.name()))
-        .forEach(other -> peers.put(other.name(), own(new RemotePeer(config, other))));
-    return peers;
-  }
-
-  private static NodeRoutes nodeRoutes(
-      NodeConfig config, AuthorityNode logic, Map<String, RemotePeer> peers) {
-    Map<String, Supplier<CompletableFuture<Sightings>>> members = new TreeMap<>();
-    members.put(config.name(), () -> CompletableFuture.completedFuture(logic.sightings()));
-    peers.forEach((name, peer) -> members.put(name, peer::sightings));
-    return new NodeRoutes(logic.operations().controls(), members);
+  private static Map<String, CompletableFuture<Sightings>> sightings(
+      AuthorityNode logic, RemoteMembers members) {
+    return Maps.toMap(
+        members.known().allNames(),
+        name ->
+            name.equals(members.self())
+                ? CompletableFuture.completedFuture(logic.sightings())
+                : members.peer(name).sightings());
   }
 
   private <T extends AutoCloseable> T own(T part) {

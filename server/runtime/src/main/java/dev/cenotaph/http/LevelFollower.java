@@ -3,6 +3,7 @@ package dev.cenotaph.http;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.members.KnownMembers;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.LevelsGrpc;
 import dev.cenotaph.protocol.v1.MeetReply;
@@ -13,7 +14,6 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells every authority node which release this process runs, and keeps its {@link FeatureLevel}
- * current. It runs apart from the gate, because a standby agent and a node that cannot serve take
- * part in an upgrade too.
+ * and its member list current. It runs apart from the gate, because a standby agent and a node that
+ * cannot serve take part in an upgrade too.
  */
 final class LevelFollower {
   private static final Logger LOG = LoggerFactory.getLogger(LevelFollower.class);
@@ -34,32 +34,33 @@ final class LevelFollower {
   private final NodeConfig config;
   private final FeatureLevel known;
   private final Loop loop;
-  private final int members;
+  private final KnownMembers members;
   private final Consumer<String> refused;
   private final Set<String> belowOurLevels = new HashSet<>();
 
-  private LevelFollower(Node node, Loop loop, int members, Consumer<String> refused) {
+  /** {@code refused} is told why, if the process must end. */
+  LevelFollower(Node node, Loop loop, Consumer<String> refused) {
     config = node.config();
     known = node.level();
     this.loop = loop;
-    this.members = members;
+    members = node.grants().authority();
     this.refused = refused;
   }
 
-  /** Goes on until the loop closes. {@code refused} is told why, if the process must end. */
-  static void start(
-      Node node, Loop loop, Map<String, ManagedChannel> members, Consumer<String> refused) {
-    LevelFollower follower = new LevelFollower(node, loop, members.size(), refused);
-    members.forEach((name, channel) -> loop.execute(() -> follower.meet(name, channel)));
-  }
-
-  private void meet(String member, ManagedChannel channel) {
+  /** Goes on until the loop or the channel closes. Only for the loop. */
+  void meet(String member, ManagedChannel channel) {
+    if (channel.isShutdown()) {
+      return;
+    }
     MeetRequest request =
         MeetRequest.newBuilder().setProcess(config.name()).setRelease(Levels.THIS_RELEASE).build();
     UnaryCalls.call(channel, LevelsGrpc.getMeetMethod(), request, INTERVAL)
         .whenCompleteAsync(
             (reply, failure) -> {
               met(member, failure == null ? reply.getRelease() : releaseBehind(failure));
+              if (failure == null) {
+                members.learn(reply.getMembers());
+              }
               boolean knowsLevel = failure == null && reply.getLevel() != 0;
               if (knowsLevel) {
                 heard(member, reply);
@@ -95,7 +96,8 @@ final class LevelFollower {
     if (refusal.isEmpty()) {
       save(level);
     } else if (level > Levels.NEWEST
-        || (belowOurLevels.add(member) && belowOurLevels.size() > members / 2)) {
+        || (belowOurLevels.add(member)
+            && members.orElse(config.cluster()).isMajority(belowOurLevels))) {
       refused.accept(refusal.get());
     }
   }

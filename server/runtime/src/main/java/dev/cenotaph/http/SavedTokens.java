@@ -32,6 +32,7 @@ public final class SavedTokens {
           Base64.getDecoder().decode(Json.read(file(config), Contents.class).rollBase64);
       grants.learn(Io.call(() -> TokenList.parseFrom(tokenList)));
     }
+    grants.authority().learn(SavedMembers.load(config));
     return grants;
   }
 

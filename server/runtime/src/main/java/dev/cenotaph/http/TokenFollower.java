@@ -3,6 +3,7 @@ package dev.cenotaph.http;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.TokenList;
 import dev.cenotaph.protocol.v1.TokensGrpc;
 import dev.cenotaph.protocol.v1.WatchTokensRequest;
@@ -11,7 +12,6 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,32 +32,32 @@ final class TokenFollower {
   private final NodeConfig config;
   private final Grants grants;
   private final Loop loop;
-  private final List<ManagedChannel> channels;
-  private final Set<ManagedChannel> answered = new HashSet<>();
-  private final Set<ManagedChannel> tried = new HashSet<>();
+
+  private final Set<String> answered = new HashSet<>();
+  private final Set<String> tried = new HashSet<>();
   private final CompletableFuture<Boolean> current = new CompletableFuture<>();
   private TokenList saved;
 
-  TokenFollower(NodeConfig config, Grants grants, Loop loop, List<ManagedChannel> channels) {
+  TokenFollower(NodeConfig config, Grants grants, Loop loop) {
     this.loop = loop;
-    this.channels = channels;
+
     this.config = config;
     this.grants = grants;
     saved = grants.tokenList();
-  }
 
-  /** Goes on until the loop closes. */
-  void start() {
     grants.inTouch(false);
     // An authority node need not wait. It serves only once it has caught up, and by then it has the
     // token list.
     if (config.self().store() != null) {
       grants.currentAfter(current.completeOnTimeout(false, PATIENCE_S, TimeUnit.SECONDS));
     }
-    channels.forEach(channel -> loop.execute(() -> follow(channel)));
   }
 
-  private void follow(ManagedChannel channel) {
+  /** Goes on until the loop or the channel closes. Only for the loop. */
+  void follow(String member, ManagedChannel channel) {
+    if (channel.isShutdown()) {
+      return;
+    }
     WatchTokensRequest.Builder request = WatchTokensRequest.newBuilder();
     grants.tokenList().getTokensList().stream()
         .filter(token -> token.getRevokedIn() != 0)
@@ -70,7 +70,7 @@ final class TokenFollower {
               @Override
               public void onNext(TokenList tokenList) {
                 grants.learn(tokenList);
-                loop.execute(() -> heard(channel));
+                loop.execute(() -> heard(member));
               }
 
               @Override
@@ -82,17 +82,17 @@ final class TokenFollower {
               public void onCompleted() {
                 loop.execute(
                     () -> {
-                      answered.remove(channel);
-                      noteTried(channel);
+                      answered.remove(member);
+                      noteTried(member);
                     });
-                loop.schedule(RETRY, () -> follow(channel));
+                loop.schedule(RETRY, () -> follow(member, channel));
               }
             });
   }
 
-  private void heard(ManagedChannel channel) {
-    answered.add(channel);
-    noteTried(channel);
+  private void heard(String member) {
+    answered.add(member);
+    noteTried(member);
     TokenList tokenList = grants.tokenList();
     if (!tokenList.equals(saved)) {
       try {
@@ -105,11 +105,12 @@ final class TokenFollower {
   }
 
   /** A change is acknowledged by a majority, so any other majority includes one that has it. */
-  private void noteTried(ManagedChannel channel) {
-    tried.add(channel);
-    boolean majority = answered.size() > channels.size() / 2;
+  private void noteTried(String member) {
+    tried.add(member);
+    Membership members = grants.authority().orElse(config.cluster());
+    boolean majority = members.isMajority(answered);
     grants.inTouch(majority);
-    if (majority || tried.size() == channels.size()) {
+    if (majority || tried.containsAll(members.names())) {
       current.complete(true);
     }
   }

@@ -2,7 +2,8 @@ package dev.cenotaph.store;
 
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
-import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.members.KnownMembers;
+import dev.cenotaph.protocol.members.MemberConnections;
 import dev.cenotaph.protocol.shards.ShardWatcher;
 import dev.cenotaph.protocol.v1.StoreShards;
 import io.grpc.ManagedChannel;
@@ -19,26 +20,27 @@ import java.util.stream.Stream;
 final class MapWatch implements Closeable {
   private static final long PATIENCE_S = 10;
 
-  private final List<ManagedChannel> members;
+  private final MemberConnections<ManagedChannel> members;
   private final ShardWatcher watcher;
 
-  MapWatch(NodeConfig config, StoreNode node) {
+  MapWatch(NodeConfig config, KnownMembers authority, StoreNode node) {
     StoreSpec store = node.spec();
-    members =
-        config.cluster().authority().stream()
-            .map(member -> Channels.peer(config, member.rpc()))
-            .toList();
+    members = MemberConnections.from(config);
+    authority.listen(members::follow);
     watcher =
-        ShardWatcher.start(
-            members,
-            Stream.concat(Stream.of(store.name()), Stream.ofNullable(store.primary())).toList());
+        watch(Stream.concat(Stream.of(store.name()), Stream.ofNullable(store.primary())).toList());
+    authority.listen(watcher::heardOf);
     watcher.listen(node::learn);
     node.peers().askAboutStores(this::allStores);
   }
 
+  private ShardWatcher watch(List<String> stores) {
+    return ShardWatcher.start(members.all().values().asList(), stores, members::follow);
+  }
+
   private CompletableFuture<Collection<StoreShards>> allStores() {
     Map<String, StoreShards> stores = new ConcurrentHashMap<>();
-    ShardWatcher once = ShardWatcher.start(members, List.of());
+    ShardWatcher once = watch(List.of());
     // Listeners hear of a member's stores before its answer counts.
     once.listen(store -> stores.put(store.getStore(), store));
     return once.loaded()
@@ -50,6 +52,6 @@ final class MapWatch implements Closeable {
   @Override
   public void close() {
     watcher.close();
-    members.forEach(ManagedChannel::shutdownNow);
+    members.close();
   }
 }

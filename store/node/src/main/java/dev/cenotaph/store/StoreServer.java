@@ -50,6 +50,7 @@ public final class StoreServer {
       LiveSpool spool =
           new LiveSpool(node.config(), Layout.of(node.config()).auditSpool(), node.meters());
       closer.register(spool::close);
+      spool.keepCurrent(node.grants());
       Map<Integer, Participant> newest = new ConcurrentHashMap<>();
       Fencing.Starter fencing =
           (copy, engine) -> {
@@ -65,7 +66,7 @@ public final class StoreServer {
                   node.config(), Tuning.DEFAULT, fencing, StoreMeters.logSyncs(node.meters())));
       var spoolPeers = closer.register(new GrpcSpoolPeers(node.config(), store.peers()));
       store.peers().listen(spool.forwardTo(spoolPeers));
-      closer.register(new MapWatch(node.config(), store));
+      closer.register(new MapWatch(node.config(), node.grants().authority(), store));
       StoreMeters.bind(store, node.meters());
       StoreApi api = new StoreApi(store, node, ActionAudit.in(spool));
       closer.register(api::close);

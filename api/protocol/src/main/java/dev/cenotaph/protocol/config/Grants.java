@@ -3,6 +3,9 @@ package dev.cenotaph.protocol.config;
 import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import dev.cenotaph.protocol.members.KnownMembers;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Token;
 import dev.cenotaph.protocol.v1.TokenList;
 import java.util.LinkedHashMap;
@@ -23,6 +26,8 @@ public final class Grants {
 
   private final List<Token> configured;
   private final @Nullable String store;
+  private final KnownMembers authority = new KnownMembers();
+  private List<Token> ofMembers = List.of();
   private volatile boolean inTouch = true;
   private volatile TokenList tokenList = TokenList.getDefaultInstance();
   private volatile Map<String, Grant> byHash;
@@ -44,6 +49,12 @@ public final class Grants {
     this.store = store;
     configured = grants.stream().map(Grant::toMessage).toList();
     byHash = live(configured);
+    authority.listen(this::admit);
+  }
+
+  /** Which nodes make up the authority, and so have its rights. */
+  public KnownMembers authority() {
+    return authority;
   }
 
   /**
@@ -111,7 +122,7 @@ public final class Grants {
                     (one, next) -> one.getRevokedIn() != 0 ? one : next));
     TokenList merged = newest.toBuilder().clearTokens().addAllTokens(tokens.values()).build();
     // In this order, because whoever sees the version relies on its revocations.
-    byHash = live(merge(configured, merged));
+    byHash = inForce(merged);
     tokenList = merged;
   }
 
@@ -131,6 +142,23 @@ public final class Grants {
   /** The merge of every token list that this node has received. */
   public TokenList tokenList() {
     return tokenList;
+  }
+
+  /** The member list brings a later member's token, which must be known before any log is read. */
+  private synchronized void admit(MemberList list) {
+    ofMembers =
+        Stream.concat(new Membership(list).everyone().stream(), list.getRemovedList().stream())
+            .filter(node -> !node.getTokenSha256().isEmpty())
+            .map(
+                node ->
+                    new Grant(node.getName(), Role.NODE, node.getTokenSha256(), List.of())
+                        .toMessage())
+            .toList();
+    byHash = inForce(tokenList);
+  }
+
+  private Map<String, Grant> inForce(TokenList listed) {
+    return live(merge(configured, listed.toBuilder().addAllTokens(ofMembers).build()));
   }
 
   private boolean listed(String sha256) {

@@ -4,6 +4,7 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.members.KnownMembers;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
@@ -28,6 +29,8 @@ public final class Callers implements ServerInterceptor {
   private static final Context.Key<Grant> CALLER = Context.key("caller");
   private static final Context.Key<BooleanSupplier> STANDS = Context.key("stands");
   private static final Context.Key<Boolean> OVER_TLS = Context.key("tls");
+
+  private static final Context.Key<KnownMembers> AUTHORITY = Context.key("authority");
 
   private final Grants grants;
 
@@ -66,7 +69,7 @@ public final class Callers implements ServerInterceptor {
   /** Like {@link #require}, for a call that only an authority node may make. Gives its name. */
   public static String requireAuthority(ClusterMap cluster) {
     String caller = require(Role.NODE).name();
-    if (cluster.authority().stream().noneMatch(node -> node.name().equals(caller))) {
+    if (!AUTHORITY.get().orElse(cluster).allNames().contains(caller)) {
       throw Status.PERMISSION_DENIED
           .withDescription("Only an authority node may call this")
           .asRuntimeException();
@@ -96,7 +99,10 @@ public final class Callers implements ServerInterceptor {
     }
     BooleanSupplier stands = () -> grants.stands(caller);
     boolean tls = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION) != null;
-    Context context = Context.current().withValues(CALLER, caller, STANDS, stands, OVER_TLS, tls);
+    Context context =
+        Context.current()
+            .withValues(
+                CALLER, caller, STANDS, stands, OVER_TLS, tls, AUTHORITY, grants.authority());
     if (caller.role() == Role.NODE) {
       return Contexts.interceptCall(context, call, headers, next);
     }

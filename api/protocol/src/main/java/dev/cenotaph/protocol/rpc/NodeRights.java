@@ -2,8 +2,9 @@ package dev.cenotaph.protocol.rpc;
 
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
-import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.members.KnownMembers;
+import dev.cenotaph.protocol.members.Membership;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -11,7 +12,6 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Keeps a node's token to the calls that its job needs. A store's team holds its nodes' tokens, so
@@ -46,10 +46,15 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.v1.Tokens",
           "cenotaph.v1.Witness");
 
-  private final Set<String> authority;
+  /** A removed member may only learn that it was removed. */
+  private static final Set<String> FOR_THE_REMOVED = Set.of("cenotaph.v1.Levels");
 
-  NodeRights(ClusterMap cluster) {
-    authority = cluster.authority().stream().map(NodeSpec::name).collect(Collectors.toSet());
+  private final ClusterMap cluster;
+  private final KnownMembers authority;
+
+  NodeRights(ClusterMap cluster, KnownMembers authority) {
+    this.cluster = cluster;
+    this.authority = authority;
   }
 
   @Override
@@ -67,7 +72,15 @@ final class NodeRights implements ServerInterceptor {
   }
 
   private boolean allows(String node, MethodDescriptor<?, ?> method) {
-    Set<String> open = authority.contains(node) ? FOR_THE_AUTHORITY : FOR_STORES;
+    Set<String> open = openTo(node);
     return open.contains(method.getServiceName()) || open.contains(method.getFullMethodName());
+  }
+
+  private Set<String> openTo(String node) {
+    Membership members = authority.orElse(cluster);
+    if (members.removed(node)) {
+      return FOR_THE_REMOVED;
+    }
+    return members.allNames().contains(node) ? FOR_THE_AUTHORITY : FOR_STORES;
   }
 }

@@ -63,7 +63,7 @@ public final class Servers {
               new StatusErrors(),
               new CallCosts(capacity),
               new NodeReleases(config.name()),
-              new NodeRights(config.cluster()),
+              new NodeRights(config.cluster(), grants.authority()),
               new Callers(grants)));
     }
     RpcServer server = new RpcServer(builder.build(), sockets);

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.cenotaph.protocol.rpc.NetworkThread;
-import dev.cenotaph.protocol.v1.NodeAddress;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.ShardMapUpdate;
 import dev.cenotaph.protocol.v1.ShardsGrpc;
 import dev.cenotaph.protocol.v1.StoreShards;
@@ -55,7 +55,7 @@ public final class ShardWatcher implements AutoCloseable {
   private static final long MAX_PAUSE_MS = 1000;
 
   private final WatchRequest request;
-  private final Function<List<NodeAddress>, List<ManagedChannel>> dialOthers;
+  private final Function<MemberList, List<ManagedChannel>> follow;
   private final ScheduledExecutorService timers;
   private final Map<String, StoreShards> stores = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
@@ -70,16 +70,20 @@ public final class ShardWatcher implements AutoCloseable {
   private final Set<ManagedChannel> answered = new HashSet<>();
   private final Set<ManagedChannel> refused = new HashSet<>();
   private final List<Consumer<StoreShards>> listeners = new ArrayList<>();
-  private int memberCount;
+  private List<ManagedChannel> members;
+
+  /** The watches that are open, and those that are to open after a pause. */
+  private int planned;
+
   private boolean closed;
 
   private ShardWatcher(
       List<ManagedChannel> members,
       List<String> stores,
-      Function<List<NodeAddress>, List<ManagedChannel>> dialOthers) {
-    this.dialOthers = dialOthers;
+      Function<MemberList, List<ManagedChannel>> follow) {
+    this.follow = follow;
     request = WatchRequest.newBuilder().addAllStores(stores).build();
-    memberCount = members.size();
+    this.members = members;
     List<ManagedChannel> shuffled = new ArrayList<>(members);
     Collections.shuffle(shuffled);
     unwatched = new ArrayDeque<>(shuffled);
@@ -93,23 +97,28 @@ public final class ShardWatcher implements AutoCloseable {
    * @param stores none for all
    */
   public static ShardWatcher start(List<ManagedChannel> members, List<String> stores) {
-    return start(members, stores, all -> List.of());
+    return start(members, stores, any -> members);
   }
 
   /**
-   * The same, from only some of the members.
+   * The same, from only some of the members, or from former ones.
    *
-   * @param dialOthers is given every member's address, and gives channels to those that it has not
-   *     given before. It must not block
+   * @param follow is given a member list of any age, and gives the channels to use from then on. It
+   *     must not block
    */
   public static ShardWatcher start(
       List<ManagedChannel> seeds,
       List<String> stores,
-      Function<List<NodeAddress>, List<ManagedChannel>> dialOthers) {
+      Function<MemberList, List<ManagedChannel>> follow) {
     checkArgument(!seeds.isEmpty(), "There is no authority member to watch");
-    ShardWatcher watcher = new ShardWatcher(seeds, stores, dialOthers);
-    watcher.serial.execute(() -> watcher.watchMore(watcher.majority()));
+    ShardWatcher watcher = new ShardWatcher(seeds, stores, follow);
+    watcher.serial.execute(watcher::watchEnough);
     return watcher;
+  }
+
+  /** Takes in a member list that the caller has from elsewhere. */
+  public void heardOf(MemberList authority) {
+    serial.execute(() -> meet(authority));
   }
 
   /** Empty until a member has sent the store. It never waits. */
@@ -151,27 +160,28 @@ public final class ShardWatcher implements AutoCloseable {
   }
 
   private int majority() {
-    return memberCount / 2 + 1;
+    return members.size() / 2 + 1;
   }
 
-  private void watchMore(int count) {
-    for (int i = 0; i < count; i++) {
+  private void watchEnough() {
+    while (planned < majority()) {
+      planned++;
       watchNext(FIRST_PAUSE_MS);
     }
   }
 
-  private void meet(List<NodeAddress> authority) {
-    if (!closed && !authority.isEmpty()) {
-      int watched = majority();
-      List<ManagedChannel> others = dialOthers.apply(authority);
-      unwatched.addAll(others);
-      memberCount += others.size();
-      watchMore(majority() - watched);
-    }
+  private void meet(MemberList authority) {
+    List<ManagedChannel> before = members;
+    members = follow.apply(authority);
+    unwatched.retainAll(members);
+    members.stream().filter(member -> !before.contains(member)).forEach(unwatched::add);
+    watchEnough();
   }
 
   private void watchNext(long pauseMs) {
-    if (!closed) {
+    if (planned > majority()) {
+      planned--;
+    } else if (!closed) {
       // The watch must outlive any call in whose handler it happens to be started.
       Context.ROOT.run(() -> new Watch(unwatched.remove(), pauseMs).start());
     }
@@ -223,9 +233,11 @@ public final class ShardWatcher implements AutoCloseable {
           () -> {
             silentIntervals = 0;
             pauseMs = FIRST_PAUSE_MS;
-            meet(update.getAuthorityList());
+            if (update.hasAuthority()) {
+              meet(update.getAuthority());
+            }
             update.getStoresList().forEach(ShardWatcher.this::learn);
-            if (answered.add(member) && answered.size() == majority()) {
+            if (answered.add(member) && answered.size() >= majority()) {
               loaded.complete(null);
             }
           });
@@ -235,7 +247,7 @@ public final class ShardWatcher implements AutoCloseable {
     public void onClose(Status status, Metadata trailers) {
       serial.execute(
           () -> {
-            if (refuses(status) && refused.add(member) && refused.size() == majority()) {
+            if (refuses(status) && refused.add(member) && refused.size() >= majority()) {
               loaded.completeExceptionally(status.asRuntimeException());
             }
             end();
@@ -256,8 +268,11 @@ public final class ShardWatcher implements AutoCloseable {
         timer.cancel();
       }
       call.cancel("The watch has ended", null);
-      unwatched.add(member);
-      if (!closed && !member.isShutdown()) {
+      boolean stays = members.contains(member);
+      if (stays) {
+        unwatched.add(member);
+      }
+      if (!closed && !members.stream().allMatch(ManagedChannel::isShutdown)) {
         long next = Math.min(MAX_PAUSE_MS, 2 * pauseMs);
         // The random share keeps a restarted member's watchers from all coming at once.
         long delayMs = ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs);

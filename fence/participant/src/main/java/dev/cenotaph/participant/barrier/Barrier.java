@@ -63,9 +63,10 @@ public final class Barrier {
   private final Listener listener;
   private final Quorum quorum;
   private final BarrierTimer timer;
-  private final BarrierRouter router;
-  private final @Nullable RelayProof proof;
   private final Riders riders = new Riders();
+  private BarrierRouter router;
+  private @Nullable RelayProof proof;
+  private long membersVersion;
   private @Nullable Incarnation incarnation;
   private Directives directives = Directives.getDefaultInstance();
 
@@ -79,7 +80,10 @@ public final class Barrier {
   /** When the wait for a round began, or {@link #NOT_WAITING}. */
   private volatile long waitingSince = NOT_WAITING;
 
-  /** The first round since the authority was last recovered. Earlier answers are ignored. */
+  /**
+   * The first round since the authority was last recovered, or its member list changed. Earlier
+   * answers are ignored.
+   */
   private long eraRound;
 
   /** The last round in which a member said that the authority is on old disks. */
@@ -101,7 +105,14 @@ public final class Barrier {
     this.listener = listener;
     quorum = new Quorum(fences, link.members());
     timer = new BarrierTimer(loop, pacer, this::sendIfDue);
+
+    chooseRoutes();
+  }
+
+  private void chooseRoutes() {
+    membersVersion = link.membersVersion();
     proof = link.hasRelay() ? new RelayProof(link.members()) : null;
+
     router = new BarrierRouter(loop, link, quorum, proof != null);
   }
 
@@ -200,12 +211,27 @@ public final class Barrier {
     }
   }
 
+  /**
+   * Counts afresh if the link has a new member list. Answers from before may come from members of
+   * several lists, which make no majority of any one.
+   */
+  private void regroup() {
+    if (membersVersion != link.membersVersion()) {
+      eraRound = nextRound();
+      quorum.regroup(link.members());
+      riders.forgetEndorsements();
+      chooseRoutes();
+      timer.want(loop.nanos());
+    }
+  }
+
   private void requestOfAll() {
     router.sendNextToAll();
     request();
   }
 
   private void sendIfDue() {
+    regroup();
     boolean isHedge = !timer.wanted();
     if (incarnation == null || (isHedge && !(passed < sent && router.canHedge(sent)))) {
       return;
@@ -231,6 +257,7 @@ public final class Barrier {
             .setPosition(fences.position())
             .setDirectivesVersion(directives.getVersion())
             .setRoster(roster)
+            .setMembersVersion(membersVersion)
             .setShardVersion(listener.shardVersion())
             .setMaxFences(MemberRoute.FEW_FENCES);
     if (proof != null) {
@@ -256,11 +283,19 @@ public final class Barrier {
       }
       return;
     }
+    if (membersVersion != link.membersVersion()) {
+      sendIfDue();
+    }
     if (reply.getRound() < eraRound) {
       return;
     }
     if (number == link.members()) {
       receiveRelayed(reply);
+      return;
+    }
+    if (reply.hasMembers()) {
+      link.follow(reply.getMembers());
+      request();
       return;
     }
     switch (reply.getStanding()) {

@@ -72,6 +72,7 @@ public final class FenceFollower {
             .setFrom(nobody)
             .setPosition(fences.position())
             .setMaxFences(maxFences)
+            .setMembersVersion(link.membersVersion())
             .setDirectivesVersion(Long.MAX_VALUE)
             .setShardVersion(Long.MAX_VALUE)
             // The authority must not take a standby's position for that of the store.
@@ -82,6 +83,11 @@ public final class FenceFollower {
   private void receive(int member, BarrierReply reply) {
     loop.checkOnLoop();
     if (stopped || reply.getRound() == 0 || reply.getStanding() == Standing.UNREGISTERED) {
+      return;
+    }
+    if (reply.hasMembers() || member >= link.members()) {
+      link.follow(reply.getMembers());
+      agreeing.clear();
       return;
     }
     long held = fences.position();

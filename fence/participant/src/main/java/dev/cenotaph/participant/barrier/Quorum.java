@@ -29,10 +29,15 @@ public final class Quorum {
   }
 
   private final FenceLog fences;
-  private final List<Member> members;
+  private List<Member> members;
 
   Quorum(FenceLog fences, int size) {
     this.fences = fences;
+    regroup(size);
+  }
+
+  /** Forgets every answer, since there is now a new list of this many members. */
+  void regroup(int size) {
     members = Stream.generate(Member::new).limit(size).toList();
   }
 

@@ -52,6 +52,11 @@ final class Riders {
     }
   }
 
+  /** For when the members are numbered anew. */
+  void forgetEndorsements() {
+    byTicket.values().forEach(waiting -> waiting.endorsements.clear());
+  }
+
   /** Takes out the oldest, if its round has passed. */
   @Nullable Waiting poll(long passed) {
     return byTicket.isEmpty() || byTicket.firstEntry().getValue().round > passed

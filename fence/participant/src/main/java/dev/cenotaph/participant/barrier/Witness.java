@@ -46,6 +46,7 @@ public final class Witness {
   /** The members that are asked again once the disk is done. */
   private final List<Member> deferred = new ArrayList<>();
 
+  private long membersVersion;
   private volatile Mark saved = Mark.getDefaultInstance();
   private boolean saving;
   private boolean forgotten;
@@ -59,7 +60,7 @@ public final class Witness {
     link = env.link();
     saver = new Worker(env.loops().apply("witness"), loop);
     files = new MarkFiles(env.spoolDisk(), identity);
-    IntStream.range(0, link.members()).mapToObj(Member::new).forEach(deferred::add);
+    deferred.addAll(everyMember());
     loop.execute(this::load);
   }
 
@@ -76,6 +77,11 @@ public final class Witness {
   /** Whether the authority has said that its history lacks this node's mark. */
   boolean forgotten() {
     return forgotten;
+  }
+
+  private List<Member> everyMember() {
+    membersVersion = link.membersVersion();
+    return IntStream.range(0, link.members()).mapToObj(Member::new).toList();
   }
 
   private void load() {
@@ -113,9 +119,10 @@ public final class Witness {
     }
   }
 
-  /** Keeps one call open to a member at all times. */
+  /** Keeps one call open to a member at all times, until the members are numbered anew. */
   private final class Member {
     private final int number;
+    private final long numberedIn = membersVersion;
     private long challenge;
     private long calls;
 
@@ -125,6 +132,12 @@ public final class Witness {
 
     void ask() {
       long call = ++calls;
+      if (membersVersion != link.membersVersion()) {
+        everyMember().forEach(Member::ask);
+      }
+      if (numberedIn != membersVersion) {
+        return;
+      }
       if (saving) {
         deferred.add(this);
         return;

@@ -1,7 +1,9 @@
 package dev.cenotaph.participant.calls;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.protocol.Failover;
+import dev.cenotaph.protocol.v1.MemberList;
 import java.time.Duration;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
@@ -36,10 +38,14 @@ public final class AuthorityCalls {
   private static final int FAILURES_PER_WARNING = 500;
 
   private final Loop loop;
-  private final Failover failover;
+  private final AuthorityLink link;
+  private Failover failover;
+  private int members;
   private long failures;
 
-  public AuthorityCalls(Loop loop, int members, int first) {
+  public AuthorityCalls(Loop loop, AuthorityLink link, int first) {
+    this.link = link;
+    members = link.members();
     this.loop = loop;
     failover = new Failover(members, first);
   }
@@ -66,12 +72,16 @@ public final class AuthorityCalls {
       BooleanSupplier wanted,
       Consumer<T> answered) {
     loop.checkOnLoop();
+    if (members != link.members()) {
+      members = link.members();
+      failover = new Failover(members, failover.preferred() % members);
+    }
     failover.call(
         policy,
         this::schedule,
         wanted,
         attempt ->
-            send.apply(attempt.member())
+            send.apply(attempt.member() % link.members())
                 .whenComplete(
                     (answer, error) ->
                         loop.execute(() -> ended(attempt, answer, error, answered))));
@@ -92,7 +102,13 @@ public final class AuthorityCalls {
 
   /** A loop cannot cancel a timer. */
   private Runnable schedule(Duration delay, Runnable step) {
-    loop.schedule(delay, step);
+    loop.schedule(
+        delay,
+        () -> {
+          // A node that sends no barriers hears of a new list only here.
+          link.follow(MemberList.getDefaultInstance());
+          step.run();
+        });
     return () -> {};
   }
 }

@@ -1,10 +1,14 @@
 package dev.cenotaph.participant.rpc;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.members.KnownMembers;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
@@ -14,6 +18,7 @@ import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.HeadRequest;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -34,12 +39,14 @@ import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link AuthorityLink} over gRPC, with one connection and barrier stream for each member. */
@@ -48,10 +55,18 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private static final long CLOSE_WAIT_MS = 200;
   private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final int authorityNodes;
+  private final ClusterMap cluster;
+  private final Function<NodeSpec, Member> connect;
+  private final @Nullable Member relay;
   private final String self;
   private final NodeAddress address;
-  private final List<Member> members;
+
+  /** The authority's members in the order of their list, and then the relay. */
+  private volatile List<Member> members = List.of();
+
+  private volatile int authorityNodes;
+  private volatile long membersVersion;
+  private boolean closed;
   private volatile ObjIntConsumer<BarrierReply> listener = (reply, member) -> {};
 
   private volatile Grants grants = new Grants(List.of());
@@ -59,23 +74,25 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   public GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
     self = config.self().identity();
     address = config.self().address();
-    authorityNodes = config.cluster().authority().size();
+    cluster = config.cluster();
     Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
-    members =
-        Stream.concat(
-                config.cluster().authority().stream(),
-                Stream.ofNullable(config.relay()).map(config.cluster()::node))
-            .map(
-                node ->
-                    new Member(
-                        dial.apply(node),
-                        meters.timer("cenotaph.barrier.round.trip", "member", node.name())))
-            .toList();
+    connect =
+        node ->
+            new Member(
+                node.name(),
+                dial.apply(node),
+                meters.timer("cenotaph.barrier.round.trip", "member", node.name()));
+    relay = config.relay() == null ? null : connect.apply(cluster.node(config.relay()));
+    renumber(Membership.configured(cluster));
   }
 
-  /** Has these learn each token list that a barrier's reply carries, before the reply counts. */
+  /**
+   * Has these learn each token list that a barrier's reply carries, before the reply counts. The
+   * link also shares their member list.
+   */
   public synchronized void keepCurrent(Grants nodeGrants) {
     nodeGrants.learn(grants.tokenList());
+    nodeGrants.authority().learn(grants.authority().list());
     grants = nodeGrants;
   }
 
@@ -89,8 +106,45 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   }
 
   @Override
+  public long membersVersion() {
+    return membersVersion;
+  }
+
+  @Override
+  public void follow(MemberList heard) {
+    KnownMembers known = grants.authority();
+    known.learn(heard);
+    if (known.list().getVersion() > membersVersion) {
+      renumber(new Membership(known.list()));
+    }
+  }
+
+  private synchronized void renumber(Membership now) {
+    if (closed) {
+      return;
+    }
+    Map<String, Member> spare =
+        new HashMap<>(Maps.uniqueIndex(members.subList(0, authorityNodes), member -> member.name));
+    List<Member> next = new ArrayList<>();
+    for (String name : now.names()) {
+      Member kept = spare.remove(name);
+      next.add(kept == null ? connect.apply(now.locate(name, cluster)) : kept);
+    }
+    authorityNodes = next.size();
+    if (relay != null) {
+      next.add(relay);
+    }
+    for (int i = 0; i < next.size(); i++) {
+      next.get(i).number = i;
+    }
+    members = List.copyOf(next);
+    membersVersion = now.version();
+    spare.values().forEach(gone -> gone.channel.shutdownNow());
+  }
+
+  @Override
   public boolean hasRelay() {
-    return members.size() > authorityNodes;
+    return relay != null;
   }
 
   @Override
@@ -103,8 +157,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
     long version = grants.tokenList().getVersion();
     members
         .get(member)
-        .send(
-            member, version == 0 ? request : request.toBuilder().setTokensVersion(version).build());
+        .send(version == 0 ? request : request.toBuilder().setTokensVersion(version).build());
   }
 
   @Override
@@ -145,6 +198,9 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   @Override
   public void close() {
+    synchronized (this) {
+      closed = true;
+    }
     members.forEach(member -> member.channel.shutdownNow());
     // Closing a TLS connection takes further turns of the network thread, which is stopped next.
     try {
@@ -157,25 +213,28 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   }
 
   private final class Member {
+    private final String name;
     private final ManagedChannel channel;
     private final RoundTrips roundTrips;
     private volatile @Nullable ClientCallStreamObserver<BarrierRequest> stream;
+    private volatile int number;
     private volatile boolean broken = true;
     private long triedAt = System.nanoTime() - RECONNECT_NANOS;
 
-    Member(ManagedChannel channel, Timer roundTrip) {
+    Member(String name, ManagedChannel channel, Timer roundTrip) {
+      this.name = name;
       roundTrips = new RoundTrips(roundTrip, System::nanoTime);
       this.channel = channel;
     }
 
-    void send(int number, BarrierRequest request) {
+    void send(BarrierRequest request) {
       boolean opened = broken && mayReconnect();
       if (opened) {
         broken = false;
         roundTrips.abandon();
         stream =
             (ClientCallStreamObserver<BarrierRequest>)
-                ParticipationGrpc.newStub(channel).barrier(new Replies(number));
+                ParticipationGrpc.newStub(channel).barrier(new Replies());
       }
       ClientCallStreamObserver<BarrierRequest> current = stream;
       // A request that would only queue is dropped; the barrier asks again.
@@ -203,16 +262,11 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
     }
 
     private final class Replies implements StreamObserver<BarrierReply> {
-      private final int number;
-
-      Replies(int number) {
-        this.number = number;
-      }
 
       @Override
       public void onNext(BarrierReply reply) {
         roundTrips.answered(reply.getRound());
-        if (reply.hasTokens() && number < authorityNodes) {
+        if (reply.hasTokens() && !Member.this.equals(relay)) {
           learn(reply.getTokens());
         }
         listener.accept(reply, number);

@@ -45,8 +45,15 @@ class SpoolShipperTest {
     spool = new Spool(new FolderDisk(folder), new Identity("test", store, 0), () -> 7);
     AuthorityLink link =
         Reflection.newProxy(
-            AuthorityLink.class, (proxy, method, arguments) -> record((RefusalBatch) arguments[1]));
-    shipper = new SpoolShipper(spool, new Worker(loop, loop), link, new AuthorityCalls(loop, 3, 0));
+            AuthorityLink.class,
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "members" -> 3;
+                  case "follow" -> null;
+                  default -> record((RefusalBatch) arguments[1]);
+                });
+    shipper =
+        new SpoolShipper(spool, new Worker(loop, loop), link, new AuthorityCalls(loop, link, 0));
   }
 
   @AfterEach

@@ -53,12 +53,12 @@ public final class NodeRoutes implements Consumer<Routes> {
   private record Registered(List<StoreStatus> stores, Map<CopyId, Long> bootIds) {}
 
   private final Controls controls;
-  private final Map<String, Supplier<CompletableFuture<Sightings>>> members;
+  private final Supplier<Map<String, CompletableFuture<Sightings>>> members;
   private final Map<String, Long> membersHeardAtMs = new ConcurrentHashMap<>();
 
   /** {@code members} asks each authority node, this one included, and fails soon if it is down. */
   public NodeRoutes(
-      Controls controls, Map<String, Supplier<CompletableFuture<Sightings>>> members) {
+      Controls controls, Supplier<Map<String, CompletableFuture<Sightings>>> members) {
     this.controls = controls;
     this.members = members;
   }
@@ -76,8 +76,7 @@ public final class NodeRoutes implements Consumer<Routes> {
   List<NodeView> all() {
     Registered registered = Calls.await(controls.readUnchecked(NodeRoutes::registered));
     long nowMs = System.currentTimeMillis();
-    Map<String, CompletableFuture<Sightings>> asked = new LinkedHashMap<>();
-    members.forEach((name, ask) -> asked.put(name, ask.get()));
+    Map<String, CompletableFuture<Sightings>> asked = members.get();
     List<NodeView> nodes = new ArrayList<>();
     List<Sighting> pooled = new ArrayList<>();
     asked.forEach(

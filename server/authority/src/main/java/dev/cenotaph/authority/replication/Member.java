@@ -13,6 +13,8 @@ import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.MemberList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -54,6 +56,7 @@ final class Member implements Group, AutoCloseable {
 
   private volatile @Nullable RatisServer server;
   private volatile @Nullable StartupDriver startup;
+  private volatile @Nullable Seating seating;
   private volatile boolean caughtUp;
   private volatile boolean leaderSeen;
   private volatile boolean closing;
@@ -62,7 +65,7 @@ final class Member implements Group, AutoCloseable {
     this.memberConfig = memberConfig;
     this.machine = machine;
     peers = new Peers(memberConfig);
-    gate = new StartupGate(memberConfig.others());
+    gate = new StartupGate(memberConfig.config().name(), memberConfig::members);
     appender = Executors.newSingleThreadExecutor(threads(memberConfig.group() + "-append"));
     timer = Executors.newScheduledThreadPool(2, threads(memberConfig.group() + "-timer-%d"));
   }
@@ -71,8 +74,11 @@ final class Member implements Group, AutoCloseable {
     RatisServer started = RatisServer.start(memberConfig, machine, gate, applied);
     server = started;
     StartupDriver polling = new StartupDriver(memberConfig, gate, started, peers, bootId);
+    Seating seats = new Seating(memberConfig, started, peers, readIndex, appender);
+    seating = seats;
     startup = polling;
     every(TICK_MS, () -> tick(started, polling));
+    every(TICK_MS, seats::handOverUnlessMember);
     every(SECONDS.toMillis(REDIAL_S), () -> redialIfLeaderless(started));
   }
 
@@ -98,6 +104,28 @@ final class Member implements Group, AutoCloseable {
   public boolean leads() {
     RatisServer running = server;
     return running != null && running.leads();
+  }
+
+  Membership members() {
+    return memberConfig.members();
+  }
+
+  CompletableFuture<Void> seat(MemberList list) {
+    return leader()
+        .filter(name -> !name.equals(memberConfig.config().name()))
+        .map(name -> peers.seat(name, list))
+        .orElseGet(() -> seatHere(list));
+  }
+
+  CompletableFuture<Void> seatHere(MemberList list) {
+    Seating running = seating;
+    return running == null ? notRunning() : running.seat(list);
+  }
+
+  /** Stands no more, and hands over the lead. It never fails. */
+  CompletableFuture<Void> retire() {
+    Io.run(requireNonNull(startup)::retire);
+    return requireNonNull(seating).handOver();
   }
 
   boolean started() {
@@ -170,21 +198,38 @@ final class Member implements Group, AutoCloseable {
     boolean polled = gate.polled();
     long termBefore = running.term();
     boolean leads = running.leads();
-    long term = Math.max(gate.votingTerm(), running.term());
+    long term = Math.max(gate.leastTerm(), running.term());
     return Standing.newBuilder()
         .setTerm(term)
         .setLeads(leads && term == termBefore)
         .setBootId(bootId)
         .setStartsSeen(gate.inquiry().generation())
         .setPolled(polled)
+        .setStands(running.stands())
         .setCaughtUp(caughtUp());
   }
 
-  private List<CompletableFuture<Standing>> pollEveryMember() {
-    List<CompletableFuture<Standing>> answers =
-        new ArrayList<>(peers.pollAll(PollRequest.newBuilder()));
-    answers.add(standing());
-    return answers;
+  /**
+   * A node that is joining or leaving may lead, but supports nobody. Nor does one with a newer
+   * list.
+   */
+  private ReadIndex.Round pollEveryMember() {
+    Membership list = members();
+    List<String> counted = list.names();
+    List<CompletableFuture<Standing>> answers = new ArrayList<>();
+    for (String node : list.allNames()) {
+      CompletableFuture<Standing> answer =
+          node.equals(memberConfig.config().name())
+              ? standing()
+              : peers.poll(node, list, PollRequest.newBuilder());
+      answers.add(
+          answer.thenApply(
+              heard ->
+                  counted.contains(node) && !heard.hasMembers()
+                      ? heard
+                      : heard.toBuilder().clearPolled().build()));
+    }
+    return new ReadIndex.Round(answers, counted.size());
   }
 
   private Optional<String> leader() {
@@ -199,6 +244,10 @@ final class Member implements Group, AutoCloseable {
 
   private void tick(RatisServer running, StartupDriver startup) throws IOException {
     if (!running.alive()) {
+      if (!members().intended().contains(memberConfig.config().name())) {
+        // Ratis closes a server that finds itself removed.
+        return;
+      }
       throw new IOException("Ratis closed its server or its log");
     }
     running.syncTerm();
@@ -274,7 +323,7 @@ final class Member implements Group, AutoCloseable {
 
   private void part(RatisServer closed) {
     try {
-      long term = Math.max(gate.votingTerm(), closed.term());
+      long term = Math.max(gate.leastTerm(), closed.term());
       LogPosition end = closed.boundOfLog(memberConfig.folder());
       ShutdownHandoff.leave(memberConfig, peers, new Floor(term, end));
     } catch (IOException e) {

@@ -1,17 +1,20 @@
 package dev.cenotaph.authority.replication;
 
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.members.Membership;
 import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.List;
+import org.apache.ratis.protocol.RaftPeer;
 
 /**
  * A node's configuration as a member of one Raft group.
  *
  * @param slot which of a node's Raft addresses the group uses
  */
-record MemberConfig(NodeConfig config, String group, int slot, SnapshotInterval snapshots) {
+record MemberConfig(
+    NodeConfig config, Grants grants, String group, int slot, SnapshotInterval snapshots) {
   /** A snapshot is taken, and older log is dropped, after this many commands or bytes of them. */
   record SnapshotInterval(long commands, long bytes) {
     static final SnapshotInterval DEFAULT = new SnapshotInterval(50_000, 64 << 20);
@@ -25,14 +28,23 @@ record MemberConfig(NodeConfig config, String group, int slot, SnapshotInterval 
     return Replication.folder(config).resolve(group);
   }
 
-  Set<String> others() {
-    return othersOf(config);
+  Membership members() {
+    return grants.authority().orElse(config.cluster());
   }
 
-  static Set<String> othersOf(NodeConfig config) {
-    return config.cluster().authority().stream()
-        .map(NodeSpec::name)
-        .filter(name -> !name.equals(config.name()))
-        .collect(Collectors.toUnmodifiableSet());
+  List<String> others() {
+    return members().othersThan(config.name());
+  }
+
+  /** These nodes of a list, as Ratis names them. */
+  List<RaftPeer> raftPeers(Membership list, List<String> names) {
+    return names.stream()
+        .map(
+            name ->
+                RaftPeer.newBuilder()
+                    .setId(name)
+                    .setAddress(address(list.locate(name, config.cluster())))
+                    .build())
+        .toList();
   }
 }

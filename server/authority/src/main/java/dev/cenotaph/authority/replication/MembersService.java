@@ -6,22 +6,26 @@ import dev.cenotaph.authority.replication.wire.MembersGrpc;
 import dev.cenotaph.authority.replication.wire.PartReply;
 import dev.cenotaph.authority.replication.wire.PartRequest;
 import dev.cenotaph.authority.replication.wire.PollRequest;
+import dev.cenotaph.authority.replication.wire.SeatReply;
+import dev.cenotaph.authority.replication.wire.SeatRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Serves the other authority nodes' polls, partings and forwarded commands. */
 final class MembersService extends MembersGrpc.MembersImplBase {
-  private final Set<String> others;
+  private final Supplier<List<String>> others;
   private final Map<String, Member> groups;
 
-  MembersService(Set<String> others, Map<String, Member> groups) {
+  MembersService(Supplier<List<String>> others, Map<String, Member> groups) {
     this.others = others;
     this.groups = groups;
   }
@@ -31,7 +35,8 @@ final class MembersService extends MembersGrpc.MembersImplBase {
     String caller = requireMember();
     Member member = group(request.getGroup());
     send(
-        request.hasBootId() ? member.report(caller, request.getBootId()) : member.standing(),
+        (request.hasBootId() ? member.report(caller, request.getBootId()) : member.standing())
+            .thenApply(standing -> withNewer(member.members(), request, standing)),
         reply);
   }
 
@@ -52,9 +57,25 @@ final class MembersService extends MembersGrpc.MembersImplBase {
     send(CompletableFuture.completedFuture(PartReply.getDefaultInstance()), reply);
   }
 
+  @Override
+  public void seat(SeatRequest request, StreamObserver<SeatReply> reply) {
+    requireMember();
+    send(
+        group(request.getGroup())
+            .seatHere(request.getList())
+            .thenApply(done -> SeatReply.getDefaultInstance()),
+        reply);
+  }
+
+  private static Standing withNewer(Membership known, PollRequest request, Standing standing) {
+    return known.version() > request.getMembersVersion()
+        ? standing.toBuilder().setMembers(known.list()).build()
+        : standing;
+  }
+
   private String requireMember() {
     String caller = Callers.require(Role.NODE).name();
-    if (!others.contains(caller)) {
+    if (!others.get().contains(caller)) {
       throw Status.PERMISSION_DENIED
           .withDescription("Only another authority node may call this")
           .asRuntimeException();

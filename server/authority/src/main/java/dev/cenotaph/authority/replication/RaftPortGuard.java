@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.replication;
 
 import dev.cenotaph.protocol.rpc.Callers;
+import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLSession;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -22,17 +23,19 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Guards a Raft port. It lets in only the other members' votes, appends and snapshots, and only as
- * far as the {@link StartupGate} allows. Ratis's client and admin services are shut out.
+ * Guards a Raft port. It lets in only the other members' votes, appends, snapshots and hand-overs,
+ * and only as far as the {@link StartupGate} allows. Ratis's client and admin services are shut
+ * out.
  */
 final class RaftPortGuard implements ServerInterceptor {
   private static final Set<String> METHODS =
       Set.of(
           RaftServerProtocolServiceGrpc.getRequestVoteMethod().getFullMethodName(),
+          RaftServerProtocolServiceGrpc.getStartLeaderElectionMethod().getFullMethodName(),
           RaftServerProtocolServiceGrpc.getAppendEntriesMethod().getFullMethodName(),
           RaftServerProtocolServiceGrpc.getInstallSnapshotMethod().getFullMethodName());
 
-  private final Set<String> others;
+  private final MemberConfig member;
   private final RaftTokens tokens;
   private final StartupGate gate;
   private final RatisMachine machine;
@@ -47,12 +50,18 @@ final class RaftPortGuard implements ServerInterceptor {
   /** The transfer in progress. Any earlier one has lost its files, and must not finish. */
   private String snapshotId = "";
 
+  private volatile boolean mayStand;
+
   RaftPortGuard(MemberConfig member, StartupGate gate, RatisMachine machine, LogFolder logFolder) {
-    others = member.others();
-    tokens = new RaftTokens(member.config());
+    this.member = member;
+    tokens = new RaftTokens(member.grants());
     this.gate = gate;
     this.machine = machine;
     this.logFolder = logFolder;
+  }
+
+  void allowStanding(boolean allowed) {
+    mayStand = allowed;
   }
 
   @Override
@@ -73,9 +82,10 @@ final class RaftPortGuard implements ServerInterceptor {
 
   private boolean fromMember(ServerCall<?, ?> call, Metadata headers) {
     SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
+    List<String> others = member.others();
     return session == null
         ? tokens.sender(headers).filter(others::contains).isPresent()
-        : others.stream().anyMatch(member -> Callers.mayBe(session, member));
+        : others.stream().anyMatch(other -> Callers.mayBe(session, other));
   }
 
   private boolean admits(Object request) {
@@ -90,14 +100,33 @@ final class RaftPortGuard implements ServerInterceptor {
           ? gate.mayFavour(last)
           : gate.admitVote(candidate, vote.getCandidateTerm(), last);
     }
+    if (request instanceof AppendEntriesRequestProto append) {
+      return gate.mayFollow(append.getLeaderTerm());
+    }
     if (request instanceof InstallSnapshotRequestProto install) {
+      if (!gate.mayFollow(install.getLeaderTerm())) {
+        return false;
+      }
       SnapshotChunkProto chunk = install.getSnapshotChunk();
       if (chunk.getRequestIndex() == 0 && machine.prepareToReceive()) {
         snapshotId = chunk.getRequestId();
       }
       return chunk.getRequestId().equals(snapshotId);
     }
-    return true;
+    return mayStand;
+  }
+
+  @SuppressWarnings("unchecked")
+  private <Q> Q amended(Q request) {
+    if (!(request instanceof AppendEntriesRequestProto append)) {
+      return request;
+    }
+    if (append.getEntriesCount() == 0 && !append.hasPreviousLog()) {
+      // A heartbeat that names no entry would commit entry 0, even if ours is another leader's.
+      append = append.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
+    }
+    // Any other append would start the election timer of a server that began outside its group.
+    return (Q) (mayStand ? append : append.toBuilder().setInitializing(true).build());
   }
 
   private final class Requests<Q> extends SimpleForwardingServerCallListener<Q> {
@@ -110,15 +139,12 @@ final class RaftPortGuard implements ServerInterceptor {
     }
 
     @Override
-    @SuppressWarnings("unchecked")
     public void onMessage(Q request) {
-      if (request instanceof AppendEntriesRequestProto append && append.getEntriesCount() == 0) {
-        // A heartbeat that names no entry would commit entry 0, even if ours is another leader's.
-        delegate()
-            .onMessage(
-                append.hasPreviousLog()
-                    ? request
-                    : (Q) append.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build());
+      if (request instanceof AppendEntriesRequestProto append
+          && append.getEntriesCount() == 0
+          && !refused
+          && admits(request)) {
+        delegate().onMessage(amended(request));
         return;
       }
       synchronized (logChanges) {
@@ -126,7 +152,7 @@ final class RaftPortGuard implements ServerInterceptor {
           return;
         }
         if (admits(request)) {
-          delegate().onMessage(request);
+          delegate().onMessage(amended(request));
         } else {
           refused = true;
           call.close(Status.UNAVAILABLE.withDescription("Not admitted now"), new Metadata());

@@ -4,10 +4,12 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.members.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
@@ -36,17 +38,21 @@ final class RaftTokens {
 
   private final Grants grants;
 
-  RaftTokens(NodeConfig config) {
-    grants = new Grants(config.grants());
+  RaftTokens(Grants grants) {
+    this.grants = grants;
   }
 
   /** From now on, the member's calls to the others carry its token. */
   static void present(MemberConfig member) {
     NodeConfig config = member.config();
     if (config.tls() == null) {
-      config.cluster().authority().stream()
-          .filter(node -> !node.name().equals(config.name()))
-          .forEach(node -> SHOWN.put(member.address(node), "Bearer " + config.token()));
+      Consumer<Membership> show =
+          list ->
+              member
+                  .raftPeers(list, list.othersThan(config.name()))
+                  .forEach(peer -> SHOWN.put(peer.getAddress(), "Bearer " + config.token()));
+      show.accept(Membership.configured(config.cluster()));
+      member.grants().authority().listen(list -> show.accept(new Membership(list)));
     }
   }
 

@@ -5,33 +5,40 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.members.Membership;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 
 /**
@@ -46,12 +53,21 @@ final class RatisServer implements AutoCloseable {
   private final RaftGroupId groupId;
   private final RatisMachine machine;
   private final LogFolder logFolder;
+  private final RaftPortGuard guard;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong callIds = new AtomicLong();
 
+  /** Whether Ratis has been told to hold no election. */
+  private volatile boolean paused;
+
   private RatisServer(
-      RaftServer server, RaftGroupId groupId, RatisMachine machine, LogFolder logFolder)
+      RaftServer server,
+      RaftGroupId groupId,
+      RatisMachine machine,
+      LogFolder logFolder,
+      RaftPortGuard guard)
       throws IOException {
+    this.guard = guard;
     this.logFolder = logFolder;
     this.server = server;
     this.groupId = groupId;
@@ -74,24 +90,33 @@ final class RatisServer implements AutoCloseable {
     RatisMachine machine = new RatisMachine(memberConfig, state, logFolder, applied);
     machine.load();
     new RaftLogFiles(memberConfig.folder()).mend(applied.position());
+    // Ratis uses these members only until its log names some, but refuses others than last time's.
+    Files.deleteIfExists(segments.resolve("raft-meta.bootstrap"));
+    Membership list = memberConfig.members();
+    RaftPortGuard guard = new RaftPortGuard(memberConfig, gate, machine, logFolder);
     RaftGroupId groupId = RaftGroupId.valueOf(id);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(memberConfig.config().name()))
-            .setGroup(RaftGroup.valueOf(groupId, members(memberConfig)))
+            .setGroup(
+                RaftGroup.valueOf(
+                    groupId,
+                    memberConfig.raftPeers(
+                        list,
+                        Stream.concat(
+                                list.names().stream(), Stream.of(memberConfig.config().name()))
+                            .distinct()
+                            .toList())))
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisSettings.properties(memberConfig, storage))
-            .setParameters(
-                RatisSettings.parameters(
-                    memberConfig, new RaftPortGuard(memberConfig, gate, machine, logFolder)))
+            .setParameters(RatisSettings.parameters(memberConfig, guard))
             .build();
     server.start();
     // Ratis makes the folder anew when it formats it.
     DurableFiles.sync(segments.resolve(".."));
-    RatisServer started = new RatisServer(server, groupId, machine, logFolder);
-    server.leaderElectionManagement(
-        LeaderElectionManagementRequest.newPause(started.clientId, server.getId(), groupId, 0));
+    RatisServer started = new RatisServer(server, groupId, machine, logFolder, guard);
+    started.pause();
     // A recovered snapshot is of a term that the member has never been in.
     started.followFrom(started.last().term());
     return started;
@@ -124,23 +149,16 @@ final class RatisServer implements AutoCloseable {
     return memberConfig.folder();
   }
 
-  private static List<RaftPeer> members(MemberConfig memberConfig) {
-    return memberConfig.config().cluster().authority().stream()
-        .map(
-            node ->
-                RaftPeer.newBuilder()
-                    .setId(node.name())
-                    .setAddress(memberConfig.address(node))
-                    .build())
-        .toList();
-  }
-
   /**
    * Makes the member a follower with a fresh election timer, in this term or its own if that is
    * higher. Ratis has no call for that, but does it on a vote request. This one shows an empty log,
-   * and names whoever has the member's vote already, or else the member itself.
+   * and names whoever has the member's vote already, or else the member itself. It does nothing
+   * while the log leaves the member out of the group.
    */
   void followFrom(long term) throws IOException {
+    if (!running()) {
+      return;
+    }
     RaftPeerId votedFor = division.getRaftLog().loadMetadata().getVotedFor();
     boolean voted = term <= term() && !votedFor.toString().isEmpty();
     server.requestVote(
@@ -154,7 +172,43 @@ final class RatisServer implements AutoCloseable {
             .build());
   }
 
-  void allowStanding() throws IOException {
+  /**
+   * To be called often once the start-up gate is open. Ratis closes a server that stands while its
+   * log leaves it out of the group, so such a member is held back as well.
+   */
+  void allowStanding(boolean wanted) throws IOException {
+    boolean allowed =
+        wanted
+            && division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(peer -> peer.getId().equals(server.getId()));
+    guard.allowStanding(allowed);
+    if (!allowed) {
+      pause();
+    } else if (paused) {
+      resume();
+    }
+  }
+
+  /** Whether the member would stand in an election. */
+  boolean stands() {
+    return running() && !paused;
+  }
+
+  /** A server that starts outside its group has no timer and no vote until a leader lets it run. */
+  private boolean running() {
+    return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;
+  }
+
+  private void pause() throws IOException {
+    if (stands()) {
+      server.leaderElectionManagement(
+          LeaderElectionManagementRequest.newPause(clientId, server.getId(), groupId, 0));
+      paused = true;
+    }
+  }
+
+  private void resume() throws IOException {
+    paused = false;
     server.leaderElectionManagement(
         LeaderElectionManagementRequest.newResume(clientId, server.getId(), groupId, 0));
     // A member whose timer ran out while it could not stand is a candidate that holds no election.
@@ -184,6 +238,35 @@ final class RatisServer implements AutoCloseable {
               }
               return RatisMachine.bytes(reply.getMessage().getContent());
             });
+  }
+
+  /** Makes these the group's members, if this member leads and no other change is under way. */
+  CompletableFuture<Void> configure(List<RaftPeer> members) throws IOException {
+    return server
+        .setConfigurationAsync(
+            new SetConfigurationRequest(
+                clientId, server.getId(), groupId, callIds.incrementAndGet(), members))
+        .thenAccept(RatisServer::requireSuccess);
+  }
+
+  /** Has another member win an election at once, if this one leads. */
+  CompletableFuture<Void> handOver(String heir, Duration patience) throws IOException {
+    return server
+        .transferLeadershipAsync(
+            new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                groupId,
+                callIds.incrementAndGet(),
+                RaftPeerId.valueOf(heir),
+                patience.toMillis()))
+        .thenAccept(RatisServer::requireSuccess);
+  }
+
+  private static void requireSuccess(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      throw Deadlines.unavailable(String.valueOf(reply.getException()));
+    }
   }
 
   /** Drops the connections to the others. gRPC may wait two minutes to redial one that failed. */

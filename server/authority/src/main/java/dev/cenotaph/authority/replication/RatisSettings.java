@@ -82,6 +82,8 @@ final class RatisSettings {
     // A leader that lost its majority may hold the only log that can win.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         properties, TimeDuration.ONE_SECOND);
+    // A new member is silent while it syncs a snapshot. By default Ratis gives up after 1.8 s.
+    RaftServerConfigKeys.setStagingTimeout(properties, TimeDuration.valueOf(30, SECONDS));
     // By default the server closes itself after a pause of a minute.
     RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
   }

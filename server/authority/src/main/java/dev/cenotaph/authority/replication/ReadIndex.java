@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * index out again unchecked, so an idle leader that has been deposed serves stale reads.
  */
 final class ReadIndex {
-  private final Supplier<List<CompletableFuture<Standing>>> pollEveryMember;
+  /** The answers to one poll. Only those of the {@code members} may say that they have polled. */
+  record Round(List<CompletableFuture<Standing>> answers, int members) {}
+
+  private final Supplier<Round> pollEveryMember;
   private @Nullable CompletableFuture<Long> asking;
   private @Nullable CompletableFuture<Long> waiting;
   private boolean overdue;
 
-  ReadIndex(Supplier<List<CompletableFuture<Standing>>> pollEveryMember) {
+  ReadIndex(Supplier<Round> pollEveryMember) {
     this.pollEveryMember = pollEveryMember;
   }
 
@@ -77,8 +80,8 @@ final class ReadIndex {
   }
 
   private void poll(CompletableFuture<Long> batch) {
-    List<CompletableFuture<Standing>> answers = pollEveryMember.get();
-    Polls.decide(answers, heard -> confirmed(heard, answers.size()))
+    Round round = pollEveryMember.get();
+    Polls.decide(round.answers, heard -> confirmed(heard, round.members))
         .thenAccept(index -> index.ifPresent(batch::complete));
   }
 }

@@ -1,11 +1,15 @@
 package dev.cenotaph.authority.replication;
 
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.MemberList;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** An authority node's membership of the fence group and the audit group. */
 public final class Replication implements AutoCloseable {
@@ -17,16 +21,18 @@ public final class Replication implements AutoCloseable {
   private final MembersService service;
 
   /** Does no I/O. The groups can be handed out at once, but commit nothing before the start. */
-  public Replication(NodeConfig config, Machine fence, Machine audit) {
-    this(config, fence, audit, SnapshotInterval.DEFAULT);
+  public Replication(NodeConfig config, Grants grants, Machine fence, Machine audit) {
+    this(config, grants, fence, audit, SnapshotInterval.DEFAULT);
   }
 
-  Replication(NodeConfig config, Machine fence, Machine audit, SnapshotInterval snapshots) {
-    this.fence = new Member(new MemberConfig(config, FENCE, 0, snapshots), fence);
-    this.audit = new Member(new MemberConfig(config, AUDIT, 1, snapshots), audit);
+  Replication(
+      NodeConfig config, Grants grants, Machine fence, Machine audit, SnapshotInterval snapshots) {
+    this.fence = new Member(new MemberConfig(config, grants, FENCE, 0, snapshots), fence);
+    this.audit = new Member(new MemberConfig(config, grants, AUDIT, 1, snapshots), audit);
     service =
         new MembersService(
-            MemberConfig.othersOf(config), Map.of(FENCE, this.fence, AUDIT, this.audit));
+            () -> members().othersThan(config.name()),
+            Map.of(FENCE, this.fence, AUDIT, this.audit));
   }
 
   /** Holds a folder for each group, and so all that the node must not lose. */
@@ -61,6 +67,24 @@ public final class Replication implements AutoCloseable {
   public void start() throws IOException {
     fence.start();
     audit.start();
+  }
+
+  /** The newest member list that this node has heard of. */
+  public Membership members() {
+    return fence.members();
+  }
+
+  /** Has both groups' leaders give them a list's intended members. See {@link Seating}. */
+  public CompletableFuture<Void> seat(MemberList list) {
+    return CompletableFuture.allOf(fence.seat(list), audit.seat(list));
+  }
+
+  /**
+   * Passes on the lead of both groups, if it can within a second or so. The node never stands
+   * again.
+   */
+  public void handOver() {
+    CompletableFuture.allOf(fence.retire(), audit.retire()).join();
   }
 
   public boolean started() {

@@ -4,6 +4,7 @@ import dev.cenotaph.authority.replication.StartupGate.Floor;
 import dev.cenotaph.authority.replication.wire.PartRequest;
 import dev.cenotaph.authority.replication.wire.Parting;
 import dev.cenotaph.authority.replication.wire.PollRequest;
+import dev.cenotaph.protocol.members.Membership;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ final class ShutdownHandoff {
    * that fails, because each of two could admit a different boot.
    */
   static void leave(MemberConfig memberConfig, Peers peers, Floor floor) {
+    Membership members = memberConfig.members();
     AtomicBoolean sent = new AtomicBoolean();
     CompletableFuture<Void> over = new CompletableFuture<>();
     CompletableFuture<?>[] offers =
@@ -27,10 +29,12 @@ final class ShutdownHandoff {
             .map(
                 member ->
                     peers
-                        .poll(member, PollRequest.newBuilder())
+                        .poll(member, members, PollRequest.newBuilder())
                         .thenCompose(
                             heir ->
-                                heir.getCaughtUp() && sent.compareAndSet(false, true)
+                                heir.getCaughtUp()
+                                        && !heir.hasMembers()
+                                        && sent.compareAndSet(false, true)
                                     ? peers
                                         .part(
                                             member,

@@ -7,8 +7,12 @@ import dev.cenotaph.authority.replication.StartupGate.Report;
 import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
@@ -29,7 +33,8 @@ final class StartupDriver {
   private final AtomicReference<Optional<Floor>> found = new AtomicReference<>(Optional.empty());
   private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
   private long steps;
-  private boolean standing;
+  private boolean open;
+  private boolean retired;
 
   StartupDriver(
       MemberConfig memberConfig, StartupGate gate, RatisServer server, Peers peers, long bootId) {
@@ -41,10 +46,19 @@ final class StartupDriver {
     lastAtStart = server.last();
   }
 
-  /** To be called often, by one thread at a time. */
-  void step() throws IOException {
+  /** Keeps the member from standing for election again. */
+  synchronized void retire() throws IOException {
+    retired = true;
+    if (open) {
+      server.allowStanding(false);
+    }
+  }
+
+  /** To be called often. */
+  synchronized void step() throws IOException {
     askForTerms();
-    if (standing) {
+    if (open) {
+      server.allowStanding(!retired);
       return;
     }
     Floor floor = found.getAndSet(Optional.empty()).filter(gate::prefers).orElse(null);
@@ -55,8 +69,8 @@ final class StartupDriver {
           "The {} log ended at {} and must reach {}", memberConfig.group(), lastAtStart, floor);
     }
     if (gate.mayStand(server.last())) {
-      server.allowStanding();
-      standing = true;
+      server.allowStanding(!retired);
+      open = true;
     } else if (steps++ % STEPS_PER_POLL == 0) {
       poll();
     } else if (steps % STEPS_PER_WARNING == 0) {
@@ -81,9 +95,19 @@ final class StartupDriver {
 
   private void poll() {
     Poll poll = gate.beginPoll(lastAtStart);
-    Polls.decide(
-            peers.pollAll(PollRequest.newBuilder().setBootId(bootId)),
-            heard -> gate.floorOf(poll, heard.stream().map(StartupDriver::report).toList()))
+    Map<String, Report> reports = new ConcurrentHashMap<>();
+    List<CompletableFuture<Standing>> answers = new ArrayList<>();
+    for (String member : poll.members().othersThan(memberConfig.config().name())) {
+      answers.add(
+          peers
+              .poll(member, poll.members(), PollRequest.newBuilder().setBootId(bootId))
+              .thenApply(
+                  standing -> {
+                    reports.put(member, report(standing));
+                    return standing;
+                  }));
+    }
+    Polls.decide(answers, heard -> gate.floorOf(poll, Map.copyOf(reports)))
         .thenAccept(floor -> floor.ifPresent(any -> found.set(floor)));
   }
 
@@ -102,7 +126,7 @@ final class StartupDriver {
     for (String member : inquiry.members()) {
       if (beingAsked.add(member)) {
         peers
-            .poll(member, PollRequest.newBuilder())
+            .ask(member)
             .thenAccept(answer -> gate.heard(inquiry, member, answer.getTerm()))
             .whenComplete((done, failure) -> beingAsked.remove(member));
       }

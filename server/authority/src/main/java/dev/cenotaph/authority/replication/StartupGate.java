@@ -1,7 +1,10 @@
 package dev.cenotaph.authority.replication;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.cenotaph.protocol.members.Membership;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Of three members, one that stops cleanly leaves its own floor with one other, as a parting.
  * That other keeps it in memory and gives it to one boot, which then need not hear the third.
+ *
+ * <p>The member list on the disk may be old too. A poll counts only if it brought no newer list. A
+ * majority has saved each list before Raft acts on it, so a poll by an older one finds it.
  */
 public final class StartupGate {
   /** Another member's answer to a poll that was sent after this member started. */
@@ -43,7 +50,7 @@ public final class StartupGate {
   }
 
   /** What this member knew when it sent a poll. A boot id is random, and new at each start. */
-  public record Poll(Set<Long> knownBoots, LogPosition ownLast) {}
+  public record Poll(Set<Long> knownBoots, LogPosition ownLast, Membership members) {}
 
   /** The highest term and the best log that a sufficient poll found. */
   public record Floor(long term, LogPosition entry) {}
@@ -51,25 +58,44 @@ public final class StartupGate {
   /** The members whose terms must be asked for. Answers count only for the same generation. */
   public record Inquiry(long generation, Set<String> members) {}
 
-  private final Set<String> others;
+  private final String self;
+  private final Supplier<Membership> known;
   private final Map<String, Long> bootIds = new HashMap<>();
   private final Map<String, Long> spentTerms = new HashMap<>();
   private final Map<String, Floor> unclaimedPartings = new HashMap<>();
   private final Map<String, Floor> claimedPartings = new HashMap<>();
   private final Set<Long> bootsHeard = new HashSet<>();
+  private Membership members;
   private boolean recoveryAwaited;
   private long generation;
   private long votingTerm;
   private @Nullable Floor floor;
   private boolean open;
 
-  public StartupGate(Set<String> others) {
-    this.others = Set.copyOf(others);
+  /**
+   * {@code known} gives the newest member list, with whatever the answers to polls have brought.
+   */
+  public StartupGate(String self, Supplier<Membership> known) {
+    this.self = self;
+    this.known = known;
+    members = known.get();
+  }
+
+  /** A parting speaks only for the three members that it was left among. */
+  private Membership members() {
+    Membership now = known.get();
+    if (now.version() != members.version()) {
+      members = now;
+      generation++;
+      unclaimedPartings.clear();
+      claimedPartings.clear();
+    }
+    return members;
   }
 
   /** To be called before a poll is sent. */
   public synchronized Poll beginPoll(LogPosition ownLast) {
-    return new Poll(Set.copyOf(bootsHeard), ownLast);
+    return new Poll(Set.copyOf(bootsHeard), ownLast, members());
   }
 
   /**
@@ -81,14 +107,20 @@ public final class StartupGate {
    * <p>A report counts only if its sender was heard from, in the same boot, before the poll was
    * sent. Otherwise an entry could dodge the poll, as its holders lose and regain it in turn.
    */
-  public synchronized Optional<Floor> floorOf(Poll poll, Collection<Report> answers) {
+  public synchronized Optional<Floor> floorOf(Poll poll, Map<String, Report> byNode) {
+    Collection<Report> answers = byNode.values();
     answers.forEach(report -> bootsHeard.add(report.bootId()));
-    List<Report> reports =
-        answers.stream().filter(report -> poll.knownBoots().contains(report.bootId())).toList();
+    Membership polled = poll.members();
+    if (polled.version() != members().version() || !polled.allNames().contains(self)) {
+      return Optional.empty();
+    }
+    Map<String, Report> counted =
+        Maps.filterValues(byNode, report -> poll.knownBoots().contains(report.bootId()));
+    List<Report> reports = List.copyOf(counted.values());
     long term = reports.stream().mapToLong(Report::term).max().orElse(0);
-    boolean majority = reports.stream().filter(Report::caughtUp).count() > (others.size() + 1) / 2;
+    boolean majority = polled.isMajority(Maps.filterValues(counted, Report::caughtUp).keySet());
     boolean leader = reports.stream().anyMatch(report -> report.leads() && report.term() == term);
-    if (reports.size() < others.size() && !(majority && leader)) {
+    if (!counted.keySet().containsAll(polled.othersThan(self)) && !(majority && leader)) {
       // A parting may overstate the log, so later polls wait for the answers that can lower it.
       return floor != null
           ? Optional.empty()
@@ -111,7 +143,7 @@ public final class StartupGate {
 
   /** Whether this member's own term and log are all that it has ever promised, among three. */
   public synchronized boolean mayPart() {
-    return open && others.size() == 2 && !recoveryAwaited;
+    return open && members().names().size() == 3 && !members.changing() && !recoveryAwaited;
   }
 
   /** A recovery needs this member to wait at its next start, which a parting would prevent. */
@@ -121,7 +153,7 @@ public final class StartupGate {
 
   /** Keeps a member's parting, unless a member has started since it learned of the generation. */
   public synchronized void parted(String member, long knownGeneration, Floor parting) {
-    if (knownGeneration == generation && mayPart()) {
+    if (mayPart() && knownGeneration == generation) {
       unclaimedPartings.put(member, parting);
     }
   }
@@ -152,6 +184,11 @@ public final class StartupGate {
     return open;
   }
 
+  /** Whether Raft may hear a leader of this term. */
+  public synchronized boolean mayFollow(long term) {
+    return floor != null && term >= floor.term();
+  }
+
   public synchronized boolean mayAnswer(LogPosition applied) {
     return floor != null && applied.reaches(floor.entry());
   }
@@ -174,7 +211,15 @@ public final class StartupGate {
     return admitted;
   }
 
-  /** The least term to report, since an admitted vote may not have reached Raft yet. */
+  /**
+   * The least term to report, even while Raft cannot enter the floor's because it does not count
+   * the node as a member.
+   */
+  public synchronized long leastTerm() {
+    return Math.max(votingTerm, floor == null ? 0 : floor.term());
+  }
+
+  /** The highest term of an admitted vote, which may not have reached Raft yet. */
   public synchronized long votingTerm() {
     return votingTerm;
   }
@@ -184,6 +229,7 @@ public final class StartupGate {
    * this boot has claimed, if any.
    */
   public synchronized @Nullable Floor sawStart(String member, long bootId) {
+    members();
     if (!Long.valueOf(bootId).equals(bootIds.put(member, bootId))) {
       generation++;
       spentTerms.clear();
@@ -193,6 +239,7 @@ public final class StartupGate {
   }
 
   public synchronized Inquiry inquiry() {
+    Set<String> others = ImmutableSet.copyOf(members().othersThan(self));
     return new Inquiry(generation, Sets.difference(others, spentTerms.keySet()).immutableCopy());
   }
 

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.replication;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +21,8 @@ public final class StoppedGroup {
   /** A stopped node's own folder, once it is known to be of this format and cluster. */
   public static StoppedGroup of(NodeConfig config, String group) throws IOException {
     RatisServer.claimFolder(
-        new MemberConfig(config, group, 0, MemberConfig.SnapshotInterval.DEFAULT));
+        new MemberConfig(
+            config, new Grants(config.grants()), group, 0, MemberConfig.SnapshotInterval.DEFAULT));
     return new StoppedGroup(Replication.folder(config), group);
   }
 

@@ -11,11 +11,11 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
-import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Callers;
-import dev.cenotaph.protocol.v1.NodeAddress;
+import dev.cenotaph.protocol.v1.AuthorityMember;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.ShardMapUpdate;
 import dev.cenotaph.protocol.v1.ShardsGrpc;
 import dev.cenotaph.protocol.v1.StoreShards;
@@ -50,6 +50,7 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
     final ServerCallStreamObserver<ShardMapUpdate> stream;
     final Predicate<String> wanted;
     @Nullable Map<String, StoreShards> sent;
+    long sentMembers;
 
     Watcher(ServerCallStreamObserver<ShardMapUpdate> stream, Predicate<String> wanted) {
       this.stream = stream;
@@ -58,11 +59,12 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
   }
 
   private final String clusterId;
-  private final List<NodeAddress> authority;
+
   private final Loop loop;
   private final Replica replica;
   private final StoreMaps maps;
   private final Set<Watcher> watchers = ConcurrentHashMap.newKeySet();
+  private MemberList authority = MemberList.getDefaultInstance();
   private @Nullable ShardBook book;
   private Map<String, String> registered = Map.of();
   private SavedAddresses addresses = SavedAddresses.getDefaultInstance();
@@ -76,7 +78,7 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
     this.loop = loop;
     this.replica = replica;
     clusterId = cluster.id();
-    authority = cluster.authority().stream().map(NodeSpec::address).toList();
+
     maps = new StoreMaps(cluster);
     replica.watch(loop, this::refresh);
     loop.execute(this::tick);
@@ -123,6 +125,10 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
     if (view == null) {
       return;
     }
+    MemberList members = view.controls().saved().getMembers();
+    if (members.getVersion() != authority.getVersion()) {
+      authority = forCallers(members);
+    }
     Map<String, String> described = view.controls().saved().getNewcomersMap();
     SavedAddresses started = view.controls().saved().getAddresses();
     if (view.shards() == book && described.equals(registered) && started.equals(addresses)) {
@@ -144,7 +150,10 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
   @SuppressWarnings("ReferenceEquality")
   private void send(Watcher watcher, boolean heartbeat) {
     Map<String, StoreShards> sent = watcher.sent;
-    if (book == null || (sent == stores && !heartbeat) || !watcher.stream.isReady()) {
+    boolean newMembers = watcher.sentMembers < authority.getVersion();
+    if (book == null
+        || (sent == stores && !heartbeat && !newMembers)
+        || !watcher.stream.isReady()) {
       return;
     }
     watcher.sent = stores;
@@ -155,15 +164,25 @@ public final class ShardsService extends ShardsGrpc.ShardsImplBase {
             update.addStores(now);
           }
         });
+    if (newMembers) {
+      watcher.sentMembers = authority.getVersion();
+      update.setAuthority(authority);
+    }
     if (sent == null) {
-      update.addAllAuthority(authority);
       replica.read(View::stores).orElse(List.of()).stream()
           .filter(store -> store.retired() != null && watcher.wanted.test(store.name()))
           .forEach(store -> update.addRetired(store.name()));
     }
-    if (sent == null || heartbeat || update.getStoresCount() > 0) {
+    if (sent == null || heartbeat || newMembers || update.getStoresCount() > 0) {
       watcher.stream.onNext(update.build());
     }
+  }
+
+  private static MemberList forCallers(MemberList whole) {
+    MemberList.Builder list = whole.toBuilder().clearChange();
+    list.getMembersBuilderList().forEach(AuthorityMember.Builder::clearTokenSha256);
+    list.getRemovedBuilderList().forEach(AuthorityMember.Builder::clearTokenSha256);
+    return list.build();
   }
 
   private StoreShards describe(View view, String store) {

@@ -4,7 +4,6 @@ import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,17 +27,17 @@ public final class AuthorityNode {
   private final Replica replica;
   private final RollbackCheck check;
 
-  /** {@code peers} are all the other authority nodes. */
   public AuthorityNode(
-      ClusterMap cluster, SealKey configuredKey, Replica replica, List<Peer> peers, Loops loops) {
+      ClusterMap cluster, SealKey configuredKey, Replica replica, MemberLinks links, Loops loops) {
     this.replica = replica;
     Leases leases = new Leases(loops.changes);
-    disclosure = new Disclosure(loops.changes, replica, peers, leases);
+    disclosure = new Disclosure(loops.changes, replica, links, leases);
     Proposer proposer =
         new Proposer(loops.changes, replica.group(), disclosure.applied::await, replica.level());
-    Bootstrap bootstrap = new Bootstrap(loops.changes, replica, proposer, cluster, configuredKey);
+    Bootstrap bootstrap =
+        new Bootstrap(loops.changes, replica, links, proposer, cluster, configuredKey);
     presence = new Presence(loops.changes);
-    check = new RollbackCheck(loops.changes, replica, peers);
+    check = new RollbackCheck(loops.changes, replica, links);
     barriers = new Barriers(loops.changes, replica, check, leases, presence, disclosure::refresh);
     witnesses = new Witnesses(loops.changes, replica, check, presence, cluster.id());
     access =
@@ -52,13 +51,14 @@ public final class AuthorityNode {
             calls,
             new CompletionWaits(loops.reads, replica, access),
             new Custodian(loops.reads, access, calls),
-            new Controls(loops.changes, replica, access, calls, new Clocks(loops.changes, peers)));
+            new Controls(loops.changes, replica, access, calls, new Clocks(loops.changes, links)));
     bootstrap.run(
         () -> {
           // Catching up changes no state, so no watcher has woken these two.
           disclosure.refresh();
           barriers.announce();
-          witnesses.begin(access);
+          witnesses.begin(access, bootstrap.joined());
+          new MemberChanges(loops.changes, replica, links, access, witnesses).begin();
           new RetiredLeases(loops.changes, replica, access).watch();
         });
   }

@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Rider;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
@@ -181,6 +182,10 @@ public final class Barriers {
     TokenList tokens = view.controls().saved().getTokenList();
     if (tokens.getVersion() > request.getTokensVersion()) {
       reply.setTokens(tokens);
+    }
+    MemberList members = view.controls().saved().getMembers();
+    if (members.getVersion() > request.getMembersVersion()) {
+      reply.setMembers(members);
     }
     CopyId copy = CopyId.of(request.getFrom());
     ShardState shard = view.shards().state(copy);

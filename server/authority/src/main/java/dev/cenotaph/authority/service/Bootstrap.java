@@ -7,9 +7,12 @@ import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.members.Membership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Registers the configured stores that the registry has never had. The node takes no request until
  * it has them all, or an erasure could complete without them. Nor does it before it can seal what
- * it tells them.
+ * it tells them, or while it is not one of the members, whom alone the store nodes call.
  */
 final class Bootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
@@ -33,14 +36,22 @@ final class Bootstrap {
 
   private final Loop loop;
   private final Replica replica;
+  private final MemberLinks links;
   private final Proposer proposer;
   private final List<StoreSpec> configured;
   private final int hubs;
   private final SealKey configuredKey;
+  private boolean joined;
   private volatile @Nullable String obstacle = "This authority node is still starting";
 
   Bootstrap(
-      Loop loop, Replica replica, Proposer proposer, ClusterMap cluster, SealKey configuredKey) {
+      Loop loop,
+      Replica replica,
+      MemberLinks links,
+      Proposer proposer,
+      ClusterMap cluster,
+      SealKey configuredKey) {
+    this.links = links;
     this.configuredKey = configuredKey;
     this.loop = loop;
     this.replica = replica;
@@ -54,6 +65,11 @@ final class Bootstrap {
     return replica.group().caughtUp() ? obstacle : "This authority node has not caught up yet";
   }
 
+  /** Whether the node was not yet a member when this process caught up. Only for the loop. */
+  boolean joined() {
+    return joined;
+  }
+
   /** Keeps trying, and then runs a task on the loop. */
   void run(Runnable then) {
     loop.schedule(POLL, () -> step(then));
@@ -61,13 +77,20 @@ final class Bootstrap {
 
   private void step(Runnable then) {
     Optional<List<StoreStatus>> registered = replica.read(View::stores);
-    if (registered.isEmpty()) {
+    Optional<Membership> members = replica.read(view -> view.controls().members());
+    if (registered.isEmpty() || members.isEmpty()) {
+      run(then);
+      return;
+    }
+    if (members.get().version() > 0 && !members.get().names().contains(links.self())) {
+      joined = true;
       run(then);
       return;
     }
     Map<String, Integer> shards =
         registered.get().stream().collect(toMap(StoreStatus::name, StoreStatus::shards));
     List<CompletableFuture<?>> missing = new ArrayList<>();
+
     for (StoreSpec store : configured) {
       Integer known = shards.get(store.name());
       if (known == null) {
@@ -99,13 +122,31 @@ final class Bootstrap {
     if (!replica.read(view -> view.controls().sealKey().equals(configuredKey)).orElse(false)) {
       missing.add(proposer.propose(configuredKey.adoption().build()));
     }
+    if (members.get().version() == 0) {
+      MemberChange.Builder first = MemberChange.newBuilder().setFirst(links.known().list());
+      missing.add(
+          proposer.propose(
+              Change.newBuilder()
+                  .setControl(Control.newBuilder().setMembers(first))
+                  .setBy(REQUESTER)
+                  .build()));
+    }
     if (missing.isEmpty()) {
       obstacle = null;
       LOG.info("Ready, with {} stores in the registry", shards.size());
+      replica.watch(loop, this::closeIfLeaving);
       then.run();
     } else {
       CompletableFuture.allOf(missing.toArray(CompletableFuture<?>[]::new))
           .whenComplete((done, failure) -> run(then));
+    }
+  }
+
+  private void closeIfLeaving() {
+    if (replica
+        .read(view -> !view.controls().members().names().contains(links.self()))
+        .orElse(false)) {
+      obstacle = "This node is leaving the authority";
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The authority nodes' clocks, for a decision that no single wrong clock may bring forward. */
-record Clocks(Loop loop, List<Peer> peers) {
+record Clocks(Loop loop, MemberLinks links) {
   /**
    * A time at or after {@code dueMs} that this node's clock and a majority of all have reached, or
    * empty if there is none. It waits for no peer that it does not need, and never fails.
@@ -20,7 +20,9 @@ record Clocks(Loop loop, List<Peer> peers) {
     if (own >= dueMs) {
       List<CompletableFuture<Long>> clocks = new ArrayList<>();
       clocks.add(CompletableFuture.completedFuture(own));
-      peers.forEach(peer -> clocks.add(peer.epochMillis()));
+      links.known().names().stream()
+          .filter(name -> !name.equals(links.self()))
+          .forEach(name -> clocks.add(links.peer(name).epochMillis()));
       for (CompletableFuture<Long> clock : clocks) {
         readings.add(
             clock.thenAcceptAsync(

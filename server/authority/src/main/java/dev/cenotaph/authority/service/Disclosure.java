@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.members.Membership;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,19 +29,19 @@ final class Disclosure {
   private final Leases leases;
   private boolean awaitingLeases;
 
-  Disclosure(Loop loop, Replica replica, List<Peer> peers, Leases leases) {
+  Disclosure(Loop loop, Replica replica, MemberLinks links, Leases leases) {
     this.loop = loop;
     this.replica = replica;
     this.leases = leases;
     applied =
         new Majority(
             loop,
-            peers,
+            links,
             Peer::awaitApplied,
             new Watermark(loop, "No majority of the authority confirmed in time"));
     vouched =
         new Majority(
-            loop, peers, Peer::awaitVouched, new Watermark(loop, LEASE_PATIENCE, this::whyLate));
+            loop, links, Peer::awaitVouched, new Watermark(loop, LEASE_PATIENCE, this::whyLate));
     replica.watch(loop, this::refresh);
   }
 
@@ -71,8 +72,9 @@ final class Disclosure {
   }
 
   private void take(View view) {
-    applied.reachedHere(view.revision());
-    vouched.reachedHere(leases.vouch(view));
+    Membership members = view.controls().members();
+    applied.reachedHere(view.revision(), view.revision(), members);
+    vouched.reachedHere(leases.vouch(view), view.position(), members);
   }
 
   private String whyLate() {

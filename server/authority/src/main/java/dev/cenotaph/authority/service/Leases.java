@@ -8,6 +8,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -83,6 +84,16 @@ final class Leases {
   static void checkLength(int leaseMs) {
     checkArgument(
         leaseMs >= 0 && leaseMs <= MAX_LENGTH_MS, "A lease of %s ms is too long", leaseMs);
+  }
+
+  /** How long any lease that has been granted by now may last. */
+  static Duration longestWait(View view) {
+    return Duration.ofNanos(
+        view.longestLeasesMs().entrySet().stream()
+            .filter(lease -> !view.leasesEnded(lease.getKey()))
+            .mapToLong(lease -> wait(lease.getValue()))
+            .max()
+            .orElse(0));
   }
 
   /** Whether the last call of {@link #vouch} had to leave something out. */

@@ -1,8 +1,11 @@
 package dev.cenotaph.authority.service;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.members.Membership;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -30,21 +33,25 @@ final class Majority {
   }
 
   private final Loop loop;
-  private final List<Member> others;
+  private final MemberLinks links;
+  private final Map<String, Member> others = new LinkedHashMap<>();
   private final BiFunction<Peer, Long, CompletableFuture<Long>> question;
   private final Watermark here;
   private final Watermark majority;
+  private long listVersion = -1;
+  private boolean countsItself;
+  private long appliedHere = -1;
 
   /** {@code majority} is advanced only from here. */
   Majority(
       Loop loop,
-      List<Peer> peers,
+      MemberLinks links,
       BiFunction<Peer, Long, CompletableFuture<Long>> question,
       Watermark majority) {
     this.loop = loop;
     this.question = question;
     this.majority = majority;
-    others = peers.stream().map(Member::new).toList();
+    this.links = links;
     here = new Watermark(loop, "This authority node is behind");
   }
 
@@ -60,8 +67,23 @@ final class Majority {
     return onLoop(() -> here.await(figure));
   }
 
-  /** Takes in this node's own progress. Only for the loop. */
-  void reachedHere(long figure) {
+  /**
+   * Takes in this node's own progress. Only for the loop.
+   *
+   * @param applied how far the state goes that has these members. Nothing beyond is confirmed,
+   *     since it may have been committed under a list that has none of them.
+   */
+  void reachedHere(long figure, long applied, Membership members) {
+    if (members.version() != listVersion) {
+      listVersion = members.version();
+      List<String> names = members.names();
+      countsItself = names.contains(links.self());
+      others.keySet().retainAll(names);
+      names.stream()
+          .filter(name -> !name.equals(links.self()))
+          .forEach(name -> others.putIfAbsent(name, new Member(links.peer(name))));
+    }
+    appliedHere = applied;
     here.advance(figure);
     count();
   }
@@ -69,11 +91,14 @@ final class Majority {
   private void count() {
     long[] reached =
         LongStream.concat(
-                LongStream.of(here.value()), others.stream().mapToLong(other -> other.reached))
+                countsItself ? LongStream.of(here.value()) : LongStream.empty(),
+                others.values().stream().mapToLong(other -> other.reached))
             .sorted()
             .toArray();
-    majority.advance(reached[(reached.length - 1) / 2]);
-    others.forEach(this::ask);
+    if (reached.length > 0) {
+      majority.advance(Math.min(appliedHere, reached[(reached.length - 1) / 2]));
+    }
+    others.values().forEach(this::ask);
   }
 
   private CompletableFuture<Long> onLoop(Supplier<CompletableFuture<Long>> await) {

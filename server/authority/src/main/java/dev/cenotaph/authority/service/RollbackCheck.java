@@ -8,10 +8,10 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.Mark;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,9 @@ import java.util.function.Supplier;
  * <ul>
  *   <li>More than half of the store nodes, and of the {@link Electorate}, vouch for its history.
  *       One of them is in any half that has {@link Witnesses witnessed} a change.
- *   <li>Another member is cleared. The start-up gate lets no member fall behind a running one.
+ *   <li>So many other members are cleared that the rest make no majority, or one of them has been
+ *       cleared since this process asked it. The start-up gate lets no member fall behind a running
+ *       one. But a single running member may have been cut off while all the others were replaced.
  *   <li>A recovery admits it, having just heard from every store node that is not lost.
  *   <li>An operator confirms the holds, and so stands in for the store nodes.
  * </ul>
@@ -50,7 +52,7 @@ final class RollbackCheck {
 
   private final Loop loop;
   private final Replica replica;
-  private final List<Peer> peers;
+  private final MemberLinks links;
   private final Watermark settled;
   private final Budget waiting =
       new Budget(MAX_WAITING_BYTES, () -> UnavailableException.tooMany("calls"));
@@ -64,14 +66,16 @@ final class RollbackCheck {
   /** The copies whose last mark this history lacks. */
   private final Set<CopyId> contradicting = new HashSet<>();
 
+  private final Set<String> askedMembers = new HashSet<>();
+  private final Set<String> clearedMembers = new HashSet<>();
   private final Runnable countSoon;
   private boolean contactDue;
   private volatile boolean cleared;
 
-  RollbackCheck(Loop loop, Replica replica, List<Peer> peers) {
+  RollbackCheck(Loop loop, Replica replica, MemberLinks links) {
     this.loop = loop;
     this.replica = replica;
-    this.peers = peers;
+    this.links = links;
     countSoon = Replica.coalesced(loop, this::count);
     settled = new Watermark(loop, WAITING);
   }
@@ -84,7 +88,7 @@ final class RollbackCheck {
           contactDue = true;
           count();
         });
-    peers.forEach(this::ask);
+
     poll();
   }
 
@@ -169,13 +173,16 @@ final class RollbackCheck {
       if (replica.read(view -> view.controls().holds().rollback().isPresent()).orElse(false)) {
         settled.advance(0);
       }
+      links.known().othersThan(links.self()).stream()
+          .filter(askedMembers::add)
+          .forEach(member -> ask(member, false));
       count();
       loop.schedule(POLL, this::poll);
     }
   }
 
   private void count() {
-    if (!cleared && replica.read(this::vouchedFor).orElse(false)) {
+    if (!cleared && (enoughAreCleared() || replica.read(this::vouchedFor).orElse(false))) {
       clear();
     }
   }
@@ -206,15 +213,25 @@ final class RollbackCheck {
     return 2 * Sets.difference(nodes, silent).size() > nodes.size();
   }
 
-  private void ask(Peer peer) {
+  private boolean enoughAreCleared() {
+    Membership members = links.known();
+    return !members.isMajority(Sets.difference(Set.copyOf(members.names()), clearedMembers));
+  }
+
+  private void ask(String member, boolean deniedBefore) {
     if (!cleared) {
-      peer.cleared()
+      links
+          .peer(member)
+          .cleared()
           .whenCompleteAsync(
               (yes, failure) -> {
-                if (failure == null && yes) {
+                if (failure != null || !yes) {
+                  loop.schedule(POLL, () -> ask(member, deniedBefore || failure == null));
+                } else if (deniedBefore) {
                   clear();
                 } else {
-                  loop.schedule(POLL, () -> ask(peer));
+                  clearedMembers.add(member);
+                  count();
                 }
               },
               loop);

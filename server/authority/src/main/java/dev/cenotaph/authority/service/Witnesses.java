@@ -92,10 +92,13 @@ public final class Witnesses {
     replica.watch(loop, this::hurry);
   }
 
-  /** For when the node is ready. Only for the loop. */
-  void begin(Access ready) {
+  /**
+   * For when the node is ready. The store nodes take longer to find one that has just {@code
+   * joined}. Only for the loop.
+   */
+  void begin(Access ready, boolean joined) {
     access = ready;
-    contactDueAt = loop.nanos() + RollbackCheck.FIRST_CONTACT.toNanos();
+    contactDueAt = loop.nanos() + (joined ? SILENCE : RollbackCheck.FIRST_CONTACT).toNanos();
     check.begin();
   }
 

@@ -66,6 +66,7 @@ final class ControlLedger {
   private final Events events;
   private final HoldLedger holds;
   private final TokenLedger tokens;
+  private final MemberLedger members;
   private final AlertLedger alerts;
   private final LevelLedger levels;
   private final Map<String, Deliveries> deliveries = new TreeMap<>();
@@ -94,6 +95,7 @@ final class ControlLedger {
     holds = new HoldLedger(saved.getHolds(), records, events, host.log, host.append);
     levels = new LevelLedger(saved.getLevel(), events);
     tokens = new TokenLedger(saved.getTokenList(), events);
+    members = new MemberLedger(saved.getMembers(), events);
     alerts = new AlertLedger(saved.getAlertsList(), events, new ProgressTable(table), host.log);
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
     addresses = new AddressLedger(saved.getAddresses());
@@ -140,6 +142,7 @@ final class ControlLedger {
       SavedControls rest =
           SavedControls.newBuilder()
               .setTokenList(tokens.tokenList())
+              .setMembers(members.list())
               .addAllAlerts(alerts.open())
               .setEvents(events.count())
               .setAudited(audited)
@@ -290,6 +293,7 @@ final class ControlLedger {
       }
       case CREATE_TOKEN -> tokens.create(control.getCreateToken(), intent, revision);
       case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision, sealKey);
+      case MEMBERS -> members.apply(control.getMembers(), intent);
       case SWEEPS ->
           new SweepOrders(host.orders, events, host.log)
               .apply(control.getSweeps(), registry, intent);

@@ -5,6 +5,7 @@ import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.List;
 
@@ -56,6 +57,11 @@ public final class ControlView {
   /** The cluster's feature level. One that has none yet takes this release's newest. */
   public int level() {
     return saved.getLevel().getLevel() == 0 ? Levels.NEWEST : saved.getLevel().getLevel();
+  }
+
+  /** It has version 0 and no members until the authority has first started. */
+  public Membership members() {
+    return new Membership(saved.getMembers());
   }
 
   public ErasureIds ids() {

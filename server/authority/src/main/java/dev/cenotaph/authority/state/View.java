@@ -256,6 +256,7 @@ public final class View {
   /** After a recovery the count starts far above any that the lost state could have reached. */
   private long countRoster() {
     return epoch.number()
+        + controls.members().version()
         + completion.nodes().stream().mapToLong(NodeState::incarnation).sum()
         + controls.saved().getTokenList().getTokensList().stream()
             .filter(token -> token.getRevokedIn() != 0)

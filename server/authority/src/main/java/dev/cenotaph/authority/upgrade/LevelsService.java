@@ -7,6 +7,7 @@ import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.levels.Levels;
+import dev.cenotaph.protocol.members.KnownMembers;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.LevelsGrpc;
 import dev.cenotaph.protocol.v1.MeetReply;
@@ -16,18 +17,23 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Map;
 
-/** Tells each process the feature level, and remembers which release the running ones have. */
+/**
+ * Tells each process the feature level and the members, and remembers which release the running
+ * ones have.
+ */
 public final class LevelsService extends LevelsGrpc.LevelsImplBase {
   /** A running process calls every two seconds. */
   private static final Duration GONE_AFTER = Duration.ofSeconds(10);
 
   private final Replica replica;
+  private final KnownMembers members;
 
   /** A node's token can add two names at most. */
   private final Map<String, NodeRelease> running =
       CacheBuilder.newBuilder().expireAfterWrite(GONE_AFTER).<String, NodeRelease>build().asMap();
 
-  public LevelsService(Replica replica) {
+  public LevelsService(Replica replica, KnownMembers members) {
+    this.members = members;
     this.replica = replica;
   }
 
@@ -42,7 +48,12 @@ public final class LevelsService extends LevelsGrpc.LevelsImplBase {
     checkArgument(Levels.wellFormed(request.getRelease()), "The release is malformed");
     running.put(process, request.getRelease());
     int level = replica.read(view -> view.controls().saved().getLevel().getLevel()).orElse(0);
-    reply.onNext(MeetReply.newBuilder().setLevel(level).setRelease(Levels.THIS_RELEASE).build());
+    reply.onNext(
+        MeetReply.newBuilder()
+            .setLevel(level)
+            .setMembers(members.list())
+            .setRelease(Levels.THIS_RELEASE)
+            .build());
     reply.onCompleted();
   }
 

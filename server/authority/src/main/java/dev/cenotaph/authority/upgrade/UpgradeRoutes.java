@@ -7,8 +7,6 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
-import dev.cenotaph.protocol.config.ClusterMap;
-import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -19,12 +17,11 @@ import java.util.function.Consumer;
 public final class UpgradeRoutes implements Consumer<Routes> {
   record Raise(@JsonProperty(required = true) int level) {}
 
-  private final List<String> authority;
   private final Controls controls;
   private final LevelsService processes;
 
-  public UpgradeRoutes(ClusterMap cluster, Controls controls, LevelsService processes) {
-    authority = cluster.authority().stream().map(NodeSpec::name).toList();
+  public UpgradeRoutes(Controls controls, LevelsService processes) {
+
     this.controls = controls;
     this.processes = processes;
   }
@@ -40,7 +37,10 @@ public final class UpgradeRoutes implements Consumer<Routes> {
         controls.read(
             view ->
                 UpgradeStatus.of(
-                    view.controls().level(), authority, view.releases(), processes.running())));
+                    view.controls().level(),
+                    view.controls().members().intended(),
+                    view.releases(),
+                    processes.running())));
   }
 
   /** The state checks the store nodes again, in order with their starts. */

@@ -7,6 +7,7 @@ import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.LocalGroup;
 import dev.cenotaph.authority.proof.ProofApi;
 import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.authority.service.FixedMembers;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.SealKey;
@@ -90,7 +91,7 @@ final class ApiFixture implements AutoCloseable {
             node.config().cluster(),
             SealKey.NONE,
             new Replica(fenceGroup, fences),
-            List.of(),
+            new FixedMembers("authority-0", Map.of()),
             new AuthorityNode.Loops(loop, loop));
     audit = new AuditLog(refusals, auditGroup, loop, authority::checkCurrent);
     AuthorityApi api = own(new AuthorityApi(node.config(), authority.operations(), audit));

@@ -65,10 +65,14 @@ class NodeRoutesTest extends ApiTest {
     NodeRoutes routes =
         new NodeRoutes(
             api.authority.operations().controls(),
-            Map.of(
-                "authority-0", () -> completedFuture(first.build()),
-                "authority-1", () -> completedFuture(second),
-                "authority-2", () -> failedFuture(new IOException())));
+            () ->
+                Map.of(
+                    "authority-0",
+                    completedFuture(first.build()),
+                    "authority-1",
+                    completedFuture(second),
+                    "authority-2",
+                    failedFuture(new IOException())));
     return routes.all().stream().collect(toMap(NodeView::name, NodeView::state));
   }
 

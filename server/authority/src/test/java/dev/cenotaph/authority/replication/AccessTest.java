@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.replication.wire.MembersGrpc;
 import dev.cenotaph.authority.replication.wire.PollRequest;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Tls;
 import dev.cenotaph.protocol.rpc.Channels;
@@ -88,7 +89,9 @@ class AccessTest {
   }
 
   private static void start(NodeConfig config) throws IOException {
-    try (Replication node = new Replication(config, new ListMachine(), new ListMachine())) {
+    try (Replication node =
+        new Replication(
+            config, new Grants(config.grants()), new ListMachine(), new ListMachine())) {
       node.start();
     }
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.Iterables;
-import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -21,11 +20,14 @@ class ClosedLogTest {
       cluster.commit(0, "first");
       cluster.commit(0, "second");
       cluster.read(0);
-      config = new MemberConfig(cluster.config(0), Replication.FENCE, 0, SnapshotInterval.DEFAULT);
+      config = cluster.fenceConfig(0);
     }
     RatisServer server =
         RatisServer.start(
-            config, new ListMachine(), new StartupGate(config.others()), new AppliedIndex());
+            config,
+            new ListMachine(),
+            new StartupGate(config.config().name(), config::members),
+            new AppliedIndex());
     LogPosition end = server.last();
     try (server) {
       server.followFrom(end.term() + 5);

@@ -16,6 +16,7 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.Tls;
 import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.protocol.v1.MemberList;
 import io.grpc.Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,12 +38,18 @@ final class Cluster implements AutoCloseable {
   static final String STORE_NODE = "store-0";
   private static final int PATIENCE_S = 90;
 
-  private record Node(Replication replication, Server rpc, ListMachine fence, ListMachine audit) {}
+  private record Node(
+      Replication replication, Grants grants, Server rpc, ListMachine fence, ListMachine audit) {}
 
   private final Path root;
   private final ClusterMap map;
   private final List<Grant> grants = new ArrayList<>();
   private final Map<Integer, Node> running = new ConcurrentHashMap<>();
+  private final Map<Integer, MemberList> savedLists = new ConcurrentHashMap<>();
+
+  /** The list with which a member starts that has saved none. */
+  MemberList first = MemberList.getDefaultInstance();
+
   SnapshotInterval snapshots = SnapshotInterval.DEFAULT;
   Function<String, Tls> tls = name -> null;
 
@@ -74,6 +81,19 @@ final class Cluster implements AutoCloseable {
     return config(map.nodes().get(member).name());
   }
 
+  MemberConfig fenceConfig(int member) {
+    return new MemberConfig(config(member), new Grants(grants), Replication.FENCE, 0, snapshots);
+  }
+
+  Replication replication(int member) {
+    return running.get(member).replication();
+  }
+
+  /** Gives every running member a list, as applying it would. */
+  void announce(MemberList list) {
+    running.values().forEach(node -> node.grants().authority().learn(list));
+  }
+
   Path disk(int member) {
     return root.resolve("disk-" + member);
   }
@@ -88,12 +108,15 @@ final class Cluster implements AutoCloseable {
     for (int member : members) {
       ListMachine fence = new ListMachine();
       ListMachine audit = new ListMachine();
-      Replication replication = new Replication(config(member), fence, audit, snapshots);
+      Grants own = new Grants(grants);
+      own.authority().learn(savedLists.getOrDefault(member, first));
+      own.authority().listen(list -> savedLists.put(member, list));
+      Replication replication = new Replication(config(member), own, fence, audit, snapshots);
       var services =
           List.of(
               replication.service(), new SurvivorService(config(member), replication, () -> {}));
-      Server rpc = Servers.start(config(member), new Grants(grants), services);
-      running.put(member, new Node(replication, rpc, fence, audit));
+      Server rpc = Servers.start(config(member), own, services);
+      running.put(member, new Node(replication, own, rpc, fence, audit));
       replication.start();
     }
   }
@@ -113,6 +136,7 @@ final class Cluster implements AutoCloseable {
 
   void wipe(int member) throws IOException {
     MoreFiles.deleteRecursively(disk(member), ALLOW_INSECURE);
+    savedLists.remove(member);
   }
 
   /** Copies a stopped member's disk. */

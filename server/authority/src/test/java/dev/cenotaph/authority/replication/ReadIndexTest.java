@@ -18,7 +18,8 @@ class ReadIndexTest {
           () -> {
             CompletableFuture<Standing> leader = new CompletableFuture<>();
             leaderAnswers.add(leader);
-            return List.of(leader, completedFuture(follower(2)), new CompletableFuture<>());
+            return new ReadIndex.Round(
+                List.of(leader, completedFuture(follower(2)), new CompletableFuture<>()), 3);
           });
 
   @Test

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
@@ -33,11 +32,9 @@ class RepeatedAppendTest {
   @Test
   void neitherCopyIsAcknowledgedBeforeTheSync(@TempDir Path root) throws Exception {
     Cluster cluster = new Cluster(root, 3);
-    MemberConfig memberConfig =
-        new MemberConfig(cluster.config(0), Replication.FENCE, 0, SnapshotInterval.DEFAULT);
-    RaftTokens.present(
-        new MemberConfig(cluster.config(1), Replication.FENCE, 0, SnapshotInterval.DEFAULT));
-    StartupGate gate = new StartupGate(memberConfig.others());
+    MemberConfig memberConfig = cluster.fenceConfig(0);
+    RaftTokens.present(cluster.fenceConfig(1));
+    StartupGate gate = new StartupGate(memberConfig.config().name(), memberConfig::members);
     gate.adopt(new StartupGate.Floor(0, LogPosition.NONE));
     CompletableFuture<Boolean> disk = new CompletableFuture<>();
     CodeInjectionForTesting.put(LOG_WORKER, (local, remote, arguments) -> disk.join());

@@ -1,14 +1,21 @@
 package dev.cenotaph.authority.replication;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.replication.StartupGate.Floor;
 import dev.cenotaph.authority.replication.StartupGate.Inquiry;
 import dev.cenotaph.authority.replication.StartupGate.Poll;
 import dev.cenotaph.authority.replication.StartupGate.Report;
+import dev.cenotaph.protocol.members.KnownMembers;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.AuthorityMember;
+import dev.cenotaph.protocol.v1.MemberList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StartupGateTest {
@@ -18,7 +25,7 @@ class StartupGateTest {
   private static final Report LEADER = new Report(2, 3, BEST, true, true);
   private static final Report STARTING = new Report(3, 2, OLD, false, false);
 
-  private final StartupGate gate = new StartupGate(Set.of("b", "c", "d", "e"));
+  private final StartupGate gate = among("b", "c", "d", "e");
 
   @Test
   void allTheOthersSufficeWhateverTheirState() {
@@ -37,20 +44,20 @@ class StartupGateTest {
     assertThat(pollTwice(gate, List.of(FOLLOWER, STARTING, LEADER), OLD)).isEmpty();
     assertThat(pollTwice(gate, List.of(FOLLOWER, FOLLOWER, FOLLOWER), OLD)).isEmpty();
     assertThat(pollTwice(gate, List.of(FOLLOWER, inALaterTerm, LEADER), OLD)).isEmpty();
-    assertThat(pollTwice(new StartupGate(Set.of("b", "c")), List.of(LEADER), OLD)).isEmpty();
+    assertThat(pollTwice(among("b", "c"), List.of(LEADER), OLD)).isEmpty();
   }
 
   /** A stated limit: its disk may be old, and the dead member may alone have what it lost. */
   @Test
   void ofThreeMembersOneThatCrashedWaitsWhileAnotherIsDead() {
-    Optional<Floor> floor = pollTwice(new StartupGate(Set.of("b", "c")), List.of(LEADER), BEST);
+    Optional<Floor> floor = pollTwice(among("b", "c"), List.of(LEADER), BEST);
 
     assertThat(floor).isEmpty();
   }
 
   @Test
   void oneThatPartedNeedsOnlyItsHeirAndOwesWhatEitherHas() {
-    StartupGate three = new StartupGate(Set.of("b", "c"));
+    StartupGate three = among("b", "c");
     Report behind = new Report(1, 2, OLD, true, false, new Floor(3, BEST));
     Report ahead = new Report(1, 3, BEST, true, false, new Floor(2, OLD));
 
@@ -64,7 +71,7 @@ class StartupGateTest {
 
   @Test
   void aPartingGoesToOneBootAndNotIfItArrivesAfterAStart() {
-    StartupGate heir = opened(new StartupGate(Set.of("b", "c")));
+    StartupGate heir = opened(among("b", "c"));
     Floor parting = new Floor(3, BEST);
     long generation = heir.inquiry().generation();
     heir.parted("b", generation, parting);
@@ -79,7 +86,7 @@ class StartupGateTest {
 
   @Test
   void oneThatARecoveryFoundRunningNeitherLeavesNorTakesAParting() {
-    StartupGate running = opened(new StartupGate(Set.of("b", "c")));
+    StartupGate running = opened(among("b", "c"));
 
     running.awaitRecovery();
     running.parted("b", running.inquiry().generation(), new Floor(3, BEST));
@@ -90,7 +97,7 @@ class StartupGateTest {
 
   @Test
   void onlyAnOpenMemberOfThreeParts() {
-    assertThat(new StartupGate(Set.of("b", "c")).mayPart()).isFalse();
+    assertThat(among("b", "c").mayPart()).isFalse();
     assertThat(opened(gate).mayPart()).isFalse();
   }
 
@@ -161,14 +168,76 @@ class StartupGateTest {
     assertThat(pollTwice(gate, List.of(FOLLOWER, LEADER), OLD)).isEmpty();
 
     Poll poll = gate.beginPoll(OLD);
-    assertThat(gate.floorOf(poll, List.of(restarted))).isEmpty();
-    assertThat(gate.floorOf(poll, reports)).isEmpty();
-    assertThat(gate.floorOf(gate.beginPoll(OLD), reports)).contains(new Floor(3, BEST));
+    assertThat(gate.floorOf(poll, Map.of("c", restarted))).isEmpty();
+    assertThat(gate.floorOf(poll, named(reports))).isEmpty();
+    assertThat(gate.floorOf(gate.beginPoll(OLD), named(reports))).contains(new Floor(3, BEST));
+  }
+
+  @Test
+  void aPollThatBringsANewerListCountsForNothing() {
+    KnownMembers known = new KnownMembers();
+    known.learn(list(1, "b", "c").build());
+    StartupGate stale = new StartupGate("a", () -> new Membership(known.list()));
+    Map<String, Report> formerMembers = named(List.of(FOLLOWER, STARTING));
+    stale.floorOf(stale.beginPoll(OLD), formerMembers);
+
+    Poll poll = stale.beginPoll(OLD);
+    known.learn(list(9, "d", "e").build());
+
+    assertThat(stale.floorOf(poll, formerMembers)).isEmpty();
+    assertThat(stale.floorOf(stale.beginPoll(OLD), formerMembers)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsLeavingMustBeHeardButMakesNoMajority() {
+    Membership members = new Membership(list(2, "b", "d").setLeaving(node("c")).build());
+    StartupGate three = new StartupGate("a", () -> members);
+
+    assertThat(pollTwice(three, List.of(LEADER, FOLLOWER), OLD)).isEmpty();
+    assertThat(pollTwice(three, List.of(STARTING, LEADER, STARTING), OLD))
+        .contains(new Floor(3, BEST));
+    assertThat(three.floorOf(three.beginPoll(OLD), Map.of("b", STARTING, "d", STARTING))).isEmpty();
+  }
+
+  @Test
+  void aPartingDoesNotOutliveItsList() {
+    KnownMembers known = new KnownMembers();
+    known.learn(list(1, "b", "c").build());
+    StartupGate heir = opened(new StartupGate("a", () -> new Membership(known.list())));
+    heir.parted("b", heir.inquiry().generation(), new Floor(3, BEST));
+
+    known.learn(list(2, "b", "c").setJoining(node("d")).build());
+
+    assertThat(heir.sawStart("b", 1)).isNull();
+    assertThat(heir.mayPart()).isFalse();
   }
 
   private static Optional<Floor> pollTwice(
       StartupGate gate, List<Report> reports, LogPosition own) {
-    gate.floorOf(gate.beginPoll(own), reports);
-    return gate.floorOf(gate.beginPoll(own), reports);
+    gate.floorOf(gate.beginPoll(own), named(reports));
+    return gate.floorOf(gate.beginPoll(own), named(reports));
+  }
+
+  /** From b, c and so on. */
+  private static Map<String, Report> named(List<Report> reports) {
+    return IntStream.range(0, reports.size())
+        .boxed()
+        .collect(toMap(i -> Character.toString('b' + i), reports::get));
+  }
+
+  private static StartupGate among(String... others) {
+    Membership members = new Membership(list(1, others).build());
+    return new StartupGate("a", () -> members);
+  }
+
+  /** Of a and these. */
+  private static MemberList.Builder list(long version, String... others) {
+    MemberList.Builder list = MemberList.newBuilder().setVersion(version).addMembers(node("a"));
+    Stream.of(others).forEach(name -> list.addMembers(node(name)));
+    return list;
+  }
+
+  private static AuthorityMember node(String name) {
+    return AuthorityMember.newBuilder().setName(name).build();
   }
 }

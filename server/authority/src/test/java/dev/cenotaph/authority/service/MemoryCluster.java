@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.state.FenceMachine;
@@ -14,7 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 
 /**
  * Authority nodes on one loop, with a list in place of Raft. Node 0 leads. A command commits at
@@ -93,12 +94,8 @@ final class MemoryCluster implements AutoCloseable {
 
     /** Starts this node's logic afresh, on the state that it has. */
     void start(ClusterMap map) {
-      List<Peer> peers =
-          IntStream.range(0, members.size())
-              .mapToObj(members::get)
-              .filter(other -> other != this)
-              .<Peer>map(other -> other)
-              .toList();
+      Function<Member, String> name = member -> "authority-" + members.indexOf(member);
+      var peers = new FixedMembers(name.apply(this), Maps.uniqueIndex(members, name::apply));
       node =
           new AuthorityNode(
               map, configuredKey, replica(), peers, new AuthorityNode.Loops(loop, loop));

@@ -1,13 +1,21 @@
 package dev.cenotaph.simulation.authority;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.AuthorityMember;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.simulation.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The authority's machines and its two groups. */
 public final class Authorities {
@@ -15,22 +23,77 @@ public final class Authorities {
   private final RaftGroup fences;
   private final RaftGroup audit;
   private final Chains chains;
-  private final List<AuthorityHost> hosts;
+  private final List<AuthorityHost> hosts = new ArrayList<>();
+  private final Membership first;
+  private final Map<String, SavedList> storesLists = new HashMap<>();
+  private Membership newest;
+  private boolean mayShrink;
   private Consumer<View> observer = view -> {};
 
   public Authorities(World world, ClusterMap map, int members) {
     this.map = map;
     List<String> names = IntStream.range(0, members).mapToObj(i -> "authority-" + i).toList();
-    fences = new RaftGroup(world, "fence", names);
-    audit = new RaftGroup(world, "audit", names);
+    fences = new RaftGroup(world, "fence");
+    audit = new RaftGroup(world, "audit");
     chains = new Chains(world);
-    hosts = names.stream().map(name -> new AuthorityHost(world, name, this)).toList();
+    first = configured(names);
+    newest = first;
+    names.forEach(name -> hosts.add(new AuthorityHost(world, name, this, first)));
+  }
+
+  private static Membership configured(List<String> names) {
+    return new Membership(
+        MemberList.newBuilder()
+            .addAllMembers(Lists.transform(names, Authorities::describe))
+            .build());
+  }
+
+  public static AuthorityMember describe(String name) {
+    return AuthorityMember.newBuilder().setName(name).setRpc(name).build();
+  }
+
+  /** The newest list that any member has applied. */
+  public Membership members() {
+    return newest;
+  }
+
+  /** Whether the members have ever begun to change. */
+  boolean reshaped() {
+    return newest.version() > 1;
+  }
+
+  public void expectChanges() {
+    mayShrink = true;
+  }
+
+  /** Starts a machine for a node that is to be added. */
+  public AuthorityHost addHost() {
+    String name = "authority-" + hosts.size();
+    List<String> names = Stream.concat(newest.names().stream(), Stream.of(name)).toList();
+    AuthorityHost host = new AuthorityHost(fences.world(), name, this, configured(names));
+    hosts.add(host);
+    host.start();
+    return host;
+  }
+
+  public AuthorityHost host(String name) {
+    return hosts.stream().filter(host -> host.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  SavedList listOfStore(String host) {
+    return storesLists.computeIfAbsent(host, any -> new SavedList(first));
+  }
+
+  /** Leaves a store's next process with only the members in its configuration. */
+  public void loseListOfStore(String host) {
+    storesLists.remove(host);
   }
 
   public ClusterMap map() {
     return map;
   }
 
+  /** Removed members too, which here never end by themselves. */
   public List<AuthorityHost> hosts() {
     return hosts;
   }
@@ -49,6 +112,9 @@ public final class Authorities {
   }
 
   void reached(View view) {
+    if (view.controls().members().version() > newest.version()) {
+      newest = view.controls().members();
+    }
     observer.accept(view);
   }
 
@@ -79,7 +145,11 @@ public final class Authorities {
 
   /** Whether the host can lose its disks and leave a majority that has lost nothing. */
   public boolean canSpare(AuthorityHost victim) {
-    return hosts.stream().filter(host -> host != victim && !host.forgetful()).count()
-        >= fences.majority();
+    List<String> voters = newest.allNames();
+    long forgetful =
+        voters.stream().map(this::host).filter(host -> host == victim || host.forgetful()).count();
+    // A change may shrink the authority to its fewest members before the host has caught up.
+    return !voters.contains(victim.name())
+        || 2 * forgetful < (mayShrink ? Membership.FEWEST : voters.size());
   }
 }

@@ -1,6 +1,7 @@
 package dev.cenotaph.simulation.authority;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Host;
 import dev.cenotaph.simulation.world.SimProcess;
@@ -11,13 +12,13 @@ import java.util.List;
 
 /** An authority machine. */
 public final class AuthorityHost extends Host {
-  record Disks(RaftDisk fences, RaftDisk audit) {
-    static Disks empty() {
-      return new Disks(new RaftDisk(), new RaftDisk());
+  record Disks(RaftDisk fences, RaftDisk audit, SavedList members) {
+    static Disks empty(SavedList members) {
+      return new Disks(new RaftDisk(), new RaftDisk(), members);
     }
 
     Disks afterCrash() {
-      return new Disks(fences.afterCrash(), audit.afterCrash());
+      return new Disks(fences.afterCrash(), audit.afterCrash(), members.copy());
     }
   }
 
@@ -25,12 +26,13 @@ public final class AuthorityHost extends Host {
 
   private final Authorities all;
   private final List<Disks> images = new ArrayList<>();
-  private Disks disks = Disks.empty();
+  private Disks disks;
   private AuthorityProcess program;
   private boolean forgetful;
 
-  AuthorityHost(World world, String name, Authorities all) {
+  AuthorityHost(World world, String name, Authorities all, Membership configured) {
     super(world, name);
+    disks = Disks.empty(new SavedList(configured));
     this.all = all;
   }
 
@@ -50,7 +52,10 @@ public final class AuthorityHost extends Host {
   /** Crashes, and comes back with an earlier image of its disks or with empty ones. */
   public void forget(boolean everything, Duration downtime) {
     crash(downtime);
-    disks = everything || images.isEmpty() ? Disks.empty() : world.pick(images).afterCrash();
+    disks =
+        everything || images.isEmpty()
+            ? Disks.empty(disks.members.lost())
+            : world.pick(images).afterCrash();
     forgetful = true;
   }
 
@@ -63,9 +68,12 @@ public final class AuthorityHost extends Host {
   void replaceFences(List<ByteString> commands) {
     RaftDisk fresh = new RaftDisk();
     fresh.term = RECOVERED_TERM;
-    commands.forEach(command -> fresh.log.add(new RaftDisk.Entry(RECOVERED_TERM, command)));
+    commands.forEach(
+        command ->
+            fresh.log.add(
+                new RaftDisk.Entry(RECOVERED_TERM, command, Seats.of(all.members().names()))));
     fresh.synced = commands.size();
-    disks = new Disks(fresh, disks.audit);
+    disks = new Disks(fresh, disks.audit, disks.members);
   }
 
   /** Whether it has lost data, and has not yet got it back from the others. */

@@ -7,6 +7,7 @@ import dev.cenotaph.authority.audit.AuditState;
 import dev.cenotaph.authority.proof.Entry;
 import dev.cenotaph.authority.proof.Log;
 import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.authority.service.MemberLinks;
 import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.CopyId;
@@ -20,8 +21,10 @@ import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.simulation.world.Endpoint;
 import dev.cenotaph.simulation.world.Network;
 import dev.cenotaph.simulation.world.SimDisk;
@@ -35,15 +38,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The production authority logic and state machines, on stand-in groups. */
-public final class AuthorityProcess implements Endpoint {
+public final class AuthorityProcess implements Endpoint, MemberLinks {
   private static final Duration PEER_DEADLINE = Duration.ofSeconds(2);
 
+  private final Authorities all;
+  private final SavedList members;
   private final Network network;
   private final SimLoop inbox;
+  private final Fences fences;
   private final RaftMember fenceGroup;
   private final RaftMember auditGroup;
   private final AuthorityNode node;
@@ -53,30 +60,30 @@ public final class AuthorityProcess implements Endpoint {
   AuthorityProcess(Authorities all, SimProcess process, AuthorityHost.Disks disks) {
     network = all.fences().world().network();
     inbox = process.loop("network");
+    this.all = all;
+    members = disks.members();
+    members.keepAsking(all, inbox);
     SimLoop reads = process.loop("reads");
-    Fences fences = new Fences(all.fences().world(), all.map().id());
+    fences = new Fences(all.fences().world(), all.map().id());
     Chains.Walk acts = all.chains().new Walk(Log.FENCES);
     fences.watch(
         () -> {
           View view = fences.state.view();
+          members.learn(view.controls().members().list());
           all.reached(view);
           acts.extend(Lists.transform(view.acts(acts.position(), Integer.MAX_VALUE), Entry::of));
           // The registry's entries are derived afresh at each read, so all are checked again.
           all.chains().new Walk(Log.REGISTRY).extend(Entry.ofRegistry(RegistryLines.of(view)));
         });
-    fenceGroup = new RaftMember(all.fences(), process, disks.fences(), fences::apply);
-    List<Peer> peers =
-        all.hosts().stream()
-            .filter(host -> !host.name().equals(process.host()))
-            .map(this::peer)
-            .toList();
+    fenceGroup = new RaftMember(all.fences(), process, disks.fences(), members, fences::apply);
+
     AuthorityNode.Loops loops = new AuthorityNode.Loops(process.loop("changes"), reads);
     node =
         new AuthorityNode(
             all.map(),
             new SealKey(ByteString.copyFromUtf8("key")),
             new Replica(fenceGroup, fences),
-            peers,
+            this,
             loops);
 
     AuditState events = new AuditState(new MemoryTable());
@@ -86,6 +93,7 @@ public final class AuthorityProcess implements Endpoint {
             all.audit(),
             process,
             disks.audit(),
+            members,
             command -> {
               events.apply(command);
               refusals.extend(
@@ -129,6 +137,17 @@ public final class AuthorityProcess implements Endpoint {
     fenceGroup.applyLoop().pause(time);
   }
 
+  /** The same, once the process has applied this many commands. */
+  public void holdBackApplyingAfter(int commands, Duration time) {
+    AtomicInteger applied = new AtomicInteger();
+    fences.watch(
+        () -> {
+          if (applied.incrementAndGet() == commands) {
+            holdBackApplying(time);
+          }
+        });
+  }
+
   boolean caughtUp() {
     return fenceGroup.caughtUp() && auditGroup.caughtUp();
   }
@@ -142,7 +161,24 @@ public final class AuthorityProcess implements Endpoint {
     node.barriers().answer(request).ifPresent(send);
   }
 
-  private Peer peer(AuthorityHost other) {
+  @Override
+  public String self() {
+    return inbox.process().host();
+  }
+
+  @Override
+  public Membership known() {
+    return members.members();
+  }
+
+  @Override
+  public CompletableFuture<Void> seat(MemberList list) {
+    return CompletableFuture.allOf(fenceGroup.seat(list), auditGroup.seat(list));
+  }
+
+  @Override
+  public Peer peer(String name) {
+    AuthorityHost other = all.host(name);
     return new Peer() {
       @Override
       public CompletableFuture<Long> awaitApplied(long revision) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.authority;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.StartupGate;
@@ -13,11 +14,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Stands in for Ratis: elections and log replication, behind the production {@link StartupGate}. It
- * has no pre-vote and no snapshots. Like Ratis, it trusts its own disk.
+ * has no pre-vote and no snapshots. Like Ratis, it trusts its own disk, and changes its members by
+ * joint consensus.
  */
 final class Raft {
   private static final int ENTRIES_PER_APPEND = 16;
@@ -41,11 +42,19 @@ final class Raft {
   private final SimLoop syncLoop;
   private final Runnable onCommit;
   private final Map<String, Follower> followers = new TreeMap<>();
+  private final Seats firstSeats;
   private String leader;
   private int commit = -1;
   private long dueAt;
 
-  Raft(RaftGroup group, RaftDisk disk, StartupGate gate, SimLoop loop, Runnable onCommit) {
+  Raft(
+      RaftGroup group,
+      RaftDisk disk,
+      StartupGate gate,
+      Seats firstSeats,
+      SimLoop loop,
+      Runnable onCommit) {
+    this.firstSeats = firstSeats;
     this.group = group;
     this.disk = disk;
     this.gate = gate;
@@ -77,9 +86,15 @@ final class Raft {
     }
     if (name.equals(leader)) {
       broadcast();
-    } else if (mayStand) {
+    } else if (mayStand && seats().now().contains(name)) {
       stand();
     }
+  }
+
+  /** Stands in for a hand-over. */
+  void stepDown() {
+    observeTerm(disk.term + 1);
+    dueAt += Duration.ofSeconds(1).toNanos();
   }
 
   void observeTerm(long term) {
@@ -93,9 +108,50 @@ final class Raft {
     }
   }
 
+  Seats seats() {
+    return disk.log.isEmpty() ? firstSeats : Iterables.getLast(disk.log).seats();
+  }
+
+  /**
+   * Takes the next step toward these members, and returns whether they are committed. Only for the
+   * leader.
+   */
+  boolean seat(List<String> members) {
+    Seats seats = seats();
+    if (!seats.stable() || !disk.log.get(commit).seats().equals(seats)) {
+      return false;
+    }
+    if (seats.now().equals(members)) {
+      return true;
+    }
+    Seats joint = new Seats(seats.now(), members);
+    leadAll(joint);
+    if (members.stream()
+        .allMatch(
+            one ->
+                seats.now().contains(one)
+                    || followers.get(one).matched >= Math.max(0, commit - ENTRIES_PER_APPEND))) {
+      append(ByteString.EMPTY, joint);
+    }
+    return false;
+  }
+
+  private void leadAll(Seats seats) {
+    followers.keySet().retainAll(seats.othersThan(name));
+    for (String other : seats.othersThan(name)) {
+      if (followers.putIfAbsent(other, new Follower()) == null) {
+        followers.get(other).next = disk.log.size();
+      }
+    }
+  }
+
   /** Only for the leader. Its own sync runs alongside the followers'. */
   LogPosition append(ByteString command) {
-    disk.log.add(new Entry(disk.term, command));
+    return append(command, seats());
+  }
+
+  private LogPosition append(ByteString command, Seats seats) {
+    disk.log.add(new Entry(disk.term, command, seats));
     syncLoop.schedule(
         world.between(0.2, 10),
         () -> {
@@ -113,7 +169,7 @@ final class Raft {
     long term = disk.term;
     LogPosition last = disk.last();
     Set<String> votes = new HashSet<>(Set.of(name));
-    for (String other : group.others(name)) {
+    for (String other : seats().othersThan(name)) {
       send(other, voter -> voter.vote(this, term, last, votes));
     }
   }
@@ -134,13 +190,14 @@ final class Raft {
   }
 
   private void countVote(String voter, boolean granted, Set<String> votes) {
-    if (granted && votes.add(voter) && votes.size() == group.majority()) {
+    if (granted
+        && votes.add(voter)
+        && leader == null
+        && seats().agreed(one -> votes.contains(one) ? 1 : 0) == 1) {
       world.note("state: leader elected", group.name(), name, "term", disk.term, disk.last());
       leader = name;
-      for (String other : group.others(name)) {
-        followers.put(other, new Follower());
-        followers.get(other).next = disk.log.size();
-      }
+      followers.clear();
+      leadAll(seats());
       append(ByteString.EMPTY);
     }
   }
@@ -203,7 +260,7 @@ final class Raft {
 
   private void rejected(String other, int retryFrom) {
     Follower follower = followers.get(other);
-    if (retryFrom < follower.next) {
+    if (follower != null && retryFrom < follower.next) {
       follower.next = retryFrom;
       follower.matched = Math.min(follower.matched, retryFrom - 1);
       replicate(other);
@@ -212,11 +269,11 @@ final class Raft {
 
   private void acknowledged(String other, int matched) {
     Follower follower = followers.get(other);
-    if (matched > follower.matched) {
+    if (follower != null && matched > follower.matched) {
       follower.matched = matched;
       follower.next = matched + 1;
       countAcknowledgements();
-      if (follower.next < disk.log.size()) {
+      if (followers.containsKey(other) && follower.next < disk.log.size()) {
         replicate(other);
       }
     }
@@ -226,15 +283,15 @@ final class Raft {
     if (!name.equals(leader)) {
       return;
     }
-    int[] held =
-        IntStream.concat(
-                IntStream.of(disk.synced - 1),
-                followers.values().stream().mapToInt(follower -> follower.matched))
-            .sorted()
-            .toArray();
-    int index = held[held.length - group.majority()];
+    Seats seats = seats();
+    int index =
+        seats.agreed(one -> one.equals(name) ? disk.synced - 1 : followers.get(one).matched);
     if (index > commit && disk.positionOf(index).term() == disk.term) {
       commitThrough(index);
+      if (!seats.stable() && disk.log.get(commit).seats().equals(seats)) {
+        leadAll(Seats.of(seats.now()));
+        append(ByteString.EMPTY, Seats.of(seats.now()));
+      }
       // Otherwise followers learn of it only at the next heartbeat.
       if (world.chance(0.7)) {
         broadcast();

@@ -7,8 +7,8 @@ import java.util.List;
 
 /** One member's Raft state on disk. The term and vote are synced as they change. */
 final class RaftDisk {
-  /** A leader's first entry has an empty command. */
-  record Entry(long term, ByteString command) {}
+  /** A leader's first entry has an empty command, and so has one that changes the seats. */
+  record Entry(long term, ByteString command, Seats seats) {}
 
   final List<Entry> log = new ArrayList<>();
   int synced;

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -21,10 +20,11 @@ public final class RaftGroup {
   private final List<RaftDisk.Entry> committed = new ArrayList<>();
   private final List<Consumer<ByteString>> observers = new ArrayList<>();
 
-  RaftGroup(World world, String name, List<String> hosts) {
+  private boolean rivalsAllowed;
+
+  RaftGroup(World world, String name) {
     this.world = world;
     this.name = name;
-    hosts.forEach(host -> members.put(host, new Address<>(host, () -> running.get(host))));
   }
 
   /** Shows each command once, when some member first takes it to be committed. */
@@ -45,20 +45,8 @@ public final class RaftGroup {
     return name;
   }
 
-  int majority() {
-    return members.size() / 2 + 1;
-  }
-
-  Set<String> hosts() {
-    return members.keySet();
-  }
-
-  List<String> others(String host) {
-    return hosts().stream().filter(other -> !other.equals(host)).toList();
-  }
-
   Address<RaftMember> address(String host) {
-    return members.get(host);
+    return members.computeIfAbsent(host, first -> new Address<>(host, () -> running.get(host)));
   }
 
   /** Whether a disk durably holds every entry committed so far. */
@@ -86,8 +74,13 @@ public final class RaftGroup {
     }
   }
 
+  /** For when a majority of some list has lost its disks, and may commit a history of its own. */
+  public void allowRivals() {
+    rivalsAllowed = true;
+  }
+
   void lost(String host, int index) {
     world.require(
-        false, Promise.COMMITTED_IS_FOREVER, "%s replaced %s entry %d", host, name, index);
+        rivalsAllowed, Promise.COMMITTED_IS_FOREVER, "%s replaced %s entry %d", host, name, index);
   }
 }

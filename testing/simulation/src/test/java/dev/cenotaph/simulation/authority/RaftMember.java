@@ -1,5 +1,6 @@
 package dev.cenotaph.simulation.authority;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.replication.LogPosition;
@@ -7,6 +8,8 @@ import dev.cenotaph.authority.replication.StartupGate;
 import dev.cenotaph.authority.replication.StartupGate.Floor;
 import dev.cenotaph.authority.replication.StartupGate.Inquiry;
 import dev.cenotaph.authority.replication.StartupGate.Report;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.simulation.world.Endpoint;
 import dev.cenotaph.simulation.world.Network;
 import dev.cenotaph.simulation.world.SimLoop;
@@ -18,7 +21,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,8 @@ final class RaftMember implements Group, Endpoint {
   private static final Duration RETRY = Duration.ofMillis(400);
   private static final Duration DEADLINE = Duration.ofSeconds(5);
 
-  private record Answer(Report report, boolean polled, int commit) {}
+  private record Answer(
+      Report report, boolean polled, boolean stands, int commit, MemberList members) {}
 
   private final World world;
   private final RaftGroup group;
@@ -42,6 +45,7 @@ final class RaftMember implements Group, Endpoint {
   private final SimLoop applyLoop;
   private final StartupGate gate;
   private final Raft raft;
+  private final SavedList known;
   private final long bootId;
   private final LogPosition lastAtStart;
   private final Map<LogPosition, CompletableFuture<ByteString>> appended = new HashMap<>();
@@ -51,7 +55,12 @@ final class RaftMember implements Group, Endpoint {
   private boolean caughtUp;
 
   RaftMember(
-      RaftGroup group, SimProcess process, RaftDisk disk, UnaryOperator<ByteString> machine) {
+      RaftGroup group,
+      SimProcess process,
+      RaftDisk disk,
+      SavedList known,
+      UnaryOperator<ByteString> machine) {
+    this.known = known;
     this.group = group;
     this.disk = disk;
     this.machine = machine;
@@ -61,8 +70,15 @@ final class RaftMember implements Group, Endpoint {
     lastAtStart = disk.last();
     loop = process.loop(group.name() + "-raft");
     applyLoop = process.loop(group.name() + "-apply");
-    gate = new StartupGate(Set.copyOf(group.others(name)));
-    raft = new Raft(group, disk, gate, loop, () -> applyLoop.execute(this::applyNext));
+    gate = new StartupGate(name, known::members);
+    raft =
+        new Raft(
+            group,
+            disk,
+            gate,
+            Seats.of(known.members().names()),
+            loop,
+            () -> applyLoop.execute(this::applyNext));
     group.listen(name, this);
     loop.every(TICK, this::tick);
   }
@@ -106,14 +122,52 @@ final class RaftMember implements Group, Endpoint {
 
   @Override
   public CompletableFuture<Void> catchUp() {
+    return persist(answer -> confirmLeader(index -> reach(index).thenAccept(answer::complete)));
+  }
+
+  /** As {@code Seating} does it. */
+  CompletableFuture<Void> seat(MemberList list) {
     return persist(
-        answer ->
-            poll(
-                group.hosts(),
-                false,
-                heard ->
-                    readIndex(heard)
-                        .ifPresent(index -> reach(index).thenAccept(answer::complete))));
+        answer -> {
+          if (raft.leader() != null) {
+            world
+                .network()
+                .call(loop, group.address(raft.leader()), DEADLINE, to -> to.seatHere(list))
+                .thenAccept(answer::complete);
+          }
+        });
+  }
+
+  private CompletableFuture<Void> seatHere(MemberList list) {
+    CompletableFuture<Void> seated = new CompletableFuture<>();
+    known.learn(list);
+    long term = disk.term;
+    confirmLeader(
+        index -> {
+          boolean current =
+              raft.leads() && term == disk.term && known.members().version() == list.getVersion();
+          if (!current || !raft.seat(new Membership(list).intended())) {
+            return;
+          }
+          if (!list.hasJoining()) {
+            seated.complete(null);
+            return;
+          }
+          ask(
+              list.getJoining().getName(),
+              false,
+              joiner -> {
+                if (joiner.stands && joiner.report.caughtUp()) {
+                  seated.complete(null);
+                }
+              });
+        });
+    return seated;
+  }
+
+  private void confirmLeader(Consumer<Integer> then) {
+    Membership members = known.members();
+    poll(members.allNames(), false, heard -> readIndex(members, heard).ifPresent(then));
   }
 
   private <T> CompletableFuture<T> persist(Consumer<CompletableFuture<T>> attempt) {
@@ -153,15 +207,19 @@ final class RaftMember implements Group, Endpoint {
   }
 
   /** A leader's commit index, once a majority knows of no later term. */
-  private Optional<Integer> readIndex(Collection<Answer> heard) {
-    return heard.stream()
+  private Optional<Integer> readIndex(Membership members, Map<String, Answer> heard) {
+    return heard.values().stream()
         .filter(leader -> leader.report.leads())
         .filter(
             leader ->
-                heard.stream()
-                        .filter(one -> one.polled && one.report.term() <= leader.report.term())
-                        .count()
-                    >= group.majority())
+                members.isMajority(
+                    Maps.filterValues(
+                            heard,
+                            one ->
+                                one.polled
+                                    && one.members.getVersion() <= members.version()
+                                    && one.report.term() <= leader.report.term())
+                        .keySet()))
         .map(Answer::commit)
         .findFirst();
   }
@@ -174,16 +232,20 @@ final class RaftMember implements Group, Endpoint {
     standing = standing || gate.mayStand(disk.last());
     if (!standing) {
       StartupGate.Poll poll = gate.beginPoll(lastAtStart);
-      poll(group.others(name), true, heard -> considerFloor(poll, heard));
+      poll(poll.members().othersThan(name), true, heard -> considerFloor(poll, heard));
+    }
+    if (raft.leads() && !known.members().names().contains(name)) {
+      raft.stepDown();
     }
     raft.tick(standing);
   }
 
-  private void considerFloor(StartupGate.Poll poll, Collection<Answer> heard) {
-    Optional<Floor> found = gate.floorOf(poll, heard.stream().map(Answer::report).toList());
+  private void considerFloor(StartupGate.Poll poll, Map<String, Answer> heard) {
+    Optional<Floor> found = gate.floorOf(poll, Maps.transformValues(heard, Answer::report));
     if (!standing && found.isPresent() && gate.prefers(found.get())) {
       Floor floor = found.get();
-      String how = heard.size() == group.hosts().size() - 1 ? "all others" : "a majority";
+      String how =
+          heard.size() == poll.members().allNames().size() - 1 ? "all others" : "a majority";
       world.note("state: start-up floor from " + how, loop, floor, "own", lastAtStart);
       raft.observeTerm(floor.term());
       gate.adopt(floor);
@@ -191,7 +253,8 @@ final class RaftMember implements Group, Endpoint {
   }
 
   /** Shows the answers so far each time that another member answers. */
-  private void poll(Collection<String> hosts, boolean starting, Consumer<Collection<Answer>> rule) {
+  private void poll(
+      Collection<String> hosts, boolean starting, Consumer<Map<String, Answer>> rule) {
     Map<String, Answer> heard = new TreeMap<>();
     for (String host : hosts) {
       ask(
@@ -199,7 +262,7 @@ final class RaftMember implements Group, Endpoint {
           starting,
           answer -> {
             if (heard.putIfAbsent(host, answer) == null) {
-              rule.accept(heard.values());
+              rule.accept(heard);
             }
           });
     }
@@ -211,17 +274,31 @@ final class RaftMember implements Group, Endpoint {
         loop,
         group.address(host),
         other -> {
+          if (!host.equals(name) && !other.known.members().allNames().contains(name)) {
+            return;
+          }
           if (starting) {
             other.gate.sawStart(name, bootId);
           }
           Answer answer = other.describe();
-          network.reply(other.loop, loop, () -> then.accept(answer));
+          network.reply(
+              other.loop,
+              loop,
+              () -> {
+                known.learn(answer.members);
+                then.accept(answer);
+              });
         });
   }
 
   private Answer describe() {
     long term = Math.max(gate.votingTerm(), disk.term);
     Report report = new Report(bootId, term, disk.last(), caughtUp(), leads() && term == disk.term);
-    return new Answer(report, gate.polled(), raft.commit());
+    return new Answer(
+        report,
+        gate.polled(),
+        standing && raft.seats().now().contains(name),
+        raft.commit(),
+        known.members().list());
   }
 }

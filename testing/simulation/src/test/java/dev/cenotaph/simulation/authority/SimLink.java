@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
@@ -19,13 +20,13 @@ import dev.cenotaph.simulation.world.Address;
 import dev.cenotaph.simulation.world.Network;
 import dev.cenotaph.simulation.world.SimLoop;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 
 /** Stands in for a store process's gRPC connections to the authority. */
 public final class SimLink implements AuthorityLink {
@@ -34,8 +35,12 @@ public final class SimLink implements AuthorityLink {
   private final Network network;
   private final SimLoop inbox;
   private final Address<StoreProcess> relay;
-  private final List<Address<AuthorityProcess>> members;
-  private final List<Consumer<BarrierReply>> streams = new ArrayList<>();
+  private final Authorities authorities;
+  private final SavedList known;
+  private final Map<String, Consumer<BarrierReply>> streams = new HashMap<>();
+  private ObjIntConsumer<BarrierReply> listener;
+  private List<Address<AuthorityProcess>> members;
+  private long version = -1;
 
   /** {@code relay} is null for a node that has none. */
   public SimLink(
@@ -43,7 +48,25 @@ public final class SimLink implements AuthorityLink {
     this.relay = relay;
     this.network = network;
     this.inbox = inbox;
-    members = authorities.hosts().stream().map(AuthorityHost::address).toList();
+    this.authorities = authorities;
+    known = authorities.listOfStore(inbox.process().host());
+    known.keepAsking(authorities, inbox);
+    follow(MemberList.getDefaultInstance());
+  }
+
+  @Override
+  public long membersVersion() {
+    return version;
+  }
+
+  @Override
+  public void follow(MemberList heard) {
+    known.learn(heard);
+    if (known.members().version() > version) {
+      version = known.members().version();
+      members =
+          known.members().names().stream().map(name -> authorities.host(name).address()).toList();
+    }
   }
 
   @Override
@@ -57,15 +80,17 @@ public final class SimLink implements AuthorityLink {
   }
 
   @Override
-  public void listen(ObjIntConsumer<BarrierReply> listener) {
+  public void listen(ObjIntConsumer<BarrierReply> newListener) {
     streams.clear();
-    IntStream.rangeClosed(0, members())
-        .forEach(i -> streams.add(reply -> listener.accept(reply, i)));
+    listener = newListener;
   }
 
   @Override
   public void barrier(int member, BarrierRequest request) {
-    Consumer<BarrierReply> stream = streams.get(member);
+    ObjIntConsumer<BarrierReply> told = listener;
+    String host = member == members() ? "relay" : members.get(member).host();
+    Consumer<BarrierReply> stream =
+        streams.computeIfAbsent(host + " " + member, first -> reply -> told.accept(reply, member));
     if (member == members()) {
       network.send(inbox, relay, to -> to.relay(request, inbox, stream));
     } else {

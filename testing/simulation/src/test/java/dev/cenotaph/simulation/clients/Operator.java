@@ -3,6 +3,8 @@ package dev.cenotaph.simulation.clients;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.Custodian.Rechecked;
 import dev.cenotaph.authority.service.Requester;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -150,6 +152,12 @@ public final class Operator {
     insist(
         authority -> authority.controls().raise(store, Newcomer.getDefaultInstance(), NAME),
         acknowledged);
+  }
+
+  /** Asks once for a change of the authority's members. */
+  public void changeMembers(MemberChange.Builder change) {
+    Control control = Control.newBuilder().setMembers(change).build();
+    ask(authority -> authority.controls().change(control.toBuilder(), NAME), done -> {});
   }
 
   public void retire(String store) {

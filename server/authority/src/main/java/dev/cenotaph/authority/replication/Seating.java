@@ -1,0 +1,136 @@
+package dev.cenotaph.authority.replication;
+
+import com.google.common.base.Throwables;
+import dev.cenotaph.authority.replication.wire.Standing;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.MemberList;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A leader's part in changing who is in its group. The member list decides, and Ratis's own
+ * configuration follows it. Ratis first brings a new node up to date, and then needs majorities of
+ * both the old and the new configuration until the change is committed.
+ */
+final class Seating {
+  private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
+  private static final Duration HAND_OVER = Duration.ofSeconds(1);
+
+  private final MemberConfig memberConfig;
+  private final String self;
+  private final RatisServer server;
+  private final Peers peers;
+  private final ReadIndex readIndex;
+  private final Executor blocking;
+  private CompletableFuture<Void> handing = CompletableFuture.completedFuture(null);
+
+  Seating(
+      MemberConfig memberConfig,
+      RatisServer server,
+      Peers peers,
+      ReadIndex readIndex,
+      Executor blocking) {
+    this.memberConfig = memberConfig;
+    this.server = server;
+    this.peers = peers;
+    this.readIndex = readIndex;
+    this.blocking = blocking;
+    self = memberConfig.config().name();
+  }
+
+  /**
+   * Makes a list's intended members the group's. The request may be a late one, so a majority must
+   * first show that it knows no newer list and no later leader.
+   */
+  CompletableFuture<Void> seat(MemberList list) {
+    memberConfig.grants().authority().learn(list);
+    long term = server.term();
+    return joiner(list, Standing::getPolled, "started")
+        .thenCompose(up -> readIndex.find())
+        .thenComposeAsync(confirmed -> configure(new Membership(list), term), blocking)
+        .thenCompose(
+            done -> joiner(list, node -> node.getStands() && node.getCaughtUp(), "caught up"));
+  }
+
+  private CompletableFuture<Void> configure(Membership list, long term) {
+    if (list.version() != memberConfig.members().version()
+        || term != server.term()
+        || !list.names().contains(self)) {
+      throw Deadlines.unavailable(
+          "The " + memberConfig.group() + " group has a newer list or leader");
+    }
+    return Io.call(() -> server.configure(memberConfig.raftPeers(list, list.intended())));
+  }
+
+  private CompletableFuture<Void> joiner(MemberList list, Predicate<Standing> test, String what) {
+    if (!list.hasJoining()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    String name = list.getJoining().getName();
+    return peers
+        .ask(name)
+        .handle(
+            (standing, failure) -> {
+              if (failure != null || !test.test(standing)) {
+                throw Deadlines.unavailable(name + " has not " + what);
+              }
+              return null;
+            });
+  }
+
+  /** A node that is joining or leaving can win an election, but the store nodes do not call it. */
+  void handOverUnlessMember() {
+    if (server.leads() && !memberConfig.members().names().contains(self)) {
+      var unused = handOver();
+    }
+  }
+
+  /**
+   * Passes the lead to the first caught-up member that answers. It ends within two seconds, and
+   * never fails.
+   */
+  synchronized CompletableFuture<Void> handOver() {
+    if (handing.isDone() && server.leads()) {
+      handing =
+          heir()
+              .thenComposeAsync(heir -> Io.call(() -> server.handOver(heir, HAND_OVER)), blocking)
+              .orTimeout(2 * HAND_OVER.toMillis(), TimeUnit.MILLISECONDS)
+              .exceptionally(
+                  failure -> {
+                    LOG.info(
+                        "No member took over the {} group: {}",
+                        memberConfig.group(),
+                        Throwables.getRootCause(failure).toString());
+                    return null;
+                  });
+    }
+    return handing;
+  }
+
+  private CompletableFuture<String> heir() {
+    CompletableFuture<String> first = new CompletableFuture<>();
+    CompletableFuture.allOf(
+            memberConfig.members().names().stream()
+                .filter(name -> !name.equals(self))
+                .map(
+                    name ->
+                        peers
+                            .ask(name)
+                            .thenApply(
+                                standing ->
+                                    standing.getCaughtUp()
+                                        && standing.getStands()
+                                        && first.complete(name)))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete(
+            (all, failure) ->
+                first.completeExceptionally(Deadlines.unavailable("None is ready to lead")));
+    return first;
+  }
+}

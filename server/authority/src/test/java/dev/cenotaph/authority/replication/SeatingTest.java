@@ -1,0 +1,124 @@
+package dev.cenotaph.authority.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.AuthorityMember;
+import dev.cenotaph.protocol.v1.MemberList;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real Ratis groups follow the member list, and their leaders hand over. */
+class SeatingTest {
+  @TempDir Path root;
+
+  private Cluster cluster;
+  private long version;
+
+  @BeforeEach
+  void startThreeOfFive() throws Exception {
+    cluster = new Cluster(root, 5);
+    cluster.snapshots = new SnapshotInterval(5, 1 << 20);
+    cluster.first = list(0, 1, 2).build();
+    cluster.start(0, 1, 2);
+    cluster.awaitCaughtUp();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void newMembersGetAllThatWasCommittedAndOutliveTheFirstOnes() throws Exception {
+    List<String> commands = IntStream.range(0, 30).mapToObj(Integer::toString).toList();
+    for (String command : commands) {
+      cluster.commit(0, command);
+    }
+    cluster.stop(2);
+
+    join(3, list(0, 1, 2));
+    join(4, list(0, 1, 2, 3));
+    seat(3, list(1, 2, 3, 4).setLeaving(node(0)));
+    cluster.start(2);
+    assertThat(cluster.read(2)).isEqualTo(commands);
+    seat(3, list(2, 3, 4).setLeaving(node(1)));
+    cluster.announce(list(2, 3, 4).build());
+    cluster.stop(0, 1, 2);
+
+    cluster.commit(3, "last");
+    assertThat(cluster.read(4)).startsWith(commands.toArray(String[]::new)).endsWith("last");
+  }
+
+  /** Ratis starts such a server in a state in which its elections cannot be paused. */
+  @Test
+  void aNodeWhoseLogLeavesItOutCanJoinAndLead() throws Exception {
+    cluster.commit(0, "first");
+    cluster.read(2);
+    cluster.stop(2);
+    Files.move(cluster.backUp(2), cluster.disk(3));
+    cluster.start(2);
+
+    join(3, list(0, 1, 2));
+
+    Cluster.await(
+        "the new member to lead",
+        () -> {
+          IntStream.range(0, 3).forEach(member -> cluster.replication(member).handOver());
+          return cluster.fence(3).leads();
+        });
+    assertThat(cluster.read(3)).containsExactly("first");
+  }
+
+  @Test
+  void aLeaderThatIsToLeaveHandsOverUnasked() throws Exception {
+    join(3, list(0, 1, 2));
+    int leader = cluster.leader();
+    int[] rest = IntStream.range(0, 4).filter(member -> member != leader).toArray();
+
+    cluster.announce(list(rest).setLeaving(node(leader)).build());
+
+    Cluster.await(
+        "another leader",
+        () -> IntStream.of(rest).anyMatch(member -> cluster.fence(member).leads()));
+  }
+
+  @Test
+  void aLateRequestSeatsNobody() throws Exception {
+    MemberList before = list(0, 1, 2).setLeaving(node(4)).build();
+    join(3, list(0, 1, 2));
+
+    assertThatThrownBy(() -> cluster.replication(0).seat(before).join())
+        .hasMessageContaining("UNAVAILABLE");
+  }
+
+  private void join(int node, MemberList.Builder members) throws Exception {
+    cluster.announce(members.setJoining(node(node)).build());
+    cluster.start(node);
+    seat(0, members);
+    cluster.announce(members.addMembers(node(node)).clearChange().setVersion(++version).build());
+  }
+
+  private void seat(int through, MemberList.Builder list) throws InterruptedException {
+    cluster.announce(list.build());
+    Cluster.insist(() -> cluster.replication(through).seat(list.build()));
+  }
+
+  private MemberList.Builder list(int... members) {
+    MemberList.Builder list = MemberList.newBuilder().setVersion(++version);
+    IntStream.of(members).forEach(member -> list.addMembers(node(member)));
+    return list;
+  }
+
+  private AuthorityMember node(int member) {
+    return Membership.describe(cluster.config(member).self());
+  }
+}
