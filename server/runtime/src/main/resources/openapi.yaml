@@ -695,6 +695,61 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/Node"}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/authority/members:
+    get:
+      operationId: listAuthorityMembers
+      tags: [authority]
+      summary: The authority's nodes, with any that is joining, is leaving or was removed
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuthorityMembers"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addAuthorityMember
+      tags: [authority]
+      summary: "Begin to add an authority node, as \"cenotaph authority add\" does"
+      description: >-
+        The node becomes a member once it runs and has caught up. Repeating the call changes nothing. It is a 409 while another
+        change is under way, with seven members, or for a name that was used before.
+      security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, http, rpc, raft, token_sha256]
+              additionalProperties: false
+              properties:
+                name: {type: string, description: Such as authority-3}
+                http: {type: string, description: Its base URL}
+                rpc: {type: string, description: Host and port}
+                frames: {type: [string, "null"]}
+                raft: {type: array, items: {type: string}, description: One address for each of the two Raft groups}
+                token_sha256: {type: string}
+      responses:
+        "200":
+          description: Begun
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuthorityMembers"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/authority/members/{node}/remove:
+    post:
+      operationId: removeAuthorityMember
+      tags: [authority]
+      summary: "Begin to remove an authority node, as \"cenotaph authority remove\" does"
+      description: >-
+        Repeating the call changes nothing. It is a 409 while another node is joining or leaving, with only three members, or if
+        no majority of the remaining members serves.
+      security: [{token: [operator]}]
+      parameters: [{name: node, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200":
+          description: Begun
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuthorityMembers"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/upgrade:
     get:
       operationId: getUpgrade
@@ -1788,6 +1843,24 @@ components:
               in_sync: {type: boolean}
               written_off: {type: boolean}
         stopped_because: {type: [string, "null"], description: Why no copy may take over}
+    AuthorityMembers:
+      type: object
+      required: [version, changing, nodes]
+      additionalProperties: false
+      properties:
+        version: {type: integer, description: Rises at each step of a change}
+        changing: {type: boolean, description: "Whether a change is under way, so that no other can begin"}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, state, http, rpc]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              state: {enum: [member, joining, leaving, removed]}
+              http: {type: string}
+              rpc: {type: string}
     Upgrade:
       type: object
       required: [level, newest_level, waiting_for, nodes]

@@ -47,7 +47,8 @@ final class AuthorityFollowers implements AutoCloseable {
       save(list, failure -> Fatal.halt("Cannot save the member list", failure));
       if (new Membership(list).removed(config.name())) {
         System.err.println(
-            config.name() + " has been removed from the authority, and runs no more");
+            config.name()
+                + " has been removed from the authority, and runs no more. If the cluster's files still list it, run \"cenotaph authority remove\" again");
         Fatal.halt(REMOVED);
       }
     } else {

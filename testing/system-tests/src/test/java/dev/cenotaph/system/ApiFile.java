@@ -27,7 +27,11 @@ final class ApiFile {
 
   /** The file that the cluster serves. */
   ApiFile(TestCluster cluster) throws IOException {
-    String text = cluster.send("authority-0", "", "GET", "/openapi.yaml", "").expect(200).body();
+    String text =
+        cluster
+            .send(cluster.layout.nodes().get(0), "", "GET", "/openapi.yaml", "")
+            .expect(200)
+            .body();
     file = new YAMLMapper().readTree(text);
     for (var path : file.get("paths").properties()) {
       for (var method : path.getValue().properties()) {

@@ -87,10 +87,13 @@ class OpenApiTest {
     // These need a lost log, a store that has ids in other spellings, one with three copies, and
     // nodes laid out by the command line. LostCopyTest and RaisedCopiesTest check the write-off and
     // the raise against the file.
-    // ServiceTest checks the calls that need hubs.
+    // ServiceTest checks the calls that need hubs, and AuthorityMembersTest those that change the
+    // members.
     assertThat(api.neverSucceeded())
         .containsExactly(
             "POST /v1/accept-loss",
+            "POST /v1/authority/members",
+            "POST /v1/authority/members/{node}/remove",
             "POST /v1/erasures/{id}/delete-newer-rows",
             "POST /v1/erasures/{id}/other-subjects",
             "POST /v1/erasures/{id}/reopened-rows",
@@ -157,7 +160,7 @@ class OpenApiTest {
     post("/v1/tokens", Map.of("name", "dana", "role", "auditor"), 201);
     post("/v1/tokens/dana/revoke", Map.of(), 200);
     post("/v1/public-key/rotate", Map.of(), 200);
-    get("/v1/upgrade");
+    get("/v1/upgrade", "/v1/authority/members");
     post("/v1/upgrade", Map.of("level", Levels.NEWEST), 200);
     post("/v1/upgrade", Map.of("level", Levels.NEWEST + 1), 409);
     post("/v1/backup", Map.of(), 200);

@@ -144,7 +144,7 @@ final class TestCluster implements AutoCloseable {
     String json = body.isEmpty() ? "" : Json.MAPPER.valueToTree(body).toString();
     return soon()
         .until(
-            () -> send("authority-0", tokens.operator(), method, path, json),
+            () -> send(layout.nodes().get(0), tokens.operator(), method, path, json),
             answer -> answer.status != 503 && answer.status != 0);
   }
 

@@ -2,6 +2,7 @@ package dev.cenotaph.cli;
 
 import dev.cenotaph.cli.cluster.AcceptLossCommand;
 import dev.cenotaph.cli.cluster.ArchiveCommands;
+import dev.cenotaph.cli.cluster.AuthorityCommands;
 import dev.cenotaph.cli.cluster.BackupCommand;
 import dev.cenotaph.cli.cluster.DownCommand;
 import dev.cenotaph.cli.cluster.InitCommand;
@@ -87,6 +88,7 @@ public final class Cenotaph {
           RunCommand.class,
           StopCommand.class,
           UpgradeCommand.class,
+          AuthorityCommands.class,
           BackupCommand.class,
           ArchiveCommands.class,
           RestoreCommand.class,

@@ -34,7 +34,7 @@ public final class ClusterEdits {
   public static void addStore(Layout layout, StoreSpec store) throws IOException {
     Topology old = layout.topology();
     List<StoreSpec> stores = append(old.stores(), List.of(store));
-    Growth.prepare(layout, new Topology(old.authorityNodes(), stores, old.standbys(), old.hubs()))
+    Growth.prepare(layout, new Topology(old.authority(), stores, old.standbys(), old.hubs()))
         .commit();
   }
 
@@ -42,7 +42,7 @@ public final class ClusterEdits {
   public static void addStandby(Layout layout, String store) throws IOException {
     Topology old = layout.topology();
     Set<String> standbys = Sets.union(old.standbys(), Set.of(store));
-    Growth.prepare(layout, new Topology(old.authorityNodes(), old.stores(), standbys, old.hubs()))
+    Growth.prepare(layout, new Topology(old.authority(), old.stores(), standbys, old.hubs()))
         .commit();
   }
 
@@ -97,12 +97,7 @@ public final class ClusterEdits {
   /** Each node's configuration, in a cluster on this machine or in the folder that init wrote. */
   static List<Path> configsIn(Path dir) throws IOException {
     ClusterFile cluster = Layout.readClusterFile(dir);
-    Path hosts = dir.resolve("hosts");
-    checkArgument(
-        cluster.caPem() == null || Files.isDirectory(hosts),
-        "Run this in the folder that \"cenotaph init\" wrote");
-    List<Path> homes = cluster.caPem() == null ? List.of(dir) : MoreFiles.listFiles(hosts);
-    return homes.stream()
+    return homesIn(dir).stream()
         .flatMap(home -> cluster.nodes().stream().map(n -> NodeFolder.of(home, n.name()).config()))
         .filter(Files::exists)
         .toList();
@@ -116,6 +111,16 @@ public final class ClusterEdits {
         Secrets.write(file, edit.apply(config));
       }
     }
+  }
+
+  /** The folders that hold nodes: the cluster's own, or each host's bundle. */
+  static List<Path> homesIn(Path dir) throws IOException {
+    if (Layout.readClusterFile(dir).caPem() == null) {
+      return List.of(dir);
+    }
+    Path hosts = dir.resolve("hosts");
+    checkArgument(Files.isDirectory(hosts), "Run this in the folder that \"cenotaph init\" wrote");
+    return MoreFiles.listFiles(hosts);
   }
 
   /** Keeps what an administrator may have edited in the nodes' files: tokens and leases. */

@@ -34,7 +34,7 @@ public final class Deployment {
   public record Bundle(String address, String path, String dir, List<String> nodes) {}
 
   /** A bundle holds no operator's token, so that one lost host does not give away the cluster. */
-  private static final ClusterFile.Tokens NO_TOKENS = new ClusterFile.Tokens("", "", "");
+  static final ClusterFile.Tokens NO_TOKENS = new ClusterFile.Tokens("", "", "");
 
   private final Path dir;
   private final Placement placement;

@@ -59,7 +59,10 @@ final class HostChooser {
   }
 
   Placement choose() {
-    Topology asked = file.resolve(defaultAuthorityNodes(), this::defaultCopies);
+    Topology asked =
+        earlier.authority().isEmpty()
+            ? file.resolve(defaultAuthorityNodes(), this::defaultCopies)
+            : file.resolveFor(earlier, this::defaultCopies);
     placeAuthority(asked.places().subList(0, asked.authorityNodes()));
     // The stores that exist come first, so that new ones go where there is room.
     Map<String, StoreSpec> placed = new HashMap<>();
@@ -82,14 +85,9 @@ final class HostChooser {
                 .toList());
   }
 
-  /**
-   * Five, if each can have a host of its own. A cluster keeps its number, and so does a file that
-   * places them by name.
-   */
+  /** Five, if each can have a host of its own. A file that places them by name keeps its number. */
   private int defaultAuthorityNodes() {
-    if (!earlier.authority().isEmpty()) {
-      return earlier.authority().size();
-    }
+
     List<String> named =
         hosts.stream()
             .flatMap(host -> host.named().stream())

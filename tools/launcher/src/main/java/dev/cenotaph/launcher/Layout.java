@@ -172,7 +172,10 @@ public record Layout(Path dir, ClusterFile cluster, List<String> nodes) {
             .map(NodeSpec::store)
             .collect(Collectors.toSet());
     return new Topology(
-        cluster.map().authority().size(), cluster.stores(), standbys, cluster.map().hubs().size());
+        cluster.map().authority().stream().map(NodeSpec::shard).toList(),
+        cluster.stores(),
+        standbys,
+        cluster.map().hubs().size());
   }
 
   public int basePort() {

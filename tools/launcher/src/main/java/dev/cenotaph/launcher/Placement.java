@@ -86,8 +86,7 @@ record Placement(Topology topology, List<Host> hosts) {
   private static void checkChange(ClusterMap earlier, ClusterMap now) {
     checkArgument(
         earlier.nodes().isEmpty() || rafts(earlier).equals(rafts(now)),
-        "The authority's nodes and their addresses are fixed, and are %s; replace a lost machine"
-            + " under its name",
+        "The authority nodes' addresses are fixed, and are %s; replace a lost machine under its name, or use \"cenotaph authority\" to add a node and remove the old one",
         rafts(earlier));
     for (StoreSpec old : earlier.stores()) {
       now.stores().stream()

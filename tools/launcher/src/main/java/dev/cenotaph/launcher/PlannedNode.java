@@ -19,6 +19,10 @@ record PlannedNode(String name, @Nullable String store, int shard) {
     return new PlannedNode(store.nodeName(number), store.name(), number);
   }
 
+  static PlannedNode ofAuthority(int number) {
+    return new PlannedNode("authority-" + number, null, number);
+  }
+
   int ports() {
     return store == null ? Ports.PER_AUTHORITY_NODE : Ports.PER_STORE_NODE;
   }

@@ -2,6 +2,7 @@ package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -14,23 +15,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How many authority nodes and hubs a cluster has, and which stores.
+ * Which authority nodes and stores a cluster has, and how many hubs.
  *
+ * @param authority the numbers that end the names of the authority nodes
  * @param standbys the external stores that have a second agent for each shard
  */
-public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> standbys, int hubs) {
+public record Topology(
+    List<Integer> authority, List<StoreSpec> stores, Set<String> standbys, int hubs) {
   static final int DEFAULT_AUTHORITY_NODES = 3;
   static final int ADVISED_AUTHORITY_NODES = 5;
   private static final int MAX_HUBS = 64;
 
   public Topology {
-    checkArgument(
-        authorityNodes == 3 || authorityNodes == 5,
-        "authority_nodes must be 3 or 5, not %s",
-        authorityNodes);
+
     checkArgument(!stores.isEmpty(), "a cluster needs at least one store");
     checkArgument(hubs >= 0 && hubs <= MAX_HUBS, "hubs must be 0 to %s, not %s", MAX_HUBS, hubs);
     Set<String> names = new HashSet<>();
@@ -48,12 +49,35 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
     standbys = Set.copyOf(standbys);
   }
 
+  /** For a new cluster. */
+  public Topology(int authorityNodes, List<StoreSpec> stores, Set<String> standbys, int hubs) {
+    this(firstNumbers(authorityNodes), stores, standbys, hubs);
+  }
+
   public Topology(int authorityNodes, List<StoreSpec> stores) {
     this(authorityNodes, stores, Set.of(), 0);
   }
 
+  private static List<Integer> firstNumbers(int authorityNodes) {
+    checkArgument(
+        authorityNodes == 3 || authorityNodes == 5,
+        "authority_nodes must be 3 or 5, not %s",
+        authorityNodes);
+    return IntStream.range(0, authorityNodes).boxed().toList();
+  }
+
+  public int authorityNodes() {
+    return authority.size();
+  }
+
+  /** The same stores, with the authority nodes that a cluster has come to have. */
+  Topology withAuthorityOf(ClusterMap cluster) {
+    return new Topology(
+        cluster.authority().stream().map(NodeSpec::shard).toList(), stores, standbys, hubs);
+  }
+
   public Topology withHubs(int count) {
-    return new Topology(authorityNodes, stores, standbys, count);
+    return new Topology(authority, stores, standbys, count);
   }
 
   /** Three authority nodes and the 14 standard stores, with one node each. */
@@ -84,7 +108,7 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
   }
 
   Topology changing(UnaryOperator<StoreSpec> change) {
-    return new Topology(authorityNodes, stores.stream().map(change).toList(), standbys, hubs);
+    return new Topology(authority, stores.stream().map(change).toList(), standbys, hubs);
   }
 
   /** Reads a topology file, or throws {@link IllegalArgumentException} naming what is wrong. */
@@ -112,9 +136,7 @@ public record Topology(int authorityNodes, List<StoreSpec> stores, Set<String> s
   /** Every node, the authority's first, and a store's by number. */
   List<PlannedNode> places() {
     List<PlannedNode> places = new ArrayList<>();
-    for (int i = 0; i < authorityNodes; i++) {
-      places.add(new PlannedNode("authority-" + i, null, i));
-    }
+    authority.forEach(number -> places.add(PlannedNode.ofAuthority(number)));
     for (StoreSpec store : stores) {
       for (int number = 0; number < store.nodeCount(); number++) {
         places.add(PlannedNode.of(store, number));

@@ -109,6 +109,18 @@ record TopologyFile(
     return resolve(Topology.DEFAULT_AUTHORITY_NODES, store -> 1);
   }
 
+  /** For a cluster that exists, whose authority nodes no topology file changes. */
+  Topology resolveFor(ClusterMap cluster, ToIntFunction<StoreSpec> defaultCopies) {
+    int has = cluster.authority().size();
+    checkArgument(
+        authorityNodes == null || authorityNodes == has,
+        "the cluster has %s authority nodes, so say that in authority_nodes or leave it out; only \"cenotaph authority\" changes them",
+        has);
+    return new TopologyFile(null, stores, shards, copies, nodes, leases, schedules, hubs, hosts)
+        .resolve(Topology.DEFAULT_AUTHORITY_NODES, defaultCopies)
+        .withAuthorityOf(cluster);
+  }
+
   /**
    * Asks {@code defaultCopies} about each store that may have several, if the file does not say.
    */

@@ -91,6 +91,16 @@ public record NodeConfig(
         format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, key, archive);
   }
 
+  public NodeConfig withNodes(List<NodeSpec> nodes, List<Grant> accepted) {
+    return new NodeConfig(
+        format,
+        name,
+        new ClusterMap(cluster.id(), cluster.stores(), nodes),
+        bind,
+        token,
+        accepted, tls, folders, webhooks, relay, sealKey, archive);
+  }
+
   public NodeConfig withWebhooks(List<Webhook> others) {
     return new NodeConfig(
         format, name, cluster, bind, token, grants, tls, folders, others, relay, sealKey, archive);

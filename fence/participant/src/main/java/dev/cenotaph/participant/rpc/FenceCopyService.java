@@ -69,7 +69,11 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
     FenceCopyReply.Builder copy =
         copies.get(asked).fenceCopy(request.getAfter(), limit).toBuilder().addAllShards(shards);
     boolean survey = request.equals(FenceCopyRequest.getDefaultInstance());
-    reply.onNext((survey ? copy.setTokenList(grants.tokenList()) : copy).build());
+    reply.onNext(
+        (survey
+                ? copy.setTokenList(grants.tokenList()).setMembers(grants.authority().list())
+                : copy)
+            .build());
     reply.onCompleted();
   }
 

@@ -82,7 +82,7 @@ public final class MemberRoutes implements Consumer<Routes> {
 
   private static String state(Membership now, AuthorityMember node) {
     if (now.names().contains(node.getName())) {
-      return "member";
+      return node.equals(now.list().getJoined()) ? "joining" : "member";
     }
     if (now.removed(node.getName())) {
       return "removed";

@@ -14,16 +14,21 @@ import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.http.NodeLock;
+import dev.cenotaph.http.SavedMembers;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.Mark;
+import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.io.Closeable;
 import java.io.IOException;
@@ -128,11 +133,19 @@ public final class AuthorityRecovery implements Closeable {
             shards,
             survivingTokens.newcomers());
     List<Register> stores = layout.stores();
-    checkNames(stores, ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores())));
+    checkNames(
+        survey.lists(),
+        stores,
+        ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores())));
     String by = survivingTokens.operator(order.token);
     long number = nextEra(images.all(), survey.stores(), shards);
 
     Image state = sources.base();
+    List<MemberList> lists = new ArrayList<>(survey.lists());
+    lists.add(SavedMembers.load(config));
+    MemberChange.Builder seats =
+        MemberChange.newBuilder()
+            .setRecovered(SurvivingMembers.after(config, lists, order.lost, number));
     var hosting =
         new SurvivingHosting(config.cluster().hubs().size(), sources.standing(), survey.stores());
     registerForgotten(state, hosting.withNodesOfTheirOwn(stores), by);
@@ -147,6 +160,7 @@ public final class AuthorityRecovery implements Closeable {
             era(survey).setRevision(number).addAllKnownShards(shards), order.ruling, external, by);
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
+    state.apply(Change.newBuilder().setBy(by).setControl(Control.newBuilder().setMembers(seats)));
     Image audit = rebuild.mergeAuditTrails();
     long recovered = state.withoutRequester();
     Report report =
@@ -178,6 +192,9 @@ public final class AuthorityRecovery implements Closeable {
     // The audit log goes first, so that no crash can leave a recovery without its record.
     ready.audit.seedAudit(StoppedGroup.of(config, Replication.AUDIT), ready.position);
     ready.state.seedFences(StoppedGroup.of(config, Replication.FENCE), ready.position);
+    for (String group : List.of(Replication.FENCE, Replication.AUDIT)) {
+      StoppedGroup.seatConfigured(config, group, ready.position);
+    }
     onDisk.close();
   }
 
@@ -214,9 +231,10 @@ public final class AuthorityRecovery implements Closeable {
   }
 
   /** Nodes that are missing from the configuration may hold fences too. */
-  private void checkNames(List<Register> stores, List<Chain> copies) {
+  private void checkNames(List<MemberList> lists, List<Register> stores, List<Chain> copies) {
     Set<String> known = new HashSet<>();
     config.cluster().nodes().stream().map(NodeSpec::name).forEach(known::add);
+    lists.forEach(list -> known.addAll(new Membership(list).allNames()));
     List<String> problems = new ArrayList<>();
     for (Register store : stores) {
       for (Place place : store.getPlacesList()) {

@@ -12,6 +12,7 @@ import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.MemberList;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -41,14 +42,18 @@ final class RecoveryPeers implements Closeable {
   private static final Duration START_UP = Duration.ofMinutes(3);
   private static final Duration POLL = Duration.ofMillis(250);
 
-  /** The boot id of each other authority node that answers, and each store node's copy. */
-  record Survey(SortedMap<String, Long> members, List<StoreCopy> stores) {
+  /**
+   * The boot id of each other authority node that answers, and each store node's copy, and the
+   * member lists that they all know.
+   */
+  record Survey(SortedMap<String, Long> members, List<StoreCopy> stores, List<MemberList> lists) {
     boolean sameAs(Survey other) {
       return members.equals(other.members) && statuses().equals(other.statuses());
     }
 
     private List<?> statuses() {
-      return Lists.transform(stores, store -> store.status().toBuilder().clearMark().build());
+      return Lists.transform(
+          stores, store -> store.status().toBuilder().clearMark().clearMembers().build());
     }
   }
 
@@ -84,7 +89,7 @@ final class RecoveryPeers implements Closeable {
   }
 
   private Survey surveyOnce() {
-    Survey survey = new Survey(new TreeMap<>(), new ArrayList<>());
+    Survey survey = new Survey(new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
     List<String> problems = new ArrayList<>();
     for (NodeSpec node : config.cluster().nodes()) {
       String name = node.name();
@@ -97,6 +102,7 @@ final class RecoveryPeers implements Closeable {
         } else {
           SurveyReply member = stub(name).survey(SurveyRequest.getDefaultInstance());
           survey.members.put(name, member.getBootId());
+          survey.lists.add(member.getMembers());
           if (!member.getWaiting()) {
             problems.add(name + " may still take part in Raft; stop it and start it again");
           }
@@ -114,6 +120,7 @@ final class RecoveryPeers implements Closeable {
         }
       }
     }
+    survey.stores.forEach(store -> survey.lists.add(store.status().getMembers()));
     int majority = config.cluster().authority().size() / 2 + 1;
     if (survey.members.size() + 1 < majority) {
       problems.add(

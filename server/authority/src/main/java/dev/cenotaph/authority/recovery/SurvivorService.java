@@ -52,7 +52,11 @@ public final class SurvivorService extends SurvivorGrpc.SurvivorImplBase {
       replication.awaitRecovery();
     }
     reply.onNext(
-        SurveyReply.newBuilder().setBootId(bootId).setWaiting(replication.waiting()).build());
+        SurveyReply.newBuilder()
+            .setBootId(bootId)
+            .setWaiting(replication.waiting())
+            .setMembers(replication.members().list())
+            .build());
     reply.onCompleted();
   }
 

@@ -1,11 +1,14 @@
 package dev.cenotaph.authority.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.members.Membership;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.apache.ratis.protocol.RaftPeer;
 
 /**
@@ -26,6 +29,19 @@ record MemberConfig(
 
   Path folder() {
     return Replication.folder(config).resolve(group);
+  }
+
+  UUID groupId() {
+    return UUID.nameUUIDFromBytes((config.cluster().id() + "/" + group).getBytes(UTF_8));
+  }
+
+  Path storage() {
+    return folder().resolve("log");
+  }
+
+  /** Where Ratis keeps its log's files, its term and its configuration. */
+  Path segments() {
+    return storage().resolve(groupId().toString()).resolve("current");
   }
 
   Membership members() {

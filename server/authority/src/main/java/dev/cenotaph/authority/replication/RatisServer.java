@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -80,11 +79,8 @@ final class RatisServer implements AutoCloseable {
       throws IOException {
     checkPort(memberConfig);
     RaftTokens.present(memberConfig);
-    UUID id =
-        UUID.nameUUIDFromBytes(
-            (memberConfig.config().cluster().id() + "/" + memberConfig.group()).getBytes(UTF_8));
-    Path storage = claimFolder(memberConfig).resolve("log");
-    Path segments = storage.resolve(id.toString()).resolve("current");
+    claimFolder(memberConfig);
+    Path segments = memberConfig.segments();
     DurableFiles.createFolder(segments);
     LogFolder logFolder = new LogFolder(segments);
     RatisMachine machine = new RatisMachine(memberConfig, state, logFolder, applied);
@@ -94,7 +90,7 @@ final class RatisServer implements AutoCloseable {
     Files.deleteIfExists(segments.resolve("raft-meta.bootstrap"));
     Membership list = memberConfig.members();
     RaftPortGuard guard = new RaftPortGuard(memberConfig, gate, machine, logFolder);
-    RaftGroupId groupId = RaftGroupId.valueOf(id);
+    RaftGroupId groupId = RaftGroupId.valueOf(memberConfig.groupId());
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(memberConfig.config().name()))
@@ -109,7 +105,7 @@ final class RatisServer implements AutoCloseable {
                             .toList())))
             .setStateMachine(machine)
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(RatisSettings.properties(memberConfig, storage))
+            .setProperties(RatisSettings.properties(memberConfig, memberConfig.storage()))
             .setParameters(RatisSettings.parameters(memberConfig, guard))
             .build();
     server.start();

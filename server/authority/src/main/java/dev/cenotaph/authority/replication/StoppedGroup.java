@@ -3,10 +3,13 @@ package dev.cenotaph.authority.replication;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.members.Membership;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.ProtoUtils;
 
 /** One group's folder, or a copy of it, while no Raft server uses it. */
 public final class StoppedGroup {
@@ -20,10 +23,28 @@ public final class StoppedGroup {
 
   /** A stopped node's own folder, once it is known to be of this format and cluster. */
   public static StoppedGroup of(NodeConfig config, String group) throws IOException {
-    RatisServer.claimFolder(
-        new MemberConfig(
-            config, new Grants(config.grants()), group, 0, MemberConfig.SnapshotInterval.DEFAULT));
+    RatisServer.claimFolder(memberOf(config, group));
     return new StoppedGroup(Replication.folder(config), group);
+  }
+
+  /**
+   * Makes the authority nodes in the configuration the group's members, as of a seeded snapshot.
+   */
+  public static void seatConfigured(NodeConfig config, String group, LogPosition seeded)
+      throws IOException {
+    MemberConfig member = memberOf(config, group);
+    Membership list = member.members();
+    LogEntryProto entry =
+        LogEntryProto.newBuilder()
+            .setTerm(seeded.term())
+            .setIndex(seeded.index())
+            .setConfigurationEntry(
+                RaftConfigurationProto.newBuilder()
+                    .addAllPeers(ProtoUtils.toRaftPeerProtos(member.raftPeers(list, list.names()))))
+            .build();
+    DurableFiles.createFolder(member.segments());
+    // This is where Ratis keeps the last configuration that it applied.
+    DurableFiles.replace(member.segments().resolve("raft-meta.conf"), entry.toByteArray());
   }
 
   /**
@@ -59,5 +80,11 @@ public final class StoppedGroup {
    */
   public void seed(Machine machine, LogPosition position) throws IOException {
     new Snapshots(folder).replace(machine, position);
+  }
+
+  private static MemberConfig memberOf(NodeConfig config, String group) {
+    int slot = group.equals(Replication.FENCE) ? 0 : 1;
+    return new MemberConfig(
+        config, new Grants(config.grants()), group, slot, MemberConfig.SnapshotInterval.DEFAULT);
   }
 }
