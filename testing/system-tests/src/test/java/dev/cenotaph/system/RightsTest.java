@@ -70,6 +70,7 @@ class RightsTest {
           Members/Commit: authority-1
           Members/Part: authority-1
           Members/Poll: authority-1
+          Members/Seat: authority-1
           Participation/Barrier: copy-0 notes-0
           Participation/ChangeShard: copy-0 notes-0
           Participation/Confirm: copy-0 notes-0
