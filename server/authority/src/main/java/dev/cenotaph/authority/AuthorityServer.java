@@ -129,14 +129,14 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new CsvRoutes())
                 .andThen(new UpgradeRoutes(authority.controls(), levels))
                 .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
-
                 .andThen(new NodeRoutes(authority.controls(), () -> sightings(logic, members)))
                 .andThen(
                     new MemberRoutes(
                         authority.controls(),
                         () -> sightings(logic, members),
                         config.tls() != null))
-                .andThen(new ArchiveRoute(archiver, node.meters())).andThen(backups)));
+                .andThen(new ArchiveRoute(archiver, node.meters()))
+                .andThen(backups)));
     StateMeters.bind(fences, node.meters());
     ShardMeters.bind(fences, node.meters());
     ErasureMeters.bind(authority, fences, node.meters());

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 /** An operator who changes the authority's members. Removed members go on running. */
 final class Reshaper {
   private static final Duration RETRY = Duration.ofMillis(150);
-  private static final Duration PATIENCE = Duration.ofSeconds(120);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Simulation run;
   private final World world;

@@ -101,7 +101,8 @@ public final class AuthorityEdits {
             null,
             member.webhooks(),
             null,
-            member.sealKey(), member.archive());
+            member.sealKey(),
+            member.archive());
     NodeFolder folder = NodeFolder.of(home, node.name());
     Secrets.createFolder(NodeFolder.parent(home));
     DurableFiles.createFolder(folder.path());

@@ -98,7 +98,13 @@ public record NodeConfig(
         new ClusterMap(cluster.id(), cluster.stores(), nodes),
         bind,
         token,
-        accepted, tls, folders, webhooks, relay, sealKey, archive);
+        accepted,
+        tls,
+        folders,
+        webhooks,
+        relay,
+        sealKey,
+        archive);
   }
 
   public NodeConfig withWebhooks(List<Webhook> others) {

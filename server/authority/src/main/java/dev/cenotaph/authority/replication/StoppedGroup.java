@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.members.Membership;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -33,6 +34,10 @@ public final class StoppedGroup {
   public static void seatConfigured(NodeConfig config, String group, LogPosition seeded)
       throws IOException {
     MemberConfig member = memberOf(config, group);
+    if (!Files.exists(member.segments().resolve("raft-meta"))) {
+      // Ratis formats only an empty folder, and then starts with the snapshot's member list.
+      return;
+    }
     Membership list = member.members();
     LogEntryProto entry =
         LogEntryProto.newBuilder()
@@ -42,7 +47,7 @@ public final class StoppedGroup {
                 RaftConfigurationProto.newBuilder()
                     .addAllPeers(ProtoUtils.toRaftPeerProtos(member.raftPeers(list, list.names()))))
             .build();
-    DurableFiles.createFolder(member.segments());
+
     // This is where Ratis keeps the last configuration that it applied.
     DurableFiles.replace(member.segments().resolve("raft-meta.conf"), entry.toByteArray());
   }
