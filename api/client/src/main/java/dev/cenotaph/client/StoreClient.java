@@ -2,7 +2,6 @@ package dev.cenotaph.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
@@ -58,6 +57,7 @@ public final class StoreClient {
   private final ToIntFunction<String> owner;
   private final Duration deadline;
   private final StoreWriter writer;
+  private final List<ShardReads> reads;
 
   StoreClient(
       String name, StoreKind kind, StoreRoutes routes, ClientOptions options, Executor uploads) {
@@ -70,6 +70,10 @@ public final class StoreClient {
             .toList();
     owner = routes::shardOf;
     deadline = options.deadline();
+    reads =
+        shards.stream()
+            .map(shard -> new ShardReads(shard, options.deadline(), kind != StoreKind.EXTERNAL))
+            .toList();
     writer = new StoreWriter(kind, this::owner, deadline, uploads);
   }
 
@@ -137,9 +141,7 @@ public final class StoreClient {
 
   /** One row with its whole value. */
   public CompletableFuture<Optional<Row>> get(String subject, String key) {
-    return owner(subject)
-        .collect(RowsGrpc.getGetMethod(), getRequest(subject, key), deadline, Duration.ZERO)
-        .thenApply(StoreClient::join);
+    return reads.get(shardOf(subject)).get(getRequest(subject, key));
   }
 
   /**
@@ -164,10 +166,7 @@ public final class StoreClient {
   /** A page of one subject's rows. The first page's cursor is empty, as is the last one's next. */
   public CompletableFuture<RowPage> list(String subject, String cursor, int limit) {
     ListRequest.Builder request = ListRequest.newBuilder().setSubject(Ids.subject(subject));
-    return call(
-        owner(subject),
-        RowsGrpc.getListMethod(),
-        request.setCursor(cursor).setLimit(limit).build());
+    return reads.get(shardOf(subject)).list(request.setCursor(cursor).setLimit(limit).build());
   }
 
   /** A page of all subjects' rows on one shard. On an append log, an offset is a cursor too. */
@@ -342,11 +341,6 @@ public final class StoreClient {
 
   private static ScanRequest scanRequest(int shard, String cursor, int limit) {
     return ScanRequest.newBuilder().setShard(shard).setCursor(cursor).setLimit(limit).build();
-  }
-
-  private static Optional<Row> join(List<Row> pieces) {
-    ByteString value = ByteString.copyFrom(Lists.transform(pieces, Row::getValue));
-    return pieces.stream().findFirst().map(first -> first.toBuilder().setValue(value).build());
   }
 
   private static List<Row> interleave(List<List<Row>> pages, int limit) {

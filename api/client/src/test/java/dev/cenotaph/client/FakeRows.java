@@ -11,6 +11,8 @@ import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.ReadManyReply;
+import dev.cenotaph.protocol.v1.ReadManyRequest;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.Refused;
@@ -189,6 +191,23 @@ class FakeRows extends RowsGrpc.RowsImplBase {
       }
     }
     replies.onCompleted();
+  }
+
+  /** Answers the gets of small values that are there. */
+  @Override
+  public void readMany(ReadManyRequest request, StreamObserver<ReadManyReply> replies) {
+    if (!serves()) {
+      return;
+    }
+    ReadManyReply.Builder reply = ReadManyReply.newBuilder();
+    for (ReadManyRequest.Read read : request.getReadsList()) {
+      ReadManyReply.Answer.Builder answer = reply.addAnswersBuilder();
+      ByteString value = blobs.get(read.getGet().getKey());
+      if (value != null && value.size() < 100) {
+        answer.getPageBuilder().addRowsBuilder().setKey(read.getGet().getKey()).setValue(value);
+      }
+    }
+    answer(replies, reply.build());
   }
 
   @Override

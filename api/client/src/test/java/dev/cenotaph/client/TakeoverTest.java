@@ -260,6 +260,24 @@ class TakeoverTest {
   }
 
   @Test
+  void manyReadsShareCallsAndEachGetsItsOwnAnswerFromTheNewPrimary() throws Exception {
+    StoreClient docs = docs(OPTIONS);
+    first.silentReads = true;
+    List<Integer> sizes = IntStream.range(0, 2000).map(i -> i % 103).boxed().toList();
+    sizes.stream()
+        .filter(size -> size > 0)
+        .forEach(size -> second.blobs.put("k" + size, random(size)));
+    var rows = Futures.all(sizes, size -> docs.get("s", "k" + size));
+
+    map.elect("docs-1");
+
+    assertThat(rows.get())
+        .map(row -> row.map(found -> found.getValue().size()).orElse(0))
+        .isEqualTo(sizes);
+    assertThat(second.reads).hasValueLessThan(1500);
+  }
+
+  @Test
   void anUploadIsSentAgainUnderItsSender() throws Exception {
     StoreClient docs = docs(OPTIONS);
     first.silentUploads = true;

@@ -31,6 +31,7 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.v1.Rows/CountEach",
           "cenotaph.v1.Rows/Get",
           "cenotaph.v1.Rows/List",
+          "cenotaph.v1.Rows/ReadMany",
           "cenotaph.v1.Shards",
           "cenotaph.v1.Tokens");
 

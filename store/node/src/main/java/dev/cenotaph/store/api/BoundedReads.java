@@ -1,5 +1,6 @@
 package dev.cenotaph.store.api;
 
+import com.google.protobuf.MessageLite;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.StoredRow;
@@ -10,7 +11,6 @@ import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.capacity.ResourcePool;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.capacity.ResourcePool.Size;
-import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.store.Store;
 import java.time.Duration;
 import java.util.List;
@@ -108,8 +108,8 @@ final class BoundedReads {
     return page(caller, read, page -> held(page.rows()));
   }
 
-  CompletableFuture<RowPage> message(Caller caller, Read<RowPage> read) {
-    return page(caller, read, RowPage::getSerializedSize);
+  <T extends MessageLite> CompletableFuture<T> message(Caller caller, Read<T> read) {
+    return page(caller, read, MessageLite::getSerializedSize);
   }
 
   /**

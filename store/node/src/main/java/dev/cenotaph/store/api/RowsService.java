@@ -19,6 +19,8 @@ import dev.cenotaph.protocol.v1.DropsRepeatsRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
 import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.ReadManyReply;
+import dev.cenotaph.protocol.v1.ReadManyRequest;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.RowsGrpc;
@@ -89,6 +91,15 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   public void list(ListRequest request, StreamObserver<RowPage> client) {
     long limit = toUnsignedLong(request.getLimit());
     page(client, () -> requests.list(request.getSubject(), request.getCursor(), limit));
+  }
+
+  @Override
+  public void readMany(ReadManyRequest request, StreamObserver<ReadManyReply> client) {
+    Callers.require(Role.WRITER, Role.NODE);
+    answer(
+        client,
+        start(() -> reads.message(Caller.ofRpc(), SharedReads.of(requests, request))),
+        reply -> reply);
   }
 
   @Override

@@ -19,6 +19,8 @@ import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.ReadManyReply;
+import dev.cenotaph.protocol.v1.ReadManyRequest;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.Row;
@@ -137,6 +139,33 @@ class RowsServiceTest {
     assertThat(acceptedIds(stream.read())).containsExactly(0L);
     assertFails(Status.INVALID_ARGUMENT, stream::read);
     assertThat(node.store.writesSeen).hasValue(1);
+  }
+
+  @Test
+  void readsThatShareACallLeaveTheBadAndTheLargeToCallsOfTheirOwn() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    var stream = writer.write();
+    Mutation large =
+        put("large", 1).toBuilder().setValue(ByteString.copyFrom(new byte[600_000])).build();
+    stream.write(batch(1, List.of(put("a", 1), large)));
+    finish(stream);
+    ReadManyRequest.Builder request = ReadManyRequest.newBuilder();
+    for (String key : List.of("a", "absent", "no key", "large")) {
+      request.addReadsBuilder().getGetBuilder().setSubject("ann").setKey(key);
+    }
+    request.addReadsBuilder().setList(ANNS_ROWS);
+    request.addReadsBuilder().setList(ANNS_ROWS);
+
+    List<ReadManyReply.Answer> answers = writer.readMany(request.build()).getAnswersList();
+
+    assertThat(answers)
+        .map(ReadManyReply.Answer::hasPage)
+        .containsExactly(true, true, false, false, true);
+    assertThat(answers.get(0).getPage().getRowsList()).isEqualTo(get("a"));
+    assertThat(answers.get(1).getPage().getRowsList()).isEmpty();
+    assertThat(answers.get(4).getPage()).isEqualTo(writer.list(ANNS_ROWS));
+    assertFails(
+        Status.INVALID_ARGUMENT, () -> writer.readMany(ReadManyRequest.getDefaultInstance()));
   }
 
   @Test

@@ -34,6 +34,17 @@ record StoreCases(Timing timing, CenotaphClient client, Http http) {
       lists(store, 10, () -> Rows.subject(between(8001, 8888)));
       lists(store, 1000, () -> Rows.subject(between(1, 80)));
     }
+    timing.pipelined(
+        "get pipelined ledger java",
+        () -> {
+          int rank = anyRank();
+          String subject = Rows.subject(rank);
+          String key = Rows.key(between(0, Rows.count(rank) - 1));
+          return client
+              .store("ledger")
+              .get(subject, key)
+              .thenAccept(row -> checkRow(subject, key, row.orElseThrow()));
+        });
     searches("rare", 1, () -> Rows.rareWord(Rows.subject(anyRank()), Rows.key(0)));
     searches("common", MATCHES, () -> Rows.COMMON_WORD);
     timing.loop(
@@ -139,6 +150,14 @@ record StoreCases(Timing timing, CenotaphClient client, Http http) {
     Row row = rows.get(between(0, expected - 1));
     Rows.check(row.getSubject(), row.getKey(), row.getValue());
     verify(row.getValue().toStringUtf8().contains(ask), "%s gave a stranger's row", ask);
+  }
+
+  /** Checks that each value is the row's own, and one in a hundred byte for byte. */
+  private static void checkRow(String subject, String key, Row row) {
+    verify(row.getValue().toStringUtf8().contains(Rows.rareWord(subject, key)), "Wrong row");
+    if (between(1, 100) == 1) {
+      Rows.check(subject, key, row.getValue());
+    }
   }
 
   private static List<Row> items(byte[] json) throws IOException {

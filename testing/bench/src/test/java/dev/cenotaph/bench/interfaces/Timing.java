@@ -4,18 +4,22 @@ import dev.cenotaph.bench.measure.Latencies;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Times the cases whose names match {@code only}, and prints a line for each. */
 record Timing(Pattern only, int manyCallers) {
   private static final int WARMUP_S = 3;
   private static final int MANY_CALLERS_S = 2;
   private static final int ONE_CALLER_S = 1;
+  private static final int DEPTH = 128;
 
   /** Throws if the answer is wrong. */
   interface Check<T> {
@@ -37,6 +41,23 @@ record Timing(Pattern only, int manyCallers) {
       System.out.printf(
           "%-36s p50_ms=%.2f p99_ms=%.2f rate=%.0f%n",
           name, alone.percentileMs(50), alone.percentileMs(99), rate);
+    }
+  }
+
+  /** For a call that does not block: the rate with thousands under way. */
+  void pipelined(String name, Supplier<CompletableFuture<?>> call) throws Exception {
+    if (only.matcher(name).find()) {
+      Call many =
+          () ->
+              CompletableFuture.allOf(
+                      Stream.generate(call).limit(DEPTH).toArray(CompletableFuture<?>[]::new))
+                  .join();
+      callsPerSecond(many, manyCallers, 2 * WARMUP_S, new Latencies());
+      Latencies waits = new Latencies();
+      double rate = DEPTH * callsPerSecond(many, manyCallers, 2 * MANY_CALLERS_S, waits);
+      System.out.printf(
+          "%-36s p50_ms=%.2f p99_ms=%.2f rate=%.0f%n",
+          name, waits.percentileMs(50), waits.percentileMs(99), rate);
     }
   }
 
