@@ -3,8 +3,12 @@ package dev.cenotaph.bench.load;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,6 +35,7 @@ public final class Tasks implements AutoCloseable {
       new ScheduledThreadPoolExecutor(2, named("timer-%d"), new ThreadPoolExecutor.DiscardPolicy());
   private final ExecutorService aside =
       new ScheduledThreadPoolExecutor(2, named("aside-%d"), new ThreadPoolExecutor.DiscardPolicy());
+  private final Map<Long, List<Runnable>> stepsByDueUs = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
   /** Work that may block. */
@@ -68,12 +73,29 @@ public final class Tasks implements AutoCloseable {
 
   /** Runs a short step, which must not block, after a delay. */
   public void after(long delayUs, Runnable step) {
-    // Steps that fall due close together share a wake-up.
-    long dueUs = System.nanoTime() / 1000 + delayUs;
-    timer.schedule(
-        () -> watch(CompletableFuture.runAsync(step, Runnable::run)),
-        delayUs + Math.floorMod(-dueUs, TIMER_STEP_US),
-        TimeUnit.MICROSECONDS);
+    // Steps that fall due close together share a timer and a wake-up.
+    long nowUs = System.nanoTime() / 1000;
+    long dueUs = nowUs + delayUs + Math.floorMod(-nowUs - delayUs, TIMER_STEP_US);
+    stepsByDueUs.compute(
+        dueUs,
+        (due, earlier) -> {
+          List<Runnable> steps = earlier == null ? new ArrayList<>() : earlier;
+          if (earlier == null) {
+            timer.schedule(() -> runDue(due), due - nowUs, TimeUnit.MICROSECONDS);
+          }
+          steps.add(step);
+          return steps;
+        });
+  }
+
+  private void runDue(long dueUs) {
+    for (Runnable step : Objects.requireNonNull(stepsByDueUs.remove(dueUs))) {
+      try {
+        step.run();
+      } catch (Throwable e) {
+        fail(e);
+      }
+    }
   }
 
   /** Fails the run if the future fails. */
