@@ -1413,6 +1413,45 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/Row"}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/writes:
+    post:
+      operationId: writeRows
+      tags: [store]
+      summary: Write or delete up to 10,000 rows
+      description: "Each write is judged by itself, and those that are accepted apply in the order given. The body may have 4 MiB. A malformed body gets 400, and none of it is stored."
+      security: [{token: [writer]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [writes]
+              additionalProperties: false
+              properties:
+                writes:
+                  type: array
+                  minItems: 1
+                  maxItems: 10000
+                  items:
+                    type: object
+                    required: [subject, generation, key]
+                    additionalProperties: false
+                    properties:
+                      subject: {$ref: "#/components/schemas/Id"}
+                      generation: {type: integer}
+                      key: {$ref: "#/components/schemas/Id"}
+                      value: {type: string, description: In base64}
+                      delete: {type: boolean, description: "True in place of a value, to delete the row"}
+                      idempotency_key: {type: string, description: As the header of a single write}
+      responses:
+        "200":
+          description: Every write is durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/WrittenBatch"}}}
+        "207":
+          description: "The writes in failures were not accepted, and the others are durable"
+          content: {application/json: {schema: {$ref: "#/components/schemas/WrittenBatch"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/take:
     post:
       operationId: takeJobs
@@ -2068,6 +2107,20 @@ components:
         value: {type: string, contentEncoding: base64}
         deliveries: {type: integer}
         shard: {type: integer, description: Only in a store with three copies and several shards}
+    WrittenBatch:
+      type: object
+      required: [accepted, failures]
+      additionalProperties: false
+      properties:
+        accepted: {type: integer}
+        failures:
+          type: array
+          description: "What each write that was not accepted would have been answered alone, with its index in the list, from 0"
+          items:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            required: [index]
+            properties:
+              index: {type: integer}
     Written:
       type: object
       required: [subject, key, generation]

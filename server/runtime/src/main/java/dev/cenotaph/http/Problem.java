@@ -3,6 +3,7 @@ package dev.cenotaph.http;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
 import io.javalin.http.HttpStatus;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public final class Problem extends RuntimeException {
 
   public int status() {
     return status;
+  }
+
+  /** The details, for an answer that holds several problems. */
+  public Map<String, @Nullable Object> members() {
+    return Collections.unmodifiableMap(members);
   }
 
   byte[] toJson() {

@@ -115,6 +115,10 @@ class OpenApiTest {
     write("search-0", "GET " + ROW, "", 200);
     write("search-0", "GET /v1/search?q=hello", "", 200);
     write("search-0", "DELETE " + ROW, "", 200);
+    String batch =
+        "{\"writes\": [{\"subject\": \"ann\", \"generation\": 1, \"key\": \"k\", \"delete\": true}]}";
+    write("search-0", "POST /v1/writes", batch, 200);
+    write("search-0", "POST /v1/writes", batch.replace("1", "9"), 207);
     String job =
         write("jobs-0", "POST /v1/jobs/take", "{\"max\": 1}", 200)
             .items()

@@ -55,6 +55,7 @@ final class StoreRoutes {
     WriteRoutes writes = new WriteRoutes(requests);
     routes.put(ROW, writes::put, WRITER);
     routes.delete(ROW, writes::delete, WRITER);
+    routes.post("/v1/writes", new BatchRoute(requests)::write, WRITER);
     routes.get(ROW, this::get, WRITER);
     routes.get(
         SUBJECT + "/rows",

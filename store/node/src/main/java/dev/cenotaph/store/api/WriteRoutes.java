@@ -60,13 +60,17 @@ record WriteRoutes(Requests requests) {
   }
 
   private Problem problem(Context context, Named named, Rejection rejection) {
-    Problem problem = Failure.problem(rejection);
+    Problem problem = problem(requests.router(), named.subject(), rejection);
     if (problem.status() == 405) {
       context.header(Header.ALLOW, "GET");
     }
-    Router router = requests.router();
+    return problem;
+  }
+
+  static Problem problem(Router router, String subject, Rejection rejection) {
+    Problem problem = Failure.problem(rejection);
     return problem.status() == 421
-        ? Failure.toward(router.node().primaryOf(router.shardOf(named.subject())), problem)
+        ? Failure.toward(router.node().primaryOf(router.shardOf(subject)), problem)
         : problem;
   }
 

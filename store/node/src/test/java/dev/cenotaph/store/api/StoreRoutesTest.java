@@ -288,6 +288,56 @@ class StoreRoutesTest {
     assertThat(seen).containsExactly("order 1", "order 2", null);
   }
 
+  @Test
+  void aBatchIsAppliedInOrderAndNamesEachWriteThatFailed() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    node.store.verdict =
+        write -> write.key().equals("late") ? ApiFixture.refusal(Reason.ERASED, 1, false) : null;
+
+    var mixed =
+        batch(
+            "'key': 'a', 'value': 'b25l'",
+            "'key': 'late', 'value': ''",
+            "'key': 'b', 'value': 'b25l'",
+            "'key': 'a', 'delete': true");
+
+    assertThat(mixed.statusCode()).isEqualTo(207);
+    assertThat(json(mixed).get("accepted").asInt()).isEqualTo(3);
+    assertThat(json(mixed).findValuesAsText("index")).containsExactly("1");
+    assertThat(json(mixed).at("/failures/0/status").asInt()).isEqualTo(409);
+    assertThat(json(mixed).at("/failures/0/reason").asText()).isEqualTo("erased");
+    assertThat(json(call("GET", ROWS, WRITER)).findValuesAsText("key")).containsExactly("b");
+    assertThat(batch("'key': 'b', 'value': 'dHdv'").statusCode()).isEqualTo(200);
+    assertThat(call("GET", ROWS + "/b", WRITER).body()).asString().isEqualTo("two");
+  }
+
+  @Test
+  void aMalformedBatchNamesItsFlawAndStoresNothing() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    for (String flawed :
+        List.of(
+            "'key': 'k'",
+            "'value': ''",
+            "'key': 'a b', 'value': ''",
+            "'key': 'k', 'value': '!'",
+            "'key': 'k', 'value': '', 'delete': true",
+            "'key': 'k', 'value': '', 'idempotency_key': ''")) {
+      var response = batch("'key': 'sound', 'value': ''", flawed);
+
+      assertThat(response.statusCode()).as(flawed).isEqualTo(400);
+      assertThat(json(response).get("detail").asText()).contains("writes.1");
+    }
+    assertThat(batch().statusCode()).isEqualTo(400);
+    assertThat(node.store.writesSeen).hasValue(0);
+  }
+
+  private HttpResponse<byte[]> batch(String... writes) throws Exception {
+    List<String> entries =
+        Stream.of(writes).map(rest -> "{'subject': 'ann', 'generation': 1, " + rest + "}").toList();
+    String body = ("{'writes': " + entries + "}").replace('\'', '"');
+    return send(request("/v1/writes", WRITER).POST(BodyPublishers.ofString(body)));
+  }
+
   private void start(StoreKind kind) throws IOException {
     node = new ApiFixture(folder, kind, 1);
   }
