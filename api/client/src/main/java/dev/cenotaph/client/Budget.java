@@ -1,10 +1,12 @@
 package dev.cenotaph.client;
 
 /**
- * Bounds the writes and bytes in flight to one shard. The last write in may overshoot the bytes.
+ * Bounds the writes and bytes in flight to one shard, more tightly under {@link Congestion}. The
+ * last write in may overshoot the bytes.
  */
 final class Budget {
   private final ClientOptions limits;
+  private final Congestion congestion = new Congestion(System.nanoTime());
   private int writes;
   private long bytes;
 
@@ -13,7 +15,9 @@ final class Budget {
   }
 
   synchronized boolean tryAcquire(int size) {
-    if (writes >= limits.maxWritesPerNode() || bytes >= limits.maxBytesPerNode()) {
+    if (writes >= limits.maxWritesPerNode()
+        || bytes >= limits.maxBytesPerNode()
+        || (writes >= Congestion.LEAST_LIMIT && !congestion.hasRoom(writes, System.nanoTime()))) {
       return false;
     }
     writes++;
@@ -25,6 +29,11 @@ final class Budget {
     while (!tryAcquire(size)) {
       wait();
     }
+  }
+
+  /** Notes accepted writes, and when the newest of them was queued. */
+  synchronized void accepted(int count, long queuedAtNanos, long nowNanos) {
+    congestion.accepted(count, nowNanos - queuedAtNanos, nowNanos);
   }
 
   synchronized void release(int count, long size) {

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.RowsGrpc;
 import dev.cenotaph.protocol.v1.Sender;
+import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
 import io.grpc.CallOptions;
@@ -57,6 +58,9 @@ final class WriteStream {
   private @Nullable Call call;
   private long reopenAtNanos = System.nanoTime();
   private boolean probing;
+
+  /** Once a node has had no room for a resend, each write that it accepts earns one more. */
+  private int resendLimit = MAX_RESENT_WRITES;
 
   /** What went wrong last, for the writes that reach their deadline. */
   private @Nullable String trouble;
@@ -251,7 +255,7 @@ final class WriteStream {
 
   /** Sends the next of the earlier streams' writes. Returns whether new writes may now follow. */
   private boolean resend(Call on, long nowNanos) {
-    int limit = probing ? PROBE_WRITES : MAX_RESENT_WRITES;
+    int limit = probing ? PROBE_WRITES : resendLimit;
     while (!on.caughtUp && on.unansweredResends < limit && on.rpc.isReady()) {
       SentWrites.Run run =
           sent.nextResend(limit - on.unansweredResends, WriteQueue.MAX_BATCH_BYTES);
@@ -354,6 +358,9 @@ final class WriteStream {
         accept(reply, ended);
         Rejection passing = reject(reply, ended);
         if (passing != null) {
+          if (passing.getTurnedAway().getCause() == TurnedAway.Cause.OVERLOADED) {
+            resendLimit = PROBE_WRITES;
+          }
           trouble = Outcomes.describe(node.node(), passing);
           retryAfter(search.failed(passing));
         } else {
@@ -374,11 +381,16 @@ final class WriteStream {
         confirmed = reply.getConfirmed();
         confirms = true;
       }
+      long now = System.nanoTime();
       if (reply.getAcceptedCount() > 0) {
-        schedule.answered(sent.ageNanos(reply.getAccepted(0), System.nanoTime()), crowded);
+        schedule.answered(sent.ageNanos(reply.getAccepted(0), now), crowded);
       }
       for (int i = 0; i + 1 < reply.getAcceptedCount(); i += 2) {
         answer(reply.getAccepted(i), reply.getAccepted(i + 1), Outcomes.ACCEPTED, ended);
+      }
+      if (!ended.isEmpty()) {
+        budget.accepted(ended.size(), ended.get(ended.size() - 1).queuedAtNanos, now);
+        resendLimit = Math.min(MAX_RESENT_WRITES, resendLimit + ended.size());
       }
     }
 

@@ -227,6 +227,29 @@ class TakeoverTest {
   }
 
   @Test
+  void aPrimaryThatHadNoRoomForResendsGetsMoreOnlyAsItAcceptsThem() throws Exception {
+    StoreClient docs = docs(OPTIONS);
+    first.staySilent();
+    List<CompletableFuture<Outcome>> outcomes = write(docs, 1000, 2000);
+    await().until(() -> first.writes.size() == 1000);
+    AtomicInteger inThirdBatch = new AtomicInteger();
+    second.script =
+        write -> {
+          inThirdBatch.addAndGet(second.batches.get() == 3 ? 1 : 0);
+          if (second.batches.get() == 1) {
+            write.turnAway(Cause.OVERLOADED);
+          } else {
+            write.accept();
+          }
+        };
+
+    map.elect("docs-1");
+
+    assertThat(Futures.all(outcomes, outcome -> outcome).get()).containsOnly(Outcomes.ACCEPTED);
+    assertThat(inThirdBatch).hasValueBetween(1, 32);
+  }
+
+  @Test
   void aStoppedShardSaysWhy() throws Exception {
     StoreClient docs = docs(IMPATIENT);
     map.change(store -> store.getShardsBuilder(0).clearPrimary().setStoppedBecause("two disks"));
