@@ -106,6 +106,7 @@ class RightsTest {
           Rows/DropsRepeats: writer
           Rows/Get: writer authority-1
           Rows/List: writer authority-1
+          Rows/ReadMany: writer authority-1
           Rows/Scan: writer
           Rows/Search: writer
           Rows/Take: writer
