@@ -61,7 +61,7 @@ public final class FenceLog implements AutoCloseable {
       LOG.warn(
           "Dropped {} torn or damaged bytes after entry {} of the fence log", dropped, indexed);
     }
-    // Only the last segment can hold what a failed sync left to the page cache.
+    // The last segment may hold what a failed sync left to the page cache.
     last().file().rewrite(0, last().file().size());
     noReopeningAfter = indexed;
     head = head(indexed, last().hash());
@@ -156,12 +156,22 @@ public final class FenceLog implements AutoCloseable {
     return fences;
   }
 
-  /** Appends without syncing. Each fence must raise its subject's generation by one. */
+  /**
+   * Appends, and syncs only if that fills a segment. Each fence must raise its subject's generation
+   * by one.
+   */
   public void append(List<Fence> fences) {
+    int before = segments.size();
     append(new FenceBatch(last().hash(), fences));
+    if (segments.size() > before) {
+      sync();
+    }
   }
 
-  /** Appends the fences only if that gives this head, and says whether it did. */
+  /**
+   * Appends the fences only if that gives this head, and says whether it did. It never syncs, so a
+   * loop may call it.
+   */
   public boolean appendIfItGives(List<Fence> fences, LogHead wanted) {
     FenceBatch batch = new FenceBatch(last().hash(), fences);
     boolean gives = head(position() + fences.size(), batch.end()).equals(wanted);
@@ -184,9 +194,7 @@ public final class FenceLog implements AutoCloseable {
         addToIndex(fences.get(i), batch.idHashes[i]);
       }
       if (last().count() == FenceSegment.CAPACITY) {
-        sync();
-        last().cacheHashes(disk, fileName(segments.size() - 1));
-        segments.add(new FenceSegment(disk.open(fileName(segments.size())), last().hash()));
+        segments.add(new FenceSegment(disk.openUnsynced(fileName(segments.size())), last().hash()));
       }
       done += count;
     }
@@ -215,11 +223,16 @@ public final class FenceLog implements AutoCloseable {
     int count = segments.size();
     try {
       segments.stream().limit(count).skip(syncedSegments).forEach(s -> s.file().sync());
+      if (count > syncedSegments + 1) {
+        disk.sync();
+      }
     } catch (UncheckedIOException e) {
       failedSync = e;
       throw e;
     }
-    syncedSegments = count - 1;
+    for (; syncedSegments < count - 1; syncedSegments++) {
+      segments.get(syncedSegments).cacheHashes(disk, fileName(syncedSegments));
+    }
   }
 
   /**
@@ -289,8 +302,8 @@ public final class FenceLog implements AutoCloseable {
         segments.add(new FenceSegment(segment.file(), hash));
       }
       if (!ended()) {
-        if (files.size() == first + i + 1 || files.get(first + i + 1).size() == 0) {
-          // It filled up, and its sync may be what stopped the last process.
+        if (!segment.isCached()) {
+          // A segment is cached once it is synced, so this one's sync may have failed.
           segment.file().rewrite(0, segment.file().size());
           segment.file().sync();
         }
@@ -308,7 +321,7 @@ public final class FenceLog implements AutoCloseable {
   }
 
   /**
-   * A segment is cached before the next is begun, and looking for a cache would create its file.
+   * Only a segment that has a successor is cached, and looking for a cache would create its file.
    */
   private HashCache cacheOf(List<Disk.File> files, int number) {
     return number + 1 < files.size() && files.get(number + 1).size() > 0

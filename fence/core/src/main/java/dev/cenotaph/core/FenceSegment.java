@@ -96,7 +96,7 @@ final class FenceSegment {
       checksum.update(bytes);
       Optional<byte[]> vouched = cache.linksFor(checksum);
       if (vouched.isPresent()) {
-        Io.run(() -> loadCacheed(bytes, vouched.get(), loadedIds));
+        Io.run(() -> loadCached(bytes, vouched.get(), loadedIds));
       } else {
         Io.run(() -> loadAndCheck(bytes, loadedIds));
       }
@@ -112,12 +112,16 @@ final class FenceSegment {
     file.truncate(tail.bytes);
   }
 
-  /** CacheKey a full segment, unless it was loaded with a cache that fits. */
+  /** Saves the hashes of a full segment, unless it was loaded with a cache that fits. */
   void cacheHashes(Disk disk, String name) {
     if (!cached) {
       HashCache.write(disk, name, links, checksum);
       cached = true;
     }
+  }
+
+  boolean isCached() {
+    return cached;
   }
 
   int count() {
@@ -196,7 +200,7 @@ final class FenceSegment {
     checksum.update(bytes);
   }
 
-  private void loadCacheed(byte[] bytes, byte[] vouched, Consumer<byte[]> loadedIds)
+  private void loadCached(byte[] bytes, byte[] vouched, Consumer<byte[]> loadedIds)
       throws IOException {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     in.skipRawBytes(HEADER_BYTES);

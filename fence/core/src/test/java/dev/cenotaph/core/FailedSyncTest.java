@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,14 +58,35 @@ class FailedSyncTest {
     assertThat(dirty.cardinality()).isZero();
   }
 
-  /** It must hold only one file. */
+  @Test
+  void aFullSegmentWhoseSyncFailedIsWrittenAgainToo() {
+    List<Fence> fences =
+        IntStream.range(0, FenceSegment.CAPACITY + 10)
+            .mapToObj(i -> FenceLogTest.fence("s" + i, 2))
+            .toList();
+    try (FenceLog log = new FenceLog(disk(), "test")) {
+      failing = true;
+      assertThatThrownBy(() -> log.append(fences)).hasMessageContaining("EIO");
+    }
+
+    try (FenceLog log = new FenceLog(disk(), "test")) {
+      assertThat(log.position()).isEqualTo(fences.size());
+    }
+
+    assertThat(dropped.cardinality()).isZero();
+    assertThat(dirty.cardinality()).isZero();
+  }
+
+  /** Only the first file of each kind is watched, and can fail. */
   private Disk disk() {
     Disk real = new FolderDisk(folder);
     return Reflection.newProxy(
         Disk.class,
         (proxy, method, args) -> {
           Object result = method.invoke(real, args);
-          return result instanceof Disk.File file ? new Cached(file) : result;
+          return result instanceof Disk.File file && List.of("file", "fences-0").contains(args[0])
+              ? new Cached(file)
+              : result;
         });
   }
 

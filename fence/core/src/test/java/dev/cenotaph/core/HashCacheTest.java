@@ -82,6 +82,18 @@ class HashCacheTest {
     aCacheThatFitsIsUsedAndLeftAlone();
   }
 
+  /** A start takes a cache as proof that its segment was synced. */
+  @Test
+  void aStoreNodeCachesAFullSegmentOnlyAtItsNextSync() {
+    Path copy = folder.resolve("copy");
+    try (FenceLog log = open(copy)) {
+      assertThat(log.appendIfItGives(fences(0, COUNT), heads.get(STOPS.length - 1))).isTrue();
+      assertThat(copy.resolve("fences-0.seal")).doesNotExist();
+      log.sync();
+      assertThat(copy.resolve("fences-0.seal")).hasSameBinaryContentAs(cache);
+    }
+  }
+
   private void assertWhole() {
     try (FenceLog log = open(folder)) {
       assertThat(IntStream.of(STOPS).mapToObj(log::headAt)).isEqualTo(heads);
