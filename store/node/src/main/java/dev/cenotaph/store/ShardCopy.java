@@ -129,7 +129,9 @@ public final class ShardCopy implements Store, Closeable {
 
   @Override
   public CompletableFuture<?> passGate() {
-    return role.incarnation().pass(confirmPrimary()).thenRun(this::requireNotOut);
+    CompletableFuture<Void> leading =
+        leads() ? CompletableFuture.completedFuture(null) : confirmPrimary();
+    return role.incarnation().pass(leading).thenRun(this::requireNotOut);
   }
 
   @Override

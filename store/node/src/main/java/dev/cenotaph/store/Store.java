@@ -47,7 +47,8 @@ public interface Store {
   <T> CompletableFuture<T> read(Query<T> query, BooleanSupplier wanted);
 
   /**
-   * Completes when a {@link #read} would be allowed, without waiting for a thread or the engine.
+   * Completes when the gate would allow a {@link #read}. It does not confirm that the copy still
+   * leads, which the commit of an {@link #ack} does.
    */
   CompletableFuture<?> passGate();
 
