@@ -67,6 +67,10 @@ public final class FrameBuilder {
     }
   }
 
+  boolean isHalfFull() {
+    return 2 * out.getTotalBytesWritten() >= frameBytes;
+  }
+
   boolean isFull() {
     return out.getTotalBytesWritten() >= frameBytes;
   }

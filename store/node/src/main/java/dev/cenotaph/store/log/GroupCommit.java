@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The loop of the rounds makes one frame of all that is waiting, and sends it to the
  *       followers. It never waits for the disk.
- *   <li>The writer's loop logs all the frames that are ready, with one write and one sync. So a
- *       slow disk gets fewer and larger syncs, and delays no follower.
+ *   <li>The writer's loop logs and syncs each frame. While one waits for it behind another, no
+ *       further frame is made. So a slow disk gets fewer and larger frames.
  * </ol>
  */
 public final class GroupCommit {
@@ -36,7 +36,7 @@ public final class GroupCommit {
   private final LongConsumer syncNanos;
   private final Loop rounds;
   private final Loop writer;
-  private final int bytesPerSync;
+
   private final Queue<Append> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean framing = new AtomicBoolean();
 
@@ -49,6 +49,7 @@ public final class GroupCommit {
 
   // These change under this object's lock, which is never held while anything else is called.
   private final Queue<Unsynced> unsynced = new ArrayDeque<>();
+  private boolean awaitsWriter;
   private volatile boolean syncing;
   private volatile boolean closed;
 
@@ -69,7 +70,7 @@ public final class GroupCommit {
     rounds = env.rounds();
     writer = env.writer();
     syncNanos = env.syncNanos();
-    bytesPerSync = env.sizes().frameBytes();
+
     frame = new FrameBuilder(env.sizes(), appender.offset());
     // The first task marks the end that this start found as synced.
     wakeWriter();
@@ -81,7 +82,7 @@ public final class GroupCommit {
     if (closed) {
       close();
     } else if (!framing.get() && framing.compareAndSet(false, true)) {
-      rounds.execute(() -> Io.run(this::makeFrames));
+      wakeRounds();
     }
   }
 
@@ -123,14 +124,20 @@ public final class GroupCommit {
     return framing.get() || syncing;
   }
 
-  private void makeFrames() throws IOException {
-    // The loop has other work, so a turn ends with the append that fills a frame.
-    boolean filled = false;
-    for (Append next; !filled && (next = waiting.poll()) != null; ) {
+  private void wakeRounds() {
+    rounds.execute(() -> Io.run(this::makeFrame));
+  }
+
+  private void makeFrame() throws IOException {
+    if (mustAwaitWriter()) {
+      return;
+    }
+    // Stopping at half a frame leaves room for a whole batch, so that few are split.
+    for (Append next; !frame.isHalfFull() && (next = waiting.poll()) != null; ) {
       if (closed) {
         next.abandoned(false);
       } else {
-        filled = encode(next);
+        encode(next);
       }
     }
     if (!encoded.isEmpty()) {
@@ -138,24 +145,25 @@ public final class GroupCommit {
     }
     framing.set(false);
     if (!waiting.isEmpty() && framing.compareAndSet(false, true)) {
-      rounds.execute(() -> Io.run(this::makeFrames));
+      wakeRounds();
     }
   }
 
-  /** Says whether that filled a frame. */
-  private boolean encode(Append append) throws IOException {
-    boolean filled = false;
+  private synchronized boolean mustAwaitWriter() {
+    awaitsWriter = !unsynced.isEmpty();
+    return awaitsWriter;
+  }
+
+  private void encode(Append append) throws IOException {
     long fencePosition = append.fencePosition();
     for (int i = 0, size = append.size(); i < size; i++) {
       if (frame.isFull()) {
         send();
-        filled = true;
       }
       frame.judgedAt(fencePosition);
       append.encode(i, frame);
     }
     encoded.add(append);
-    return filled;
   }
 
   private void send() {
@@ -192,26 +200,21 @@ public final class GroupCommit {
   /** A failure ends the process, since nothing can be known of a write whose sync failed. */
   private void syncAll() throws IOException {
     do {
-      for (List<Unsynced> group = nextGroup(); !group.isEmpty(); group = nextGroup()) {
-        sync(group);
+      for (Unsynced next = nextToSync(); next != null; next = nextToSync()) {
+        sync(next);
       }
       // A busy log needs no marks, because each frame shows that the one before was synced.
       appender.markSynced();
     } while (hasMoreToSync());
   }
 
-  private synchronized List<Unsynced> nextGroup() {
-    List<Unsynced> group = new ArrayList<>();
-    for (int bytes = 0; bytes < bytesPerSync && !unsynced.isEmpty(); ) {
-      FrameBuilder.Sealed next = unsynced.element().sealed();
-      if (!group.isEmpty() && !next.staged().isEmpty()) {
-        // Earlier frames do not wait while an upload is moved in.
-        break;
-      }
-      bytes += next.frame().records().size();
-      group.add(unsynced.remove());
+  private synchronized @Nullable Unsynced nextToSync() {
+    Unsynced next = unsynced.poll();
+    if (awaitsWriter && unsynced.isEmpty()) {
+      awaitsWriter = false;
+      wakeRounds();
     }
-    return group;
+    return next;
   }
 
   private synchronized boolean hasMoreToSync() {
@@ -219,23 +222,19 @@ public final class GroupCommit {
     return syncing;
   }
 
-  private void sync(List<Unsynced> group) throws IOException {
-    List<Frame> frames = new ArrayList<>(group.size());
-    for (Unsynced next : group) {
-      for (FrameBuilder.Staged staged : next.sealed().staged()) {
-        files.adopt(staged.value(), staged.offset());
-      }
-      Frame each = next.sealed().frame();
-      commits.add(new CommitQueue.Entry(each.last(), new OwnRecords(each, files), next.ending()));
-      frames.add(each);
-      if (!next.published()) {
-        followers.accept(each);
-        unpublished.decrementAndGet();
-      }
+  private void sync(Unsynced next) throws IOException {
+    for (FrameBuilder.Staged staged : next.sealed().staged()) {
+      files.adopt(staged.value(), staged.offset());
     }
-    long offset = frames.get(frames.size() - 1).last();
+    Frame made = next.sealed().frame();
+    long offset = made.last();
+    commits.add(new CommitQueue.Entry(offset, new OwnRecords(made, files), next.ending()));
+    if (!next.published()) {
+      followers.accept(made);
+      unpublished.decrementAndGet();
+    }
     long began = writer.nanos();
-    appender.append(frames);
+    appender.append(List.of(made));
     syncNanos.accept(writer.nanos() - began);
     commits.synced(offset);
   }

@@ -3,6 +3,7 @@ package dev.cenotaph.store.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.reflect.Reflection;
 import dev.cenotaph.core.ManualLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Value;
@@ -30,6 +31,7 @@ class GroupCommitTest {
   private WriteLog log;
   private GroupCommit writer;
   private int syncs;
+  private Runnable whileMovingIn = () -> {};
 
   private record Put(String key, long fencePosition, Value value, List<String> answers)
       implements Append {
@@ -59,7 +61,14 @@ class GroupCommitTest {
     Random random = new Random(1);
     LogFolder place = Layout.logIn(dir.resolve("writes"));
     WriteLog.create(place, WriteLog.newHistory(0, random), Lineage.NONE, random);
-    log = new WriteLog(place);
+    ValueStore values =
+        Reflection.newProxy(
+            ValueStore.class,
+            (proxy, method, arguments) -> {
+              whileMovingIn.run();
+              return method.invoke(place.values(), arguments);
+            });
+    log = new WriteLog(new LogFolder(place.parent(), place.name(), values));
     var env =
         new LogEnvironment(
             rounds, disk, disk, random, LogSizes.withSegmentsOf(4096), nanos -> syncs++);
@@ -75,30 +84,31 @@ class GroupCommitTest {
   }
 
   @Test
-  void eachRoundIsSentAtOnceAndRoundsThatWaitForTheDiskShareASync() {
+  void aRoundIsSentBeforeItsSyncAndRoundsThatWaitForTheDiskShareAFrame() {
     round(put("a", 0), put("b", 5));
-    round(put("c", Append.UNJUDGED), put("d", 6));
+    round(put("c", Append.UNJUDGED));
+    round(put("d", 6));
+    writer.replicated(2);
+    assertThat(published).hasSize(1);
+    assertThat(answers).isEmpty();
+
+    disk.pass(Duration.ZERO);
+    round();
+    disk.pass(Duration.ZERO);
     round(put("e", Append.UNJUDGED));
-    writer.replicated(4);
 
     assertThat(published)
         .extracting(Frame::last, Frame::lowestFencePosition, Frame::fencePosition)
         .containsExactly(tuple(2L, 0L, 5L), tuple(4L, 6L, 6L), tuple(5L, Long.MAX_VALUE, 6L));
-    assertThat(answers).isEmpty();
-
-    disk.pass(Duration.ZERO);
-
-    assertThat(syncs).isOne();
-    assertThat(answers).containsExactly("a", "b", "c", "d");
+    assertThat(syncs).isEqualTo(2);
+    assertThat(answers).containsExactly("a", "b");
   }
 
   @Test
   void noFramePassesOneWhoseUploadIsNotYetInTheLog() throws IOException {
     var staged = new Value.InFile(Files.writeString(dir.resolve("staged"), "large"), 5);
     round(new Put("a", 0, staged, answers));
-    round(put("b", 0));
-    assertThat(published).isEmpty();
-
+    whileMovingIn = () -> round(put("b", 0));
     disk.pass(Duration.ZERO);
     round(put("c", 0));
 
