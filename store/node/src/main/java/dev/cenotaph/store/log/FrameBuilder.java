@@ -67,8 +67,12 @@ public final class FrameBuilder {
     }
   }
 
-  boolean isHalfFull() {
-    return 2 * out.getTotalBytesWritten() >= frameBytes;
+  /**
+   * Whether the frame should take no further batch. Stopping at half a frame leaves room for the
+   * last one, so that few are split. An upload ends it too, since moving each in takes a sync.
+   */
+  boolean hasEnough() {
+    return 2 * out.getTotalBytesWritten() >= frameBytes || !staged.isEmpty();
   }
 
   boolean isFull() {

@@ -132,8 +132,7 @@ public final class GroupCommit {
     if (mustAwaitWriter()) {
       return;
     }
-    // Stopping at half a frame leaves room for a whole batch, so that few are split.
-    for (Append next; !frame.isHalfFull() && (next = waiting.poll()) != null; ) {
+    for (Append next; !frame.hasEnough() && (next = waiting.poll()) != null; ) {
       if (closed) {
         next.abandoned(false);
       } else {
