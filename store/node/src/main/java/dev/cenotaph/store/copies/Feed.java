@@ -26,16 +26,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends the primary's log to one follower. While the follower keeps up, the log's own thread sends
- * each frame as it is made. When it does not, or a frame has side files, the feed loop reads from
- * the disk until it has caught up, so a slow follower holds up nothing and costs no memory. Guarded
- * by the {@link Leader}'s lock, which the feed loop does not hold while it reads.
+ * Sends the primary's log to one follower. While the follower keeps up, frames leave from memory:
+ * each as it is made, or every 16 ms if another follower is {@link FirstFollower first}. When it
+ * does not, or a frame has side files, the feed loop reads from the disk until it has caught up, so
+ * a slow follower holds up nothing and costs no memory. Guarded by the {@link Leader}'s lock, which
+ * the feed loop does not hold while it reads.
  */
 final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int DELIVERY_OVERHEAD_BYTES = 256;
   private static final Duration PAUSE = Duration.ofMillis(10);
+  private static final Duration GATHERING = Duration.ofMillis(16);
 
   /**
    * A copy is rebuilt at this rate plus that of the new writes, unless writes are waiting for it.
@@ -44,7 +46,13 @@ final class Feed {
 
   /** What all the feeds of one epoch share. */
   record Source(
-      Object lock, Messenger peers, long epoch, WriteLog log, RecentFrames recent, Loop loop) {}
+      Object lock,
+      Messenger peers,
+      long epoch,
+      WriteLog log,
+      RecentFrames recent,
+      Loop loop,
+      Loop control) {}
 
   private enum Mode {
     GREETING,
@@ -71,6 +79,11 @@ final class Feed {
   private final Queue<Long> unsentValues = new ArrayDeque<>();
   private long valueBytesSent;
 
+  // Frames that count as sent, and leave together when the gathering ends.
+  private final List<Frame> gathered = new ArrayList<>();
+  private int gatheredBytes;
+  private boolean gathering;
+
   /** This alone belongs to the feed loop. */
   private @Nullable LogReader reader;
 
@@ -89,6 +102,8 @@ final class Feed {
     bytesSent = 0;
     bytesTaken = 0;
     valueBytesSent = 0;
+    gathered.clear();
+    gatheredBytes = 0;
     unsentFrames.clear();
     unsentValues.clear();
     var greeting =
@@ -138,14 +153,44 @@ final class Feed {
   }
 
   /** Says that the log has a new frame, which is already among the recent ones. */
-  void offer(Frame frame, boolean hasSideFiles, long sideBytes) {
+  void offer(Frame frame, boolean hasSideFiles, long sideBytes, boolean mayWait) {
     if (mode != Mode.LIVE) {
       allowanceBytes += frame.records().size() + sideBytes;
     } else if (hasSideFiles || !hasRoom()) {
+      sendGathered();
       startReading();
     } else {
       sentThrough = frame.last();
-      deliver(Delivery.newBuilder().addFrames(frame.toMessage()), frame.records().size());
+      gathered.add(frame);
+      gatheredBytes += frame.records().size();
+      if (!mayWait || gatheredBytes >= ValueFiles.PIECE_BYTES) {
+        sendGathered();
+      } else if (!gathering) {
+        gatherAgain();
+      }
+    }
+  }
+
+  /** Ends one gathering, and begins another unless the log has gone quiet. */
+  private void gatherAgain() {
+    synchronized (source.lock()) {
+      gathering = !gathered.isEmpty() && mode == Mode.LIVE;
+      if (gathering) {
+        sendGathered();
+        source.control().schedule(GATHERING, this::gatherAgain);
+      }
+    }
+  }
+
+  void sendGathered() {
+    if (!gathered.isEmpty()) {
+      var delivery = Delivery.newBuilder();
+      for (Frame frame : gathered) {
+        delivery.addFrames(frame.toMessage());
+      }
+      deliver(delivery, gatheredBytes);
+      gathered.clear();
+      gatheredBytes = 0;
     }
   }
 

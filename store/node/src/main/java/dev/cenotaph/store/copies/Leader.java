@@ -39,6 +39,7 @@ final class Leader {
   private final Feed.Source source;
   private final Map<String, Follower> followers = new TreeMap<>();
   private final ReadRounds reads = new ReadRounds();
+  private final FirstFollower first = new FirstFollower();
 
   private CommitRule rule;
   private boolean proposalSent;
@@ -58,7 +59,8 @@ final class Leader {
     opening = log.durableOffset();
     replicated = opening;
     rule = new CommitRule(List.of(), null);
-    source = new Feed.Source(this, peers, epoch, log, new RecentFrames(opening), loops.feed());
+    source =
+        new Feed.Source(this, peers, epoch, log, new RecentFrames(opening), loops.feed(), clock);
     writer = log.lead(epoch, this::publish, sink, loops.log());
   }
 
@@ -82,9 +84,13 @@ final class Leader {
     long sideBytes = hasSideFiles ? log.valueFiles().bytesAfter(frame.after()) : 0;
     long reached;
     synchronized (this) {
-      source.recent().add(frame);
-      reads.sending(frame.last(), clock.nanos());
-      followers.values().forEach(each -> each.feed().offer(frame, hasSideFiles, sideBytes));
+      source.recent().add(frame, log.durableOffset());
+      long now = clock.nanos();
+      reads.sending(frame.last(), now);
+      first.sending(frame.last(), now);
+      followers.forEach(
+          (node, each) ->
+              each.feed().offer(frame, hasSideFiles, sideBytes, first.coversFor(node, now)));
       reached = count();
     }
     writer.replicated(reached);
@@ -112,7 +118,12 @@ final class Leader {
         news = state.synced(from) < 0;
         state.progressed(from, message.getProgress(), clock.nanos());
       }
+      long before = replicated;
       reached = count();
+      if (reached > before) {
+        first.answered(from.getNode(), reached, clock.nanos());
+        follower.feed().sendGathered();
+      }
     }
     writer.replicated(reached);
     return news;

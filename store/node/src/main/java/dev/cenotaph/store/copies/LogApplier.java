@@ -26,7 +26,7 @@ final class LogApplier {
   static final long UNKNOWN = -1;
 
   /** No client waits for a follower's engine, and larger batches cost it less. */
-  private static final Duration GATHERING = Duration.ofMillis(50);
+  private static final Duration GATHERING = Duration.ofMillis(100);
 
   /** An engine replays this many records in about a second. */
   private static final long READY_WITHIN_RECORDS = 200_000;

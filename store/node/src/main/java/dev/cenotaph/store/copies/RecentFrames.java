@@ -10,7 +10,7 @@ import java.util.List;
  * all of that still needs these to reach the end. Guarded by the {@link Leader}'s lock.
  */
 final class RecentFrames {
-  private static final int MAX_FRAMES = 8;
+  private static final int MIN_FRAMES = 8;
 
   private final Deque<Frame> frames = new ArrayDeque<>();
   private long end;
@@ -19,8 +19,9 @@ final class RecentFrames {
     this.end = end;
   }
 
-  void add(Frame frame) {
-    if (frames.size() == MAX_FRAMES) {
+  /** It keeps all that is not yet durable, which the gate's budget bounds. */
+  void add(Frame frame, long durable) {
+    while (frames.size() >= MIN_FRAMES && frames.element().last() <= durable) {
       frames.remove();
     }
     frames.add(frame);

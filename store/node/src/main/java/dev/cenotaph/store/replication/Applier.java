@@ -12,14 +12,17 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Applies synced records on the engine loop. An engine that falls behind gets larger batches, and
- * sweeps take their turn between batches. The gate's budget bounds the queue, because a write holds
- * its share until it is applied. One thread submits at a time.
+ * Applies committed records on the engine loop, in groups, because most of a small batch's cost is
+ * cold caches. Records gather for 25 ms after each batch, unless there are many or someone {@link
+ * #caughtUp waits}. Sweeps take their turn between batches. The gate's budget bounds the queue,
+ * because a write holds its share until it is applied. One thread submits at a time.
  */
 public final class Applier implements ChangeSink {
   private static final int BATCH_RECORDS = 4096;
+  private static final Duration GATHERING = Duration.ofMillis(25);
 
   private record Pending(List<Change> changes, long through, CompletableFuture<Void> applied) {}
 
@@ -33,6 +36,8 @@ public final class Applier implements ChangeSink {
   private final Runnable afterBatch;
   private final Queue<Pending> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final AtomicBoolean gathering = new AtomicBoolean();
+  private final AtomicInteger waitingRecords = new AtomicInteger();
   private volatile CompletableFuture<Void> newest = CompletableFuture.completedFuture(null);
   private volatile long offset;
   private volatile long movedAtNanos;
@@ -50,15 +55,19 @@ public final class Applier implements ChangeSink {
     if (newest.isDone()) {
       movedAtNanos = loop.nanos();
     }
-    newest = pending.applied();
     queue.add(pending);
-    schedule();
+    newest = pending.applied();
+    if (waitingRecords.addAndGet(changes.size()) >= BATCH_RECORDS || !gathering.get()) {
+      schedule();
+    }
     return pending.applied();
   }
 
-  /** Completes when all that has been submitted so far is applied. */
+  /** Has all that has been submitted so far applied at once, and completes when it is. */
   public CompletableFuture<Void> caughtUp() {
-    return newest;
+    CompletableFuture<Void> all = newest;
+    schedule();
+    return all;
   }
 
   /** The engine holds every live record up to here. */
@@ -77,7 +86,16 @@ public final class Applier implements ChangeSink {
     }
   }
 
+  private void endGathering() {
+    gathering.set(false);
+    schedule();
+  }
+
   private void applyBatch() {
+    if (!gathering.getAndSet(true)) {
+      loop.schedule(GATHERING, this::endGathering);
+    }
+    scheduled.set(false);
     List<Pending> batch = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     while (changes.size() < BATCH_RECORDS && !queue.isEmpty()) {
@@ -85,6 +103,8 @@ public final class Applier implements ChangeSink {
       batch.add(next);
       changes.addAll(next.changes());
     }
+    waitingRecords.addAndGet(-changes.size());
+    boolean more = changes.size() >= BATCH_RECORDS;
     if (!changes.isEmpty()) {
       // A failure ends the process: the writes are acknowledged, and a restart replays them.
       Io.run(() -> engine.apply(changes));
@@ -95,7 +115,8 @@ public final class Applier implements ChangeSink {
       pending.applied().complete(null);
     }
     afterBatch.run();
-    scheduled.set(false);
-    schedule();
+    if (more) {
+      schedule();
+    }
   }
 }

@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogFeed {
   private static final Duration POLL = Duration.ofMillis(25);
+
+  /** Each piece costs the replica a sync and a barrier, so a busy log is sent in large steps. */
+  private static final Duration STEP = Duration.ofMillis(150);
+
   private static final int POLLS_PER_HEARTBEAT = 20;
 
   private final FeedSource primary;
@@ -91,7 +95,7 @@ public final class LogFeed {
       } else if (sender.sendNext()) {
         loop.execute(this::step);
       } else {
-        loop.schedule(POLL, this::step);
+        loop.schedule(sender.busy ? STEP : POLL, this::step);
       }
     } catch (ReplicationException e) {
       end(e);
@@ -146,6 +150,7 @@ public final class LogFeed {
     private long valueBytesSent;
     private long purgesBefore;
     private long idlePolls;
+    private boolean busy;
 
     Sender(WriteLog log) {
       this.log = log;
@@ -165,7 +170,8 @@ public final class LogFeed {
         sendValue(unsentValues.element());
         return true;
       }
-      if (!frames.isEmpty() || idlePolls++ % POLLS_PER_HEARTBEAT == 0) {
+      busy = !frames.isEmpty();
+      if (busy || idlePolls++ % POLLS_PER_HEARTBEAT == 0) {
         sendFrames();
       }
       return reader.behind();

@@ -1,8 +1,11 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.core.Checksum;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
@@ -12,8 +15,10 @@ import dev.cenotaph.store.replication.LogRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,40 +31,78 @@ import org.slf4j.LoggerFactory;
  * How far a copy knows its log to be committed, in a file beside the spool, which is never
  * restored. It is overwritten after each commit and before its answers, and not synced. So it is
  * exact after a crash, and after a power cut it is too low or unreadable, but never too high.
- * Thread-safe.
+ *
+ * <p>The file holds a whole mark, and then a step: how far the log has gone beyond that mark, with
+ * a checksum of the result. A commit stores only the step, in a mapped page. That takes no system
+ * call, and a crash cannot tear it, because it is one aligned word. Thread-safe.
  */
 final class ConfirmedMark implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ConfirmedMark.class);
   private static final String FORMAT = "confirmed";
-  private static final int VERSION = 1;
+
+  /** Version 1 has no step. */
+  private static final int VERSION = 2;
+
+  private static final int STEP_AT = 120;
+  private static final int FILE_BYTES = STEP_AT + Long.BYTES;
 
   private final Path path;
-  private @Nullable FileChannel file;
+  private @Nullable MappedByteBuffer page;
+  private LogMark whole = LogMark.getDefaultInstance();
   private boolean failing;
-  private LogMark mark;
+  private volatile LogMark mark;
 
   ConfirmedMark(Path spool, int shard) throws IOException {
     String name = "shard-" + shard + "-confirmed";
     path = spool.resolve(name);
     DurableFiles.createFolder(spool);
     try (Disk.File saved = new FolderDisk(spool).openExisting(name)) {
-      byte[] bytes = saved == null ? null : RecordFile.readOne(saved, FORMAT, VERSION);
-      mark = bytes == null ? LogMark.getDefaultInstance() : LogMark.parseFrom(bytes);
+      mark = saved == null ? LogMark.getDefaultInstance() : read(saved);
     }
   }
 
-  synchronized LogMark get() {
+  private static LogMark read(Disk.File saved) throws IOException {
+    int version = RecordFile.hasVersion(saved, FORMAT, 1) ? 1 : VERSION;
+    byte[] bytes = RecordFile.readOne(saved, FORMAT, version);
+    if (bytes == null) {
+      return LogMark.getDefaultInstance();
+    }
+    LogMark whole = LogMark.parseFrom(bytes);
+    long step =
+        saved.size() < FILE_BYTES ? 0 : Longs.fromByteArray(saved.read(STEP_AT, Long.BYTES));
+    LogMark further = whole.toBuilder().setOffset(whole.getOffset() + (step >>> 32)).build();
+    return step == step(whole, further) ? further : whole;
+  }
+
+  private static long step(LogMark from, LogMark to) {
+    ByteBuffer result = ByteBuffer.allocate(16).putLong(to.getEpochId()).putLong(to.getOffset());
+    long distance = to.getOffset() - from.getOffset();
+    return (distance << 32) | Integer.toUnsignedLong(Checksum.of(result.flip()));
+  }
+
+  LogMark get() {
     return mark;
   }
 
-  /** A spool with no room must not stop writes, so a failure only leaves the mark behind. */
   synchronized void set(LogMark next) {
+    long distance = next.getOffset() - whole.getOffset();
+    if (page != null && next.getEpochId() == whole.getEpochId() && distance >>> 32 == 0) {
+      page.putLong(STEP_AT, step(whole, next));
+    } else {
+      writeWhole(next);
+    }
     mark = next;
-    try {
-      if (file == null) {
-        file = FileChannel.open(path, CREATE, WRITE);
-      }
-      file.write(ByteBuffer.wrap(RecordFile.ofOne(FORMAT, VERSION, next.toByteArray())), 0);
+  }
+
+  /** A spool with no room must not stop writes, so a failure only leaves the mark behind. */
+  private void writeWhole(LogMark next) {
+    page = null;
+    byte[] bytes = Arrays.copyOf(RecordFile.ofOne(FORMAT, VERSION, next.toByteArray()), FILE_BYTES);
+    try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE)) {
+      // Writing first gives the page its block, so that a full disk fails here and not in a step.
+      file.write(ByteBuffer.wrap(bytes), 0);
+      whole = next;
+      page = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
       failing = false;
     } catch (IOException e) {
       if (!failing) {
@@ -105,9 +148,7 @@ final class ConfirmedMark implements Closeable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    if (file != null) {
-      file.close();
-    }
+  public synchronized void close() {
+    page = null;
   }
 }

@@ -1,0 +1,47 @@
+package dev.cenotaph.store.copies;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the follower that is sent each frame at once. A write needs only one, so the others can
+ * take several frames with one message and one sync. The first follower is whichever last gave an
+ * answer that the primary was waiting for, so one that slows down or dies is soon replaced. It
+ * decides only when frames leave, and never who counts. Guarded by the {@link Leader}'s lock.
+ */
+final class FirstFollower {
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(3).toNanos();
+  private static final int SMOOTHING = 16;
+
+  private @Nullable String node;
+  private long usualNanos;
+
+  // One frame at a time is timed, from its sending to its first answer.
+  private boolean timing;
+  private long timedOffset;
+  private long timedSinceNanos;
+
+  void sending(long last, long nowNanos) {
+    if (!timing) {
+      timing = true;
+      timedOffset = last;
+      timedSinceNanos = nowNanos;
+    }
+  }
+
+  /** Says that this follower's answer has let the log be committed up to an offset. */
+  void answered(String by, long offset, long nowNanos) {
+    node = by;
+    if (timing && offset >= timedOffset) {
+      timing = false;
+      usualNanos += (nowNanos - timedSinceNanos - usualNanos) / SMOOTHING;
+    }
+  }
+
+  /** Whether a follower's frames may gather, because another is first and is not late. */
+  boolean coversFor(String follower, long nowNanos) {
+    boolean late =
+        timing && nowNanos - timedSinceNanos > Math.max(LEAST_PATIENCE_NANOS, 2 * usualNanos);
+    return node != null && !node.equals(follower) && !late;
+  }
+}
