@@ -3,6 +3,7 @@ package dev.cenotaph.protocol.rpc;
 import com.google.common.net.HostAndPort;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
+import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
@@ -36,6 +37,9 @@ final class CallerLink extends FrameLink {
 
   /** Silent intervals are counted rather than timed, so a paused caller does not blame the node. */
   private static final int MAX_UNANSWERED_PINGS = 2;
+
+  /** Netty reads 16 times in a turn, and a follower should take a whole window for one sync. */
+  private static final int LONGEST_READ_BYTES = 512 << 10;
 
   /**
    * Where a link goes, and as whom.
@@ -151,6 +155,9 @@ final class CallerLink extends FrameLink {
             .group(loop)
             .channel(NetworkThread.SOCKET)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Channels.CONNECT_TIMEOUT_MS)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(64, 2048, LONGEST_READ_BYTES))
             .disableResolver()
             .handler(
                 new ChannelInitializer<Channel>() {

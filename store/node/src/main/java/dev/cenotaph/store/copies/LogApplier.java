@@ -45,6 +45,7 @@ final class LogApplier {
   private volatile long primaryCommitted = UNKNOWN;
   private volatile long submitted;
   private volatile long applied;
+  private volatile long gatheredAtNanos;
   private volatile boolean stopped;
 
   private @Nullable LogReader reader;
@@ -72,6 +73,7 @@ final class LogApplier {
     replayer = data.replayer();
     submitted = replayer.offset();
     applied = submitted;
+    gatheredAtNanos = loop.nanos();
   }
 
   /** Whether the data has caught up once, and is neither far behind nor stuck now. */
@@ -94,8 +96,9 @@ final class LogApplier {
     boolean due = log.committedOffset() > submitted || (committed != UNKNOWN && !data.opened());
     if (due && scheduled.compareAndSet(false, true)) {
       loop.schedule(
-          GATHERING,
+          Duration.ofNanos(Math.max(0, gatheredAtNanos - loop.nanos())),
           () -> {
+            gatheredAtNanos = loop.nanos() + GATHERING.toNanos();
             scheduled.set(false);
             step();
           });

@@ -205,6 +205,8 @@ public final class RecordCodec {
 
   static void decodeWith(Frame frame, SideFiles files, List<Change> changes) throws IOException {
     CodedInputStream in = frame.records().newCodedInput();
+    // Engines copy the values, so those can stay in the frame.
+    in.enableAliasing(true);
     long offset = frame.after();
     StampCodec stamps = new StampCodec();
     while (!in.isAtEnd()) {

@@ -1,11 +1,11 @@
 package dev.cenotaph.store.writable;
 
-import dev.cenotaph.core.Checksum;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.primitives.Longs;
+import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;

@@ -4,6 +4,7 @@ import dev.cenotaph.store.v1.CopiesGrpc;
 import dev.cenotaph.store.v1.CopyMessage;
 import dev.cenotaph.store.v1.SendReply;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,21 @@ final class CopiesService extends CopiesGrpc.CopiesImplBase {
 
   @Override
   public StreamObserver<CopyMessage> send(StreamObserver<SendReply> reply) {
+    return receiver(
+        null,
+        () -> {
+          reply.onNext(SendReply.getDefaultInstance());
+          reply.onCompleted();
+        });
+  }
+
+  @Override
+  public StreamObserver<CopyMessage> follow(StreamObserver<CopyMessage> deliveries) {
+    var call = new FollowCall((ServerCallStreamObserver<CopyMessage>) deliveries);
+    return receiver(call, call::end);
+  }
+
+  private StreamObserver<CopyMessage> receiver(@Nullable FollowCall follower, Runnable end) {
     return new StreamObserver<>() {
       private int shard;
       private @Nullable String caller;
@@ -33,6 +49,9 @@ final class CopiesService extends CopiesGrpc.CopiesImplBase {
               .withDescription("A call carries one copy's messages, in the caller's own name")
               .asRuntimeException();
         }
+        if (follower != null) {
+          copy.current().link().followedBy(caller, follower);
+        }
         copy.current().log().receive(message);
       }
 
@@ -41,8 +60,7 @@ final class CopiesService extends CopiesGrpc.CopiesImplBase {
 
       @Override
       public void onCompleted() {
-        reply.onNext(SendReply.getDefaultInstance());
-        reply.onCompleted();
+        end.run();
       }
     };
   }

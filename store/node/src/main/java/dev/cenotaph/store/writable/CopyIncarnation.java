@@ -92,7 +92,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
         new CopyLog(
             context.identity(), recovered, new CopyLoops(control, feed, apply, env), this::apply);
     store = new StoreIncarnation(context, new CopyFiles(context, log));
-    link = new GrpcCopyLink(context, network, log::disconnected);
+    link = new GrpcCopyLink(context, network, threads.network(), log);
     reseed = new Reseed(context, store.fencing());
     seedCheck = new SeedCheck(context, store, log);
     shard =
@@ -189,6 +189,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   private CompletableFuture<Void> apply(List<Change> changes, long through) {
     return store.applier().apply(changes, through);
+  }
+
+  GrpcCopyLink link() {
+    return link;
   }
 
   SeedCheck seedCheck() {

@@ -1,70 +1,133 @@
 package dev.cenotaph.store.writable;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.store.copies.CopyLink;
+import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.v1.CopiesGrpc;
 import dev.cenotaph.store.v1.CopyMessage;
-import dev.cenotaph.store.v1.SendReply;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A copy's calls to the shard's other copies. A feed's window bounds what waits in one, and a
  * connection that stays silent is closed.
+ *
+ * <p>The log and its answers travel on a second connection, which the follower dials from its log's
+ * thread. Everything else uses the control loop's connection, so a copy whose disk hangs is still
+ * heard. The two keep no common order, which the protocol allows.
  */
 final class GrpcCopyLink implements CopyLink, AutoCloseable {
   private static final long REDIAL_NANOS = Duration.ofMillis(40).toNanos();
 
   private final Peers directory;
-  private final Function<NodeSpec, ManagedChannel> channels;
-  private final Consumer<String> disconnected;
-  private final Map<String, Line> lines = new ConcurrentHashMap<>();
+  private final CopyLog log;
+  private final int shard;
+  private final Function<NodeSpec, ManagedChannel> controlChannels;
+  private final Function<NodeSpec, ManagedChannel> logChannels;
+  private final Map<String, Line<?>> controlLines = new ConcurrentHashMap<>();
+  private final Map<String, Line<?>> logLines = new ConcurrentHashMap<>();
+  private final Map<String, FollowCall> followers = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  GrpcCopyLink(CopyContext context, NetworkThread thread, Consumer<String> disconnected) {
-    this.disconnected = disconnected;
+  GrpcCopyLink(CopyContext context, NetworkThread control, NetworkThread logThread, CopyLog log) {
+    this.log = log;
+    shard = context.identity().shard();
     directory = context.peers();
-    channels = Channels.peers(context.config(), thread);
+    controlChannels = Channels.peers(context.config(), control);
+    logChannels = Channels.peers(context.config(), logThread);
+  }
+
+  /** Says on which call a follower has last answered. */
+  void followedBy(String node, FollowCall call) {
+    followers.put(node, call);
   }
 
   @Override
   public void send(String node, CopyMessage message) {
-    Line line = lines.get(node);
-    (line == null ? lines.computeIfAbsent(node, Line::new) : line).send(message);
+    if (message.hasProgress()) {
+      logLines.computeIfAbsent(node, this::logLine).send(message);
+      return;
+    }
+    Line<?> control = controlLines.computeIfAbsent(node, this::controlLine);
+    FollowCall follower = followers.get(node);
+    if (follower == null || !follower.isOpen()) {
+      control.send(message);
+    } else if (message.hasDelivery()) {
+      follower.send(message);
+    } else if (message.hasHeartbeat() && !message.getHeartbeat().getEchoOnly()) {
+      follower.sendIfRoom(message);
+      // This one may overtake deliveries, so it counts none. Its answer renews a broken call.
+      CopyMessage.Builder ahead = message.toBuilder();
+      ahead.getHeartbeatBuilder().clearBytesSent();
+      control.send(ahead.build());
+    } else {
+      control.send(message);
+    }
+  }
+
+  private Line<?> controlLine(String node) {
+    return new Line<>(node, controlChannels, CopiesGrpc.getSendMethod()) {
+      @Override
+      public void onClose(Status status, Metadata trailers) {
+        super.onClose(status, trailers);
+        log.disconnected(node);
+      }
+    };
+  }
+
+  private Line<?> logLine(String node) {
+    return new Line<>(node, logChannels, CopiesGrpc.getFollowMethod()) {
+      @Override
+      public void onMessage(CopyMessage message) {
+        if (message.getShard() == shard && message.getFrom().getNode().equals(node)) {
+          log.receive(message);
+        }
+      }
+    };
   }
 
   @Override
   public void close() {
     closed = true;
-    lines.values().forEach(Line::close);
-    // The network thread is stopped next, and must first have closed the connections.
-    lines.values().forEach(Line::awaitClosed);
+    Iterable<Line<?>> lines = Iterables.concat(controlLines.values(), logLines.values());
+    lines.forEach(Line::close);
+    // The log's thread is stopped next, and must first have closed its connections.
+    lines.forEach(Line::awaitClosed);
   }
 
-  private final class Line extends ClientCall.Listener<SendReply> {
-    private final String node;
+  /** One call to a node, which is made again when there is something to send. */
+  private class Line<R> extends ClientCall.Listener<R> {
+    private final String peer;
+    private final Function<NodeSpec, ManagedChannel> channels;
+    private final MethodDescriptor<CopyMessage, R> method;
     private @Nullable ManagedChannel channel;
     private @Nullable NodeSpec dialledAt;
-    private volatile @Nullable ClientCall<CopyMessage, SendReply> call;
+    private volatile @Nullable ClientCall<CopyMessage, R> call;
     private long dialledNanos = System.nanoTime() - REDIAL_NANOS;
 
-    Line(String node) {
-      this.node = node;
+    Line(
+        String peer,
+        Function<NodeSpec, ManagedChannel> channels,
+        MethodDescriptor<CopyMessage, R> method) {
+      this.peer = peer;
+      this.channels = channels;
+      this.method = method;
     }
 
     synchronized void send(CopyMessage message) {
@@ -72,7 +135,7 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
         // The caller may be serving another call, whose end must not cancel this one.
         Context.ROOT.run(this::dial);
       }
-      ClientCall<CopyMessage, SendReply> open = call;
+      ClientCall<CopyMessage, R> open = call;
       if (open != null) {
         open.sendMessage(message);
       }
@@ -80,7 +143,7 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
 
     private void dial() {
       dialledNanos = System.nanoTime();
-      NodeSpec now = directory.node(node).orElse(null);
+      NodeSpec now = directory.node(peer).orElse(null);
       if (now != null && !now.equals(dialledAt)) {
         close();
         dialledAt = now;
@@ -88,16 +151,16 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
       }
       if (channel != null) {
         channel.resetConnectBackoff();
-        var dialled = channel.newCall(CopiesGrpc.getSendMethod(), CallOptions.DEFAULT);
+        var dialled = channel.newCall(method, CallOptions.DEFAULT);
         call = dialled;
         dialled.start(this, new Metadata());
+        dialled.request(Integer.MAX_VALUE);
       }
     }
 
     @Override
     public void onClose(Status status, Metadata trailers) {
       call = null;
-      disconnected.accept(node);
     }
 
     synchronized void close() {
