@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FirstFollower {
   private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(3).toNanos();
+  private static final long FAVOUR_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SMOOTHING = 16;
 
   private @Nullable String node;
   private long usualNanos;
+  private @Nullable String favoured;
+  private long favouredAtNanos;
 
   // One frame at a time is timed, from its sending to its first answer.
   private boolean timing;
@@ -31,11 +34,18 @@ final class FirstFollower {
 
   /** Says that this follower's answer has let the log be committed up to an offset. */
   void answered(String by, long offset, long nowNanos) {
-    node = by;
+    node = favoured != null && nowNanos - favouredAtNanos < FAVOUR_NANOS ? favoured : by;
     if (timing && offset >= timedOffset) {
       timing = false;
       usualNanos += (nowNanos - timedSinceNanos - usualNanos) / SMOOTHING;
     }
+  }
+
+  /** Keeps a follower first for a second, whoever answers. */
+  void favour(String follower, long nowNanos) {
+    favoured = follower;
+    favouredAtNanos = nowNanos;
+    node = follower;
   }
 
   /** Whether a follower's frames may gather, because another is first and is not late. */

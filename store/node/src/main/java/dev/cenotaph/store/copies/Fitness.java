@@ -91,7 +91,10 @@ final class Fitness {
     if (Long.bitCount(slowTicks) >= SLOW_TICKS) {
       long mostNanos = Math.max(QUICK_NANOS, ownSyncNanos() / QUICKER);
       HandOver toQuicker =
-          handOver(state, "its disk is slow", to -> to.syncNanos(clock.nanos()) < mostNanos);
+          handOver(
+              state,
+              "its disk is slow",
+              to -> to.syncNanos(clock.nanos()) < mostNanos && leader.isInFront(to));
       if (toQuicker != null) {
         return toQuicker;
       }

@@ -318,6 +318,18 @@ final class Leader {
     return together && !peers.isOnly(rule.accepted()) ? silences[0] : 0;
   }
 
+  /** Whether no other follower has synced more. One that is behind would lose its claim. */
+  synchronized boolean isInFront(FollowerState follower) {
+    CopyProcess process = follower.process();
+    return process != null && follower.synced(process) >= replicated;
+  }
+
+  /** Feeds a successor first for a while, since it can take over only with the best log. */
+  synchronized void favour(String node) {
+    first.favour(node, clock.nanos());
+    followers.values().forEach(each -> each.feed().sendGathered());
+  }
+
   synchronized void disconnected(String node) {
     Follower follower = followers.get(node);
     if (follower != null) {

@@ -185,6 +185,7 @@ final class LeaderTerm {
       lastHandOver = handOver;
       LOG.info("Asking {} to lead shard {}, as {}", handOver.to(), peers.shard(), handOver.why());
     }
+    Objects.requireNonNull(leader).favour(handOver.to());
     var message = CopyMessage.newBuilder().setHandOver(CopyMessage.Empty.getDefaultInstance());
     peers.send(handOver.to(), epoch, message);
   }

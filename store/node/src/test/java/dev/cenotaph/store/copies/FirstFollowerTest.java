@@ -8,6 +8,17 @@ class FirstFollowerTest {
   private static final long MS = 1_000_000;
 
   @Test
+  void aSuccessorStaysFirstThoughAnotherAnswersSooner() {
+    var first = new FirstFollower();
+    first.favour("c", 0);
+    first.answered("b", 1, MS);
+    assertThat(first.coversFor("c", MS)).isFalse();
+
+    first.answered("b", 2, 1000 * MS);
+    assertThat(first.coversFor("c", 1000 * MS)).isTrue();
+  }
+
+  @Test
   void theSecondFollowerWaitsOnlyWhileTheFirstIsOnTime() {
     var first = new FirstFollower();
     first.sending(1, 0);
