@@ -92,6 +92,11 @@ public final class Grants {
     inTouch = hearing;
   }
 
+  /** What a token that was authenticated earlier now grants, which takes no hashing. */
+  public Optional<Grant> renew(Grant earlier) {
+    return Optional.ofNullable(byHash.get(earlier.tokenSha256()));
+  }
+
   /** Whether a grant that was authenticated earlier is still in force. */
   public boolean stands(Grant grant) {
     return byHash.containsKey(grant.tokenSha256());

@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.members.KnownMembers;
+import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class Callers implements ServerInterceptor {
   static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** Set on a frames connection, whose calls all have the token of its first frame. */
+  static final Attributes.Key<Grant> GREETED_AS = Attributes.Key.create("greeted as");
+
   private static final Status NO_TOKEN =
       Status.UNAUTHENTICATED.withDescription("Send a valid bearer token");
   private static final Context.Key<Grant> CALLER = Context.key("caller");
@@ -80,14 +85,16 @@ public final class Callers implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    Credential shown = Credential.read(headers.get(AUTHORIZATION));
-    Grant caller = grants.authenticate(shown.bearer()).orElse(null);
+    Grant greeted = call.getAttributes().get(GREETED_AS);
+    Grant caller =
+        (greeted == null ? grants.authenticate(bearerIn(headers)) : grants.renew(greeted))
+            .orElse(null);
     if (caller == null
         || (caller.role() == Role.NODE
             && !mayBe(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), caller.name()))) {
       call.close(
           caller == null
-              ? refusal(grants, shown.bearer())
+              ? refusal(grants, bearerIn(headers))
               : NO_TOKEN.withDescription("A node's token needs that node's certificate"),
           new Metadata());
       return new ServerCall.Listener<>() {};
@@ -108,6 +115,10 @@ public final class Callers implements ServerInterceptor {
     }
     RevocableCall<Q, R> revocable = new RevocableCall<>(call, stands);
     return revocable.guard(Contexts.interceptCall(context, revocable, headers, next));
+  }
+
+  private static @Nullable String bearerIn(Metadata headers) {
+    return Credential.read(headers.get(AUTHORIZATION)).bearer();
   }
 
   /** For a header that names no grant. */

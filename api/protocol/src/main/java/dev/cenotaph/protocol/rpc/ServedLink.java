@@ -167,6 +167,7 @@ final class ServedLink extends FrameLink {
       return;
     }
     greeted = true;
+    attributes = attributes.toBuilder().set(Callers.GREETED_AS, caller).build();
     connection.identify(caller.name());
     helloDue.cancel(false);
     headers.put(Callers.AUTHORIZATION, hello.text);
