@@ -13,8 +13,10 @@ import dev.cenotaph.protocol.rpc.NetworkThread;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Participant} on real threads, files and connections, which it owns. */
 public final class LiveParticipant implements AutoCloseable {
   private static final long LAST_REPORT_MS = 2000;
+  private static final Duration DELAY_SAMPLE_GAP = Duration.ofMillis(250);
 
   /**
    * What a store brings.
@@ -180,12 +183,26 @@ public final class LiveParticipant implements AutoCloseable {
   }
 
   private Loop newLoop(String name) {
-    ThreadLoop loop =
-        name.equals(Participant.GATE_LOOP)
-            ? ThreadLoop.sharing(gateThread.executor())
-            : new ThreadLoop(name);
+    ThreadLoop loop = name.equals(Participant.GATE_LOOP) ? newGateLoop() : new ThreadLoop(name);
     loops.add(loop);
     return loop;
+  }
+
+  private ThreadLoop newGateLoop() {
+    ThreadLoop loop = ThreadLoop.sharing(gateThread.executor());
+    keepTimingDelay(loop, metrics.timer("cenotaph.loop.delay"));
+    return loop;
+  }
+
+  /** A timer runs late by as much as a pause, a long task or a busy machine delays a round. */
+  private static void keepTimingDelay(Loop loop, Timer delays) {
+    long dueAt = loop.nanos() + DELAY_SAMPLE_GAP.toNanos();
+    loop.schedule(
+        DELAY_SAMPLE_GAP,
+        () -> {
+          delays.record(loop.nanos() - dueAt, TimeUnit.NANOSECONDS);
+          keepTimingDelay(loop, delays);
+        });
   }
 
   private int isIn(Condition condition) {

@@ -30,6 +30,7 @@ import dev.cenotaph.bench.load.Writer;
 import dev.cenotaph.bench.measure.DiskMeter;
 import dev.cenotaph.bench.measure.ProcessMeter;
 import dev.cenotaph.bench.measure.ThreadMeter;
+import dev.cenotaph.bench.measure.WaitMeter;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -50,6 +51,7 @@ final class RunPhases {
   private final Clients clients;
   private final RunEnvironment environment;
   private final Operator operator;
+  private volatile Map<String, Map<String, Double>> waitsMs = Map.of();
   private final Progress progress;
   private final Writer writer;
   private final Probes probes;
@@ -167,6 +169,7 @@ final class RunPhases {
     parts.add(run.tasks.start(() -> WorkerTraffic.run(run, clients, writer)));
     parts.add(run.tasks.start(erasures::send));
     parts.add(run.tasks.start(this::measureProcesses));
+    parts.add(run.tasks.start(this::measureWaits));
     replicas.forEach(replica -> parts.add(run.tasks.start(replica::sample)));
     if (purgeEveryS != null) {
       parts.add(run.tasks.start(() -> keepPurging(purgeEveryS)));
@@ -175,6 +178,7 @@ final class RunPhases {
       parts.addAll(faults.start(erasures));
     }
     run.tasks.awaitAll(parts);
+    report.put("waits_ms", waitsMs);
   }
 
   private void measureProcesses() throws InterruptedException {
@@ -191,6 +195,19 @@ final class RunPhases {
       report.addDisk(disk.bytesSinceStart(), run.meters);
     }
     report.put("threads", threads.sinceStart());
+  }
+
+  private void measureWaits() throws InterruptedException {
+    Machine machine = environment.machine();
+    if (machine != null) {
+      List<LocalNode> nodes = machine.cluster().nodes();
+      // A node's first answer loads many classes, which must not fall in the measured time.
+      nodes.forEach(LocalNode::metrics);
+      run.clock.sleepUntil(run.clock.atUs(0));
+      WaitMeter waits = new WaitMeter(nodes);
+      run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));
+      waitsMs = waits.sinceStart();
+    }
   }
 
   private Map<Long, String> roleByPid() {

@@ -201,6 +201,19 @@ public final class LocalNode {
     }
   }
 
+  /** The node's metrics as Prometheus reads them, or nothing if it does not answer. */
+  public Optional<String> metrics() {
+    try {
+      HttpURLConnection call = probe("/metrics");
+      call.setRequestProperty("Authorization", "Bearer " + layout.cluster().tokens().operator());
+      try (InputStream body = call.getInputStream()) {
+        return Optional.of(new String(body.readAllBytes(), UTF_8));
+      }
+    } catch (IOException down) {
+      return Optional.empty();
+    }
+  }
+
   private HttpURLConnection probe(String path) throws IOException {
     URI url = URI.create(layout.spec(name).http() + path);
     HttpURLConnection probe = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
