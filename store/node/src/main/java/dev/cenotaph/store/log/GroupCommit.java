@@ -111,6 +111,10 @@ public final class GroupCommit {
   /** Commits nothing more, and returns the end of what it has given to the engine. */
   public long abandon() {
     close();
+    // The disk may have hung, and these callers must not wait for it.
+    for (Unsynced dropped : dropUnsynced()) {
+      dropped.ending().forEach(append -> append.abandoned(true));
+    }
     return commits.abandon();
   }
 
@@ -214,6 +218,12 @@ public final class GroupCommit {
       wakeRounds();
     }
     return next;
+  }
+
+  private synchronized List<Unsynced> dropUnsynced() {
+    List<Unsynced> dropped = List.copyOf(unsynced);
+    unsynced.clear();
+    return dropped;
   }
 
   private synchronized boolean hasMoreToSync() {

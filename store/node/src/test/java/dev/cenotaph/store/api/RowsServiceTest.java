@@ -130,6 +130,25 @@ class RowsServiceTest {
   }
 
   @Test
+  void aPackedBatchIsStoredAndItsRejectionsComeAsOneRun() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    var twoPuts = ByteString.copyFromUtf8("\1\3ann\1\1a\2hi" + "\1\3ann\1\1b\0");
+    WriteBatch.Builder batch = WriteBatch.newBuilder().setPacked(twoPuts);
+    batch.getSenderBuilder().setId(7).setRestarts(true);
+    var stream = writer.write();
+    stream.write(batch.setFirstId(1).setShard(0).build());
+    stream.write(batch.setFirstId(3).setShard(-1).build());
+
+    WriteReply all = finish(stream);
+
+    assertThat(acceptedIds(all)).containsExactly(1L, 2L);
+    assertThat(all.getRejectionsList())
+        .extracting(run -> run.getId() + "+" + run.getMore() + " " + run.getTurnedAway().getCause())
+        .containsExactly("3+1 WRONG_SHARD");
+    assertThat(writer.list(ANNS_ROWS).getRowsList()).map(Row::getKey).containsExactly("a", "b");
+  }
+
+  @Test
   void oversizedBatchEndsTheStreamAfterTheEarlierAnswers() throws Exception {
     start(StoreKind.KEY_VALUE);
     var stream = writer.write();

@@ -117,17 +117,17 @@ class GroupCommitTest {
   }
 
   @Test
-  void afterItsEndOnlyWhatAFollowerMayHoldIsInDoubtOrLogged() {
+  void aLeadThatEndsAnswersEveryWriteWithoutWaitingForTheDisk() {
     round(put("a", 0));
     writer.append(put("b", 0));
     writer.abandon();
     round(put("c", 0));
-    disk.pass(Duration.ZERO);
-    writer.replicated(1);
 
     assertThat(answers)
         .containsExactlyInAnyOrder("a is in doubt", "b is not logged", "c is not logged");
-    assertThat(log.durableOffset()).isOne();
+    disk.pass(Duration.ZERO);
+    writer.replicated(1);
+    assertThat(answers).hasSize(3);
   }
 
   private Put put(String key, long fencePosition) {
