@@ -1020,6 +1020,116 @@ paths:
                         generation: {type: integer}
                         erased: {type: boolean}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/moves:
+    get:
+      operationId: listMoves
+      tags: [authority]
+      summary: The moves of copies that have not ended
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: store, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Moves"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/nodes:
+    post:
+      operationId: addNode
+      tags: [authority]
+      summary: "Add a node with no copies to a built-in store; repeating the call changes nothing"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                node: {type: object, description: "As in cluster.json"}
+                token_sha256: {type: string}
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {type: object, required: [node], properties: {node: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      tags: [authority]
+      summary: "Move a store node's copies away, and then remove it; a 409 if one has nowhere to go"
+      security: [{token: [operator]}]
+      parameters: [{name: node, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                preview: {type: boolean, description: "Gives the plan, and orders nothing"}
+                to: {type: string, description: "The one node that may take the copies"}
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovePlan"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/rebalance:
+    post:
+      operationId: rebalanceStore
+      tags: [authority]
+      summary: "Even out a store's copies, or its primaries once no copy is left to move"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                preview: {type: boolean, description: "Gives the plan, and orders nothing"}
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/MovePlan"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/abandon-moves:
+    post:
+      operationId: abandonMoves
+      tags: [authority]
+      summary: "Stop a store's drains and moves"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Moves"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/rebuild-after:
+    post:
+      operationId: setRebuildAfter
+      tags: [authority]
+      summary: "Set how long a node may be down before its copies are rebuilt elsewhere"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                seconds: {type: integer, minimum: 0, maximum: 2592000, description: "0 for never"}
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {type: object, required: [seconds], properties: {seconds: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}/write-off:
     post:
       operationId: writeOffNode
@@ -1650,6 +1760,38 @@ components:
         reopened_by: {type: [string, "null"]}
         retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
         written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Those that had not purged this erasure, which may still hold data"}
+    Move:
+      type: object
+      required: [store, shard, from, to, state, abandoned]
+      additionalProperties: false
+      properties:
+        store: {type: string}
+        shard: {type: integer}
+        from: {type: string}
+        to: {type: string}
+        state: {type: string, enum: [planned, waiting, copying, shedding]}
+        abandoned: {type: boolean, description: "It has been turned round, so \"from\" is the copy that was new"}
+    Moves:
+      type: object
+      required: [items, next]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Move"}}
+        next: {type: [string, "null"]}
+    MovePlan:
+      type: object
+      required: [store, moves, hand_overs]
+      additionalProperties: false
+      properties:
+        store: {type: string}
+        moves: {type: array, items: {$ref: "#/components/schemas/Move"}}
+        hand_overs:
+          type: array
+          items:
+            type: object
+            required: [shard, from, to]
+            additionalProperties: false
+            properties: {shard: {type: integer}, from: {type: string}, to: {type: string}}
     WrittenOffDisk:
       description: One shard's copy on a disk that nothing waits for. This is never a confirmation.
       type: object
@@ -2040,7 +2182,7 @@ components:
                   properties:
                     node: {type: string}
                     shard: {type: integer}
-                    status: {type: string, enum: [confirmed, joining, written_off, retained, retired_unconfirmed]}
+                    status: {type: string, enum: [confirmed, joining, moved, written_off, retained, retired_unconfirmed]}
                     rows_removed: {type: integer}
                     verified: {type: [object, "null"], description: "Null unless this copy itself counted zero"}
                     purged_at: {type: [string, "null"], format: date-time}

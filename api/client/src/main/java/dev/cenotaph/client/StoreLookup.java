@@ -33,8 +33,8 @@ final class StoreLookup {
     }
     for (int shard = 0; shard < spec.shards(); shard++) {
       ShardState.Builder state = store.addShardsBuilder().setShard(shard);
-      for (int node : spec.nodesOf(shard)) {
-        state.addCopies(CopyPlace.newBuilder().setNode(spec.nodeName(node)));
+      for (NodeSpec node : cluster.copiesOf(name, shard)) {
+        state.addCopies(CopyPlace.newBuilder().setNode(node.name()));
       }
     }
     return store.build();

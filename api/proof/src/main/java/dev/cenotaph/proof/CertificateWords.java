@@ -150,6 +150,7 @@ public record CertificateWords(JsonNode certificate) {
         switch (copy.path("status").asText()) {
           case "written_off" ->
               say(" Its disk was written off at %s.", copy.path("written_off_at"));
+          case "moved" -> " Its shard has moved to another node, and its files were deleted.";
           case "joining" -> " It is a new copy, and sweeps before it serves.";
           default -> "";
         };

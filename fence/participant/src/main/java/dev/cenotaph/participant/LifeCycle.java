@@ -14,6 +14,7 @@ import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.participant.saga.Reminders;
 import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -377,9 +378,17 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     if (parts.mirror != null && parts.ownership.taken()) {
       parts.mirror.advance(condition);
     }
-    if (saga != null && parts.barrier.passed() > 0 && inGoodStanding()) {
+    if (saga != null && parts.barrier.passed() > 0 && inGoodStanding() && !awaitsItsRows()) {
       saga.advance(parts.barrier.directives());
     }
+  }
+
+  /** A copy that is moving in confirms nothing yet, or its seed could land behind its sweep. */
+  private boolean awaitsItsRows() {
+    return !opened
+        && ShardMaps.arriving(parts.shard.state())
+            .filter(place -> place.getNode().equals(identity.node()))
+            .isPresent();
   }
 
   private String name() {

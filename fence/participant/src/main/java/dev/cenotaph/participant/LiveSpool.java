@@ -82,6 +82,10 @@ public final class LiveSpool implements AutoCloseable {
     return shipper.bytes() < Settings.DEFAULT.spoolBytes() / 2;
   }
 
+  public boolean isEmpty() {
+    return shipper.bytes() == 0;
+  }
+
   /** Saves a peer's refusals, and ships them under its name. */
   public CompletableFuture<Void> keep(List<RefusalBatch> batches) {
     return CompletableFuture.runAsync(

@@ -44,7 +44,7 @@ final class ShardMemory {
         kept.addStates(earlier);
       }
     }
-    states.set(kept.build(), state.getCopiesCount() > 1);
+    states.set(kept.build(), state.getCopiesCount() > 1 || state.getMoved());
   }
 
   private static List<String> listedIn(ShardState state) {

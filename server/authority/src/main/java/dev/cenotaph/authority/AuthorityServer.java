@@ -13,11 +13,14 @@ import dev.cenotaph.authority.archive.Archiver;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.LapseAlarms;
+import dev.cenotaph.authority.moves.MoveRoutes;
+import dev.cenotaph.authority.moves.Rounds;
 import dev.cenotaph.authority.proof.ProofApi;
 import dev.cenotaph.authority.recovery.BackupRoute;
 import dev.cenotaph.authority.recovery.SurvivorService;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.rpc.ErasuresService;
+import dev.cenotaph.authority.rpc.MovesService;
 import dev.cenotaph.authority.rpc.NodeEvents;
 import dev.cenotaph.authority.rpc.ParticipationService;
 import dev.cenotaph.authority.rpc.PeerService;
@@ -29,6 +32,7 @@ import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Replica;
+import dev.cenotaph.authority.service.StoreMaps;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.storage.Folders;
@@ -101,6 +105,7 @@ public final class AuthorityServer implements AutoCloseable {
             List.of(
                 replication.service(),
                 new PeerService(logic),
+                new MovesService(logic),
                 levels,
                 new WitnessService(logic.witnesses()),
                 new TokensService(
@@ -110,6 +115,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new ParticipationService(logic, new NodeEvents(audit)::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
+    NodeRoutes nodes = new NodeRoutes(authority.controls(), () -> sightings(logic, members));
     AuthorityApi api = own(new AuthorityApi(config, authority, audit));
     ProofApi proof = own(new ProofApi(config.cluster().id(), authority, audit));
     BackupRoute backups = new BackupRoute(config, replication, audit);
@@ -129,7 +135,8 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new CsvRoutes())
                 .andThen(new UpgradeRoutes(authority.controls(), levels))
                 .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
-                .andThen(new NodeRoutes(authority.controls(), () -> sightings(logic, members)))
+                .andThen(nodes)
+                .andThen(new MoveRoutes(config, authority.controls(), nodes::down))
                 .andThen(
                     new MemberRoutes(
                         authority.controls(),
@@ -144,6 +151,12 @@ public final class AuthorityServer implements AutoCloseable {
     if (archiver != null) {
       archiver.start();
     }
+    new Rounds(
+            own(new ThreadLoop("caretaker")),
+            authority.controls(),
+            new StoreMaps(config.cluster()),
+            nodes::down)
+        .start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
     // Parts close in reverse, so this comes while the node still answers.
     parts.add(replication::handOver);

@@ -49,6 +49,11 @@ final class MapWatch implements Closeable {
         .thenApply(loaded -> List.copyOf(stores.values()));
   }
 
+  /** A channel to each authority node. */
+  List<ManagedChannel> channels() {
+    return members.all().values().asList();
+  }
+
   @Override
   public void close() {
     watcher.close();

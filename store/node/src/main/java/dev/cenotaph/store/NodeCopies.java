@@ -5,12 +5,12 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A node's copies, as its APIs see them. Copies may be added. Any thread may call. */
+/** A node's copies, as its APIs see them. Copies come and go. Any thread may call. */
 public interface NodeCopies {
   /** Its number of copies may be out of date. */
   StoreSpec spec();
 
-  /** Whether the store's shards are known to have several copies. */
+  /** Whether the store's shards are known to have several copies, or to move. */
   boolean replicated();
 
   /** Whether the authority has yet to say where the store's shards are. */
@@ -18,7 +18,7 @@ public interface NodeCopies {
 
   @Nullable Store copy(int shard);
 
-  /** In shard order, and never none. */
+  /** In shard order. A node that is new or drained has none. */
   List<Store> copies();
 
   String name();

@@ -29,7 +29,7 @@ public final class NodeStatus {
 
   /** A reason that all the copies share is the node's. Any other names its shard. */
   private static @Nullable String notServing(List<Store> copies, List<StoreStatus> each) {
-    String first = each.get(0).notServing();
+    String first = each.isEmpty() ? null : each.get(0).notServing();
     if (each.stream().allMatch(status -> Objects.equals(first, status.notServing()))) {
       return first;
     }

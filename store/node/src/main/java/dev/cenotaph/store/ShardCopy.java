@@ -262,6 +262,17 @@ public final class ShardCopy implements Store, Closeable {
     return role.status();
   }
 
+  /** Why its files may hold rows that no other node has, or null if they cannot. */
+  @Nullable String whyIrreplaceable() {
+    if (context.backups().all().size() > context.backups().restorable().size()) {
+      return "It has backups that were set aside, in " + context.layout().backups();
+    }
+    String trouble = status().notFollowing();
+    return trouble == null || status().appliedOffset() == 0
+        ? null
+        : "It does not follow its primary: " + trouble;
+  }
+
   private void watch() {
     if (role.incarnation().fencing().condition() == Condition.SUPERSEDED) {
       throw new IllegalStateException("Another process has started as " + context.config().name());

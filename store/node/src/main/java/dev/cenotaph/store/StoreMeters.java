@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -37,7 +39,7 @@ final class StoreMeters {
             "cenotaph.replay.records", node, n -> status.get().replayRefusedRecords())
         .tag("verdict", "refused")
         .register(meters);
-    node.onEachCopy(copy -> bind(copy, meters));
+    node.onEachCopy(copy -> bind(node, copy.shard(), meters));
     if (node.spec().primary() != null) {
       TimeGauge.builder(
               "cenotaph.replica.lag", () -> status.get().replicaLagMs(), TimeUnit.MILLISECONDS)
@@ -47,15 +49,19 @@ final class StoreMeters {
     }
   }
 
-  private static void bind(Store copy, MeterRegistry meters) {
-    Map<String, Supplier<Number>> gauges =
+  /** A shard may move away and come back, so each gauge looks its copy up. */
+  private static void bind(NodeCopies node, int shard, MeterRegistry meters) {
+    Map<String, Function<Store, Number>> gauges =
         Map.of(
-            "cenotaph.copy.ready", () -> copy.status().notServing() == null ? 1 : 0,
-            "cenotaph.copy.primary", () -> copy.leads() ? 1 : 0,
-            "cenotaph.copy.durable.offset", () -> copy.status().durableOffset(),
-            "cenotaph.copy.applied.offset", () -> copy.status().appliedOffset());
+            "cenotaph.copy.ready", copy -> copy.status().notServing() == null ? 1 : 0,
+            "cenotaph.copy.primary", copy -> copy.leads() ? 1 : 0,
+            "cenotaph.copy.durable.offset", copy -> copy.status().durableOffset(),
+            "cenotaph.copy.applied.offset", copy -> copy.status().appliedOffset());
     gauges.forEach(
         (name, value) ->
-            Gauge.builder(name, value).tag("shard", "" + copy.shard()).register(meters));
+            Gauge.builder(
+                    name, () -> Optional.ofNullable(node.copy(shard)).map(value).orElse(Double.NaN))
+                .tag("shard", "" + shard)
+                .register(meters));
   }
 }

@@ -13,6 +13,7 @@ import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.LeftShard;
 import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.Staging;
@@ -93,17 +94,38 @@ public final class StoreNode implements NodeCopies, Closeable {
 
   private synchronized void open(Collection<Integer> shards) throws IOException {
     for (int shard : shards) {
-      if (copy(shard) == null) {
+      if (copy(shard) == null && !new LeftShard(config, shard).isMarked()) {
         ShardCopy opened = open(shard);
         byShard.set(shard, opened);
         onOpened.accept(opened);
-        copies =
-            IntStream.range(0, spec.shards())
-                .<Store>mapToObj(this::copy)
-                .filter(Objects::nonNull)
-                .toList();
+        listCopies();
       }
     }
+  }
+
+  private void listCopies() {
+    copies =
+        IntStream.range(0, spec.shards())
+            .<Store>mapToObj(this::copy)
+            .filter(Objects::nonNull)
+            .toList();
+  }
+
+  /** Closes a copy if it is open, deletes its files, and gives the id of their disk. */
+  synchronized long delete(int shard) throws IOException {
+    ShardCopy copy = byShard.getAndSet(shard, null);
+    if (copy != null) {
+      listCopies();
+      primaries.remove(shard);
+      copy.close();
+    }
+    return new LeftShard(config, shard).delete();
+  }
+
+  /** Opens an empty copy of a shard that had moved away. */
+  synchronized void takeBack(int shard) throws IOException {
+    new LeftShard(config, shard).forget();
+    open(List.of(shard));
   }
 
   private ShardCopy open(int shard) throws IOException {

@@ -2,6 +2,7 @@ package dev.cenotaph.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
@@ -66,7 +67,8 @@ public final class StoreServer {
                   node.config(), Tuning.DEFAULT, fencing, StoreMeters.logSyncs(node.meters())));
       var spoolPeers = closer.register(new GrpcSpoolPeers(node.config(), store.peers()));
       store.peers().listen(spool.forwardTo(spoolPeers));
-      closer.register(new MapWatch(node.config(), node.grants().authority(), store));
+      MapWatch map = closer.register(new MapWatch(node.config(), node.grants().authority(), store));
+      closer.register(new NodeMoves(node.config(), store, map::channels, spool::isEmpty));
       StoreMeters.bind(store, node.meters());
       StoreApi api = new StoreApi(store, node, ActionAudit.in(spool));
       closer.register(api::close);
@@ -78,7 +80,7 @@ public final class StoreServer {
       FenceCopyService.Copies participants =
           () -> store.copies().stream().map(copy -> newest.get(copy.shard())).toList();
       services.add(FenceCopyService.ofCopies(node.config().cluster(), node.grants(), participants));
-      services.add(new RelayService(() -> participants.get().get(0)));
+      services.add(new RelayService(() -> Iterables.getFirst(participants.get(), null)));
       Server rpc = Servers.start(node.config(), node.grants(), services);
       closer.register(rpc::shutdownNow);
       HttpServer http =

@@ -14,6 +14,8 @@ import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
@@ -106,7 +108,12 @@ class RepairTest {
   void itWaitsForAReplicaThatOnlyTheAuthorityKnowsOf() throws Exception {
     loseThePrimaryWithTheBestCopyDown(StoreKind.KEY_VALUE);
     primary.replicas = List.of("near");
-    StoreShards added = StoreShards.newBuilder().setStore("far").setFollows("main").build();
+    StoreShards added =
+        StoreShards.newBuilder()
+            .setStore("far")
+            .setFollows("main")
+            .addShards(ShardState.newBuilder().addCopies(CopyPlace.newBuilder().setNode("far-0")))
+            .build();
     primary.authority = () -> CompletableFuture.completedFuture(List.of(added));
     primary.start(NO_TRIMMING);
 

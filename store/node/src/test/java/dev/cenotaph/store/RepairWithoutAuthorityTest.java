@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.StoreShards;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +25,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** An only copy has lost its disk, and the authority no longer says which replicas there are. */
 class RepairWithoutAuthorityTest {
   private static final StoreShards ADDED_LATER =
-      StoreShards.newBuilder().setStore("far").setFollows("main").build();
+      StoreShards.newBuilder()
+          .setStore("far")
+          .setFollows("main")
+          .addShards(ShardState.newBuilder().addCopies(CopyPlace.newBuilder().setNode("far-0")))
+          .build();
 
   private final AtomicInteger answers = new AtomicInteger();
   private volatile boolean authorityIsUp;

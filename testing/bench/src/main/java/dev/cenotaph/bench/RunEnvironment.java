@@ -103,6 +103,7 @@ final class RunEnvironment {
     if (options.lease() != null) {
       topology = topology.withLease(options.lease());
     }
+    topology = Targets.withSpares(topology, options.workload());
     int basePort = options.basePort() == null ? Ports.findFree(topology) : options.basePort();
     Layout layout =
         Layout.create(
@@ -118,7 +119,14 @@ final class RunEnvironment {
   }
 
   private ClusterFile adopt(ClusterFile cluster, boolean isolates) throws IOException {
+    checkArgument(
+        cluster.stores().stream().allMatch(store -> store.roster() == null),
+        "The bench cannot yet check a cluster whose nodes have been added or drained");
     if (!options.workload().faultsInTime().isEmpty()) {
+      checkArgument(
+          options.workload().faultsInTime().stream()
+              .noneMatch(fault -> fault.action() == Action.DRAIN),
+          "drain needs a cluster that the bench starts; leave out --cluster");
       checkArgument(
           !isolates, "isolate needs a cluster that the bench starts; leave out --cluster");
       checkArgument(

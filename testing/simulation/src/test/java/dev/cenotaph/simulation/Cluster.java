@@ -83,6 +83,24 @@ public final class Cluster {
     add(raised).forEach(Host::start);
   }
 
+  /** Starts an empty machine for a copy of the ledger that a move has registered. */
+  void moveIn(String node) {
+    StoreSpec spec = shard.copies().get(0).identity().store();
+    var identity = new Identity(authorities.map().id(), spec, 0, node);
+    StoreHost host = new StoreHost(world, authorities, identity, settings(), null);
+    shard.add(host);
+    stores.add(host);
+    host.start();
+  }
+
+  /** Stands for the deletion of a copy's files. */
+  void moveOut(StoreHost host) {
+    host.scrap();
+    host.abandoned().forEach(twin -> twin.inbox().process().kill());
+    shard.copies().remove(host);
+    stores.remove(host);
+  }
+
   public List<StoreHost> stores() {
     return stores;
   }

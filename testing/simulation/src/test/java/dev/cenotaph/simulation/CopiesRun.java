@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The course of a seed whose ledger has three copies, and the operator who looks after them. */
 final class CopiesRun {
@@ -59,18 +60,17 @@ final class CopiesRun {
 
   /** Once faults have healed, waits for three copies in sync, each with all that was committed. */
   void converge() {
+    converge(() -> Convergence.unless(shard.copies().size() > 1, "The store has not been raised"));
+  }
+
+  /** The same, for as many copies as there are once nothing is {@code unfinished}. */
+  void converge(Supplier<Optional<String>> unfinished) {
     seenAt = world.now();
     watchForStop();
     var convergence = new Convergence(run);
-    convergence.eventually(Promise.CONVERGES, this::unwell);
+    convergence.eventually(Promise.CONVERGES, () -> unfinished.get().or(checks::unwell));
     run.converge();
     convergence.eventually(Promise.NO_WRITE_IS_LOST, checks::lostCommit);
-  }
-
-  private Optional<String> unwell() {
-    return shard.copies().size() == 1
-        ? Optional.of("The store has not been raised")
-        : checks.unwell();
   }
 
   void raise() {

@@ -59,6 +59,10 @@ abstract class ShardScript {
   void heal() {
     shard.openDams();
     shard.copies().forEach(StoreHost::start);
+    converge();
+  }
+
+  void converge() {
     new CopiesRun(run).converge();
   }
 

@@ -84,6 +84,8 @@ class OpenApiTest {
     eraseAndProve();
     holdAndCancel();
     administer();
+    rebalance();
+    // MovedCopiesTest checks the calls that need another node.
     // These need a lost log, a store that has ids in other spellings, one with three copies, and
     // nodes laid out by the command line. LostCopyTest and RaisedCopiesTest check the write-off and
     // the raise against the file.
@@ -97,12 +99,23 @@ class OpenApiTest {
             "POST /v1/erasures/{id}/delete-newer-rows",
             "POST /v1/erasures/{id}/other-subjects",
             "POST /v1/erasures/{id}/reopened-rows",
+            "POST /v1/nodes/{node}/drain",
             "POST /v1/nodes/{node}/write-off",
             "POST /v1/stores",
             "POST /v1/stores/{store}/copies",
             "POST /v1/stores/{store}/gate",
             "POST /v1/stores/{store}/host",
-            "POST /v1/stores/{store}/move");
+            "POST /v1/stores/{store}/move",
+            "POST /v1/stores/{store}/nodes");
+  }
+
+  private void rebalance() {
+    post("/v1/stores/jobs/rebalance", Map.of("preview", true), 200);
+    post("/v1/stores/jobs/rebuild-after", Map.of("seconds", 0), 200);
+    post("/v1/stores/jobs/abandon-moves", Map.of(), 200);
+    post("/v1/nodes/jobs-0/drain", Map.of("preview", true), 409);
+    post("/v1/nodes/jobs-7/drain", Map.of("preview", true), 404);
+    get("/v1/moves");
   }
 
   private void useStores() {

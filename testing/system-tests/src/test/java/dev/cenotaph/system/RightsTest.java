@@ -71,6 +71,8 @@ class RightsTest {
           Members/Part: authority-1
           Members/Poll: authority-1
           Members/Seat: authority-1
+          Moves/Idle: copy-0 notes-0
+          Moves/Report: copy-0 notes-0
           Participation/Barrier: copy-0 notes-0
           Participation/ChangeShard: copy-0 notes-0
           Participation/Confirm: copy-0 notes-0

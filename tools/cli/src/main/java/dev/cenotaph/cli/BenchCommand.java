@@ -12,10 +12,12 @@ import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.ProofCalls;
+import dev.cenotaph.launcher.ClusterEdits;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Lease;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.Restore;
 import dev.cenotaph.store.StoreStatus;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -231,6 +234,19 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public void purge() throws IOException {
       http.purge(null);
+    }
+
+    @Override
+    public void drain(String node, String to) throws IOException {
+      http.post(
+          "/v1/stores/" + StoreSpec.storeOfNode(to) + "/nodes",
+          ClusterEdits.joinOfNode(clusterDir, to));
+      http.post("/v1/nodes/" + node + "/drain", Map.of("to", to));
+    }
+
+    @Override
+    public boolean anyMoves() throws IOException {
+      return !http.get("/v1/moves").path("items").isEmpty();
     }
 
     @Override

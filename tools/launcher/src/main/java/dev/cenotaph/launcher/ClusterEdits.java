@@ -8,7 +8,9 @@ import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeJoin;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.Roster;
 import dev.cenotaph.protocol.config.StoreJoin;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
@@ -54,6 +56,11 @@ public final class ClusterEdits {
         layout.topology().changing(store -> store.name().equals(raised.name()) ? raised : store));
   }
 
+  /** Lays out one more node for a store, with no copy. It has the store's next number. */
+  public static Growth prepareNode(Layout layout, String store) throws IOException {
+    return Growth.prepare(layout, layout.topology().withRoster(store, Roster::withOneMore));
+  }
+
   /** Takes a retired store out of a cluster on this machine. Its nodes' folders stay. */
   public static void removeStore(Layout layout, String store) throws IOException {
     ClusterMap old = layout.cluster().map();
@@ -83,6 +90,16 @@ public final class ClusterEdits {
           checkArgument(tokens.containsKey(node), "%s holds no node.json of %s", dir, node);
           return Objects.requireNonNull(tokens.get(node));
         });
+  }
+
+  /** What to tell the authority of an empty node that the folder's files already have. */
+  public static NodeJoin joinOfNode(Path dir, String node) throws IOException {
+    return configsIn(dir).stream()
+        .map(NodeConfig::read)
+        .filter(config -> config.name().equals(node))
+        .map(config -> NodeJoin.of(config.self(), config.token()))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException(dir + " holds no node.json of " + node));
   }
 
   static StoreJoin joinOf(ClusterMap map, String store, UnaryOperator<String> tokenOf) {
@@ -140,7 +157,7 @@ public final class ClusterEdits {
   }
 
   private static StoreSpec withOwnLease(Layout layout, StoreSpec store) {
-    String first = store.nodeName(0);
+    String first = store.nodeName(store.nodeNumbers().get(0));
     return layout.nodes().contains(first)
         ? store.with(layout.config(first).cluster().store(store.name()).lease())
         : store;

@@ -2,6 +2,8 @@ package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,27 @@ public final class Deployment {
   }
 
   public Deployment(Path dir, Path topologyFile, boolean newKeys, CaChange ca) throws IOException {
+    this(dir, topologyFile, newKeys, ca, UnaryOperator.identity());
+  }
+
+  /** The cluster in {@code dir}, with one more node of a store on one of the topology's hosts. */
+  public static Deployment withNode(Path dir, Path topologyFile, String store, String host)
+      throws IOException {
+    Deployment grown =
+        new Deployment(
+            dir, topologyFile, false, CaChange.NONE, map -> Rosters.withNode(map, store, host));
+    NodeSpec added = Lists.reverse(grown.map.nodesOf(store)).get(0);
+    checkArgument(
+        HostAndPort.fromString(added.rpc()).getHost().equals(host),
+        "The topology puts %s on another host. Name the nodes of %s there one by one",
+        added.name(),
+        store);
+    return grown;
+  }
+
+  private Deployment(
+      Path dir, Path topologyFile, boolean newKeys, CaChange ca, UnaryOperator<ClusterMap> edit)
+      throws IOException {
     checkArgument(!Files.isRegularFile(dir), "%s is a file, not a folder", dir);
     this.dir = dir.toAbsolutePath().normalize();
     ClusterFile earlier = Layout.exists(dir) ? Layout.readClusterFile(dir) : null;
@@ -69,7 +93,7 @@ public final class Deployment {
     before =
         earlier == null
             ? new ClusterMap(UUID.randomUUID().toString(), List.of(), List.of())
-            : earlier.map();
+            : edit.apply(earlier.map());
     placement = TopologyFile.read(topologyFile, file -> file.placement(before));
     relays = new Relays(placement.topology(), placement.hosts());
     map = placement.after(before);

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeJoin;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreJoin;
 import java.io.IOException;
@@ -91,6 +92,11 @@ public final class Growth {
   /** What to tell the authority of a store as it will be. */
   public StoreJoin joinOf(String store) {
     return ClusterEdits.joinOf(map, store, node -> requireNonNull(tokens.get(node)));
+  }
+
+  /** What to tell the authority of a node that joins empty. */
+  public NodeJoin joinOfNode(String node) {
+    return NodeJoin.of(map.node(node), requireNonNull(tokens.get(node)));
   }
 
   /** Rewrites every node's configuration, and then cluster.json. */

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,13 +77,40 @@ final class HostChooser {
   }
 
   private Host filled(Host host, List<PlannedNode> places) {
-    return host.nodes() != null
-        ? host
-        : host.running(
-            places.stream()
-                .map(PlannedNode::name)
-                .filter(n -> host.equals(chosen.get(n)))
-                .toList());
+    Stream<String> given =
+        places.stream()
+            .filter(node -> host.equals(chosen.get(node.name())) && !host.runs(node))
+            .map(PlannedNode::name);
+    return host.running(
+        Stream.concat(host.named().stream().filter(name -> !wasDrained(name)), given).toList());
+  }
+
+  private boolean wasDrained(String node) {
+    return earlier.stores().stream()
+        .anyMatch(
+            store ->
+                store.changes().removed().stream().map(store::nodeName).anyMatch(node::equals));
+  }
+
+  /** Once its nodes have changed, only the authority knows where a store's copies are. */
+  private StoreSpec keep(StoreSpec asked, StoreSpec old) {
+    StoreSpec store =
+        asked.withCopies(asked.copies(), old.nodes()).withRoster(any -> old.changes());
+    for (int number : store.nodeNumbers()) {
+      PlannedNode node = PlannedNode.of(store, number);
+      String address = earlierAddresses.get(node.name());
+      Host host =
+          Stream.concat(
+                  hosts.stream().filter(any -> any.runs(node)),
+                  hosts.stream().filter(any -> any.address().equals(address)))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          node.name() + " is on " + address + ", which is not among the hosts"));
+      assign(node.name(), host, 1);
+    }
+    return store;
   }
 
   /** Five, if each can have a host of its own. A file that places them by name keeps its number. */
@@ -146,6 +174,10 @@ final class HostChooser {
 
   /** Takes the widest spread over zones, and for that the fewest nodes, that the hosts allow. */
   private StoreSpec place(StoreSpec asked) {
+    Optional<StoreSpec> changed = before(asked).filter(old -> old.roster() != null);
+    if (changed.isPresent()) {
+      return keep(asked, changed.get());
+    }
     List<StoreSpec> shapes = shapes(asked);
     for (int mostInAZone = 1; mostInAZone <= asked.copies(); mostInAZone++) {
       for (StoreSpec store : shapes) {

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -209,7 +210,9 @@ public final class Jvm {
     if (spec.hub()) {
       return SHARES_OF_A_HUB;
     }
-    int further = layout.cluster().map().store(spec.store()).shardsOn(spec.shard()).size() - 1;
+    StoreSpec store = layout.cluster().map().store(spec.store());
+    // A node that was added empty may come to hold as much as one of the first.
+    int further = store.shardsOn(spec.shard() % store.nodeCount()).size() - 1;
     return SHARES_OF_A_NODE + (long) further * (indexesOnHeap(layout, node) ? 2 : 1);
   }
 

@@ -6,7 +6,6 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the node that merges each host's barriers. */
@@ -28,9 +27,7 @@ final class Relays {
         topology.stores().stream()
             .filter(store -> store.kind() != StoreKind.EXTERNAL)
             .flatMap(
-                store ->
-                    IntStream.range(0, store.nodeCount())
-                        .mapToObj(number -> PlannedNode.of(store, number)))
+                store -> store.nodeNumbers().stream().map(number -> PlannedNode.of(store, number)))
             .toList();
     hosts.stream().map(Host::relay).filter(Objects::nonNull).distinct().forEach(this::check);
   }

@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Roster;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.nio.file.Path;
@@ -107,6 +108,10 @@ public record Topology(
     return changing(store -> store.with(lease).checkLease());
   }
 
+  public Topology withRoster(String name, UnaryOperator<Roster> change) {
+    return changing(store -> store.name().equals(name) ? store.withRoster(change) : store);
+  }
+
   Topology changing(UnaryOperator<StoreSpec> change) {
     return new Topology(authority, stores.stream().map(change).toList(), standbys, hubs);
   }
@@ -138,7 +143,7 @@ public record Topology(
     List<PlannedNode> places = new ArrayList<>();
     authority.forEach(number -> places.add(PlannedNode.ofAuthority(number)));
     for (StoreSpec store : stores) {
-      for (int number = 0; number < store.nodeCount(); number++) {
+      for (int number : store.nodeNumbers()) {
         places.add(PlannedNode.of(store, number));
         if (standbys.contains(store.name())) {
           places.add(

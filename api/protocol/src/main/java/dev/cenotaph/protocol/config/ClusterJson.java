@@ -43,7 +43,7 @@ record ClusterJson(
 
   private StoreSpec withCopies(StoreSpec store) {
     List<NodeSpec> own = nodes.stream().filter(node -> store.name().equals(node.store())).toList();
-    if (own.isEmpty() || !store.mayHaveCopies()) {
+    if (own.isEmpty() || !store.mayHaveCopies() || store.roster() != null) {
       return store;
     }
     boolean replicated =

@@ -17,10 +17,15 @@ public record ClusterMap(String id, List<StoreSpec> stores, List<NodeSpec> nodes
     return nodes.stream().filter(node -> store.equals(node.store()) && !node.standby()).toList();
   }
 
-  /** The nodes that hold a copy of the shard, beginning with the one that first leads it. */
+  /**
+   * Where to look for a shard without the authority: on the nodes that were laid out with it,
+   * beginning with the one that first leads it, or on any node once the store's have changed.
+   */
   public List<NodeSpec> copiesOf(String store, int shard) {
     StoreSpec spec = store(store);
-    return spec.nodesOf(shard).stream().map(number -> node(spec.nodeName(number))).toList();
+    return spec.roster() != null
+        ? nodesOf(store)
+        : spec.nodesOf(shard).stream().map(number -> node(spec.nodeName(number))).toList();
   }
 
   /** The node, and then its standby if it has one. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import dev.cenotaph.protocol.ShardMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lease null for the default, in which every request waits for a barrier
  * @param copies of each shard: 1 or 3, and 0 for 1
  * @param nodes 0 for as many as it has shards or copies, whichever is more
+ * @param roster null until a node has been added or drained
  */
 public record StoreSpec(
     String name,
@@ -26,8 +28,21 @@ public record StoreSpec(
     @Nullable Lease lease,
     Schedule schedule,
     int copies,
-    @JsonInclude(Include.NON_DEFAULT) int nodes) {
+    @JsonInclude(Include.NON_DEFAULT) int nodes,
+    @JsonInclude(Include.NON_NULL) @Nullable Roster roster) {
   public static final int REPLICATED = 3;
+
+  public StoreSpec(
+      String name,
+      StoreKind kind,
+      int shards,
+      @Nullable String primary,
+      @Nullable Lease lease,
+      Schedule schedule,
+      int copies,
+      int nodes) {
+    this(name, kind, shards, primary, lease, schedule, copies, nodes, null);
+  }
 
   public StoreSpec(
       String name,
@@ -104,19 +119,52 @@ public record StoreSpec(
   }
 
   public StoreSpec with(@Nullable Lease chosen) {
-    return new StoreSpec(name, kind, shards, primary, chosen, schedule, copies, nodes);
+    return new StoreSpec(name, kind, shards, primary, chosen, schedule, copies, nodes, roster);
   }
 
   public StoreSpec on(Schedule chosen) {
-    return new StoreSpec(name, kind, shards, primary, lease, chosen, copies, nodes);
+    return new StoreSpec(name, kind, shards, primary, lease, chosen, copies, nodes, roster);
   }
 
   public StoreSpec withCopies(int newCopies, int newNodes) {
-    return new StoreSpec(name, kind, shards, primary, lease, schedule, newCopies, newNodes);
+    return new StoreSpec(name, kind, shards, primary, lease, schedule, newCopies, newNodes, roster);
+  }
+
+  public StoreSpec withRoster(UnaryOperator<Roster> change) {
+    Roster changed = change.apply(changes());
+    return new StoreSpec(
+        name,
+        kind,
+        shards,
+        primary,
+        lease,
+        schedule,
+        copies,
+        nodes,
+        changed.equals(Roster.UNCHANGED) ? null : changed);
+  }
+
+  public Roster changes() {
+    return Objects.requireNonNullElse(roster, Roster.UNCHANGED);
+  }
+
+  /** The numbers of the nodes that it has now. */
+  public List<Integer> nodeNumbers() {
+    return IntStream.range(0, nextNode())
+        .boxed()
+        .filter(node -> !changes().removed().contains(node))
+        .toList();
+  }
+
+  /** The number that the next node to be added gets. */
+  public int nextNode() {
+    return nodeCount() + changes().added();
   }
 
   /** Throws unless {@code raised} has three copies to this one's one, and moves none. */
   public void checkRaisedTo(StoreSpec raised) {
+    checkArgument(
+        roster == null, "%s cannot be raised, since nodes have been added to it or drained", name);
     checkArgument(
         copies < raised.copies,
         "%s has %s of each shard on %s nodes, and only one copy can be raised to three",
@@ -133,13 +181,15 @@ public record StoreSpec(
         nodeCount());
   }
 
+  /** How many nodes it was laid out with. */
   public int nodeCount() {
     return nodes == 0 ? Math.max(shards, copies) : nodes;
   }
 
   /**
-   * The numbers of the nodes that hold a shard, beginning with the one that first leads it. Raising
-   * the copies, with no fewer nodes than shards, leaves each shard's first copy where it is.
+   * The numbers of the nodes that hold a shard until it moves, beginning with the one that first
+   * leads it. Raising the copies, with no fewer nodes than shards, leaves each shard's first copy
+   * where it is.
    */
   public List<Integer> nodesOf(int shard) {
     int count = nodeCount();
@@ -148,7 +198,7 @@ public record StoreSpec(
     return IntStream.range(0, copies).mapToObj(copy -> (shard + copy * step) % count).toList();
   }
 
-  /** The shards of which a node holds a copy, in order. */
+  /** The shards of which a node is laid out with a copy, in order. */
   public List<Integer> shardsOn(int node) {
     return IntStream.range(0, shards).filter(s -> nodesOf(s).contains(node)).boxed().toList();
   }

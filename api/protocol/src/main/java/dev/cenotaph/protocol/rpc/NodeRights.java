@@ -41,6 +41,7 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.store.v1.Copies",
           "cenotaph.store.v1.Replication",
           "cenotaph.v1.Levels",
+          "cenotaph.v1.Moves",
           "cenotaph.v1.Participation",
           "cenotaph.v1.Shards",
           "cenotaph.v1.Spools",

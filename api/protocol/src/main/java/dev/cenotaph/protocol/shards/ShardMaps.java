@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.shards;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.ShardMap;
+import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.ShardTable;
@@ -21,6 +22,18 @@ public final class ShardMaps {
 
   public static Optional<NodeAddress> node(StoreShards store, String name) {
     return store.getNodesList().stream().filter(node -> node.getName().equals(name)).findFirst();
+  }
+
+  /**
+   * Whether the node has one of the shard's copies. One that is only left to be deleted is none.
+   */
+  public static boolean holds(ShardState shard, String node) {
+    return shard.getCopiesList().stream().anyMatch(place -> place.getNode().equals(node));
+  }
+
+  /** The copy that a move is bringing in. A shard has one at most. */
+  public static Optional<CopyPlace> arriving(ShardState shard) {
+    return shard.getCopiesList().stream().filter(place -> !place.getReplaces().isEmpty()).findAny();
   }
 
   /** Who owns each subject. */

@@ -101,7 +101,10 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
     List<? extends @Nullable FenceSource> copies = current.get();
     List<FenceSource> loaded =
         copies.stream().filter(Objects::nonNull).map(FenceSource.class::cast).toList();
-    if (loaded.isEmpty() || loaded.size() < copies.size()) {
+    if (copies.isEmpty()) {
+      throw Status.NOT_FOUND.withDescription("It holds no copy").asRuntimeException();
+    }
+    if (loaded.size() < copies.size()) {
       throw Status.ABORTED.withDescription("It is loading its fences").asRuntimeException();
     }
     return loaded;

@@ -4,6 +4,9 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.cenotaph.authority.rpc.v1.Sighting;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.service.Controls;
@@ -22,10 +25,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +55,9 @@ public final class NodeRoutes implements Consumer<Routes> {
 
   record CopyView(int shard, String state) {}
 
-  private record Registered(List<StoreStatus> stores, Map<CopyId, Long> bootIds) {}
+  /** {@code idle} has the nodes that hold no copy, by store. */
+  private record Registered(
+      List<StoreStatus> stores, Map<CopyId, Long> bootIds, ListMultimap<String, String> idle) {}
 
   private final Controls controls;
   private final Supplier<Map<String, CompletableFuture<Sightings>>> members;
@@ -74,7 +81,10 @@ public final class NodeRoutes implements Consumer<Routes> {
   }
 
   List<NodeView> all() {
-    Registered registered = Calls.await(controls.readUnchecked(NodeRoutes::registered));
+    return all(Calls.await(controls.readUnchecked(NodeRoutes::registered)));
+  }
+
+  private List<NodeView> all(Registered registered) {
     long nowMs = System.currentTimeMillis();
     Map<String, CompletableFuture<Sightings>> asked = members.get();
     List<NodeView> nodes = new ArrayList<>();
@@ -101,8 +111,26 @@ public final class NodeRoutes implements Consumer<Routes> {
                   nodes.add(
                       view(
                           store, copies, byNode.getOrDefault(name, List.of()), registered, nowMs)));
+      for (String name : registered.idle.get(store.name())) {
+        Optional<Long> ageMs =
+            byNode.getOrDefault(name, List.of()).stream().findFirst().map(Sighting::getAgeMs);
+        String state = ageMs.filter(age -> age < DOWN_AFTER_MS).isPresent() ? SERVING : DOWN;
+        nodes.add(
+            new NodeView(
+                name, store.name(), state, Calls.time(nowMs - ageMs.orElse(nowMs)), List.of()));
+      }
     }
     return nodes;
+  }
+
+  /** The store nodes that no member has heard from lately, and those that are written off. */
+  public Set<String> down() {
+    return controls.peek(NodeRoutes::registered).map(this::all).orElse(List.of()).stream()
+        .filter(
+            node ->
+                node.store != null && (node.state.equals(DOWN) || node.state.equals("written_off")))
+        .map(NodeView::name)
+        .collect(Collectors.toSet());
   }
 
   /** A node serves only if all its copies do, and is down only if all are. */
@@ -160,6 +188,13 @@ public final class NodeRoutes implements Consumer<Routes> {
         .flatMap(store -> store.nodes().stream())
         .map(copy -> new CopyId(copy.name(), copy.shard()))
         .forEach(copy -> bootIds.put(copy, view.bootId(copy)));
-    return new Registered(stores, bootIds);
+    ListMultimap<String, String> idle = ArrayListMultimap.create();
+    for (StoreStatus store : stores) {
+      view.roster(store.name())
+          .ifPresent(
+              roster -> idle.putAll(store.name(), Lists.transform(roster.nodes(), roster::name)));
+      store.nodes().forEach(copy -> idle.remove(store.name(), copy.name()));
+    }
+    return new Registered(stores, bootIds, idle);
   }
 }

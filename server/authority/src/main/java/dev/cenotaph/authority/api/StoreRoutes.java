@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pauses, limits and hurries a store's sweeps, sets its lease, and registers and retires stores.
  */
-final class StoreRoutes {
+public final class StoreRoutes {
   private static final long MAX_ROWS_PER_S = 1_000_000_000;
 
   private final NodeConfig config;
@@ -147,7 +147,7 @@ final class StoreRoutes {
   }
 
   /** This node will send its token to these, and only TLS proves who is listening. */
-  static void checkReachable(NodeConfig config, List<NodeSpec> nodes) {
+  public static void checkReachable(NodeConfig config, List<NodeSpec> nodes) {
     for (NodeSpec node : nodes) {
       checkArgument(
           config.tls() != null

@@ -52,7 +52,8 @@ record StoreEvidence(
    * One node's disk.
    *
    * @param status {@code confirmed}, {@code written_off}, {@code retired_unconfirmed}, {@code
-   *     retained}, or {@code joining} for a new copy that will sweep before it serves
+   *     retained}, {@code moved} for one whose files were deleted, or {@code joining} for a new
+   *     copy that will sweep before it serves
    * @param verified null unless the copy itself counted zero, and has not withdrawn that
    */
   record Copy(
@@ -152,6 +153,8 @@ record StoreEvidence(
     String status = status(copy);
     if (copy.getWrittenOffAtMs() != 0) {
       status = "written_off";
+    } else if (copy.getDeletedAtMs() != 0) {
+      status = "moved";
     } else if (copy.getExempt() && status.equals(UNCONFIRMED)) {
       status = "joining";
     }
@@ -161,7 +164,7 @@ record StoreEvidence(
         status,
         copy.getRowsRemoved(),
         verified(copy),
-        Calls.time(copy.getPurgedAtMs()),
+        Calls.time(copy.getPurgedAtMs() == 0 ? copy.getDeletedAtMs() : copy.getPurgedAtMs()),
         Calls.time(copy.getCleanPatrol().getEndedAtMs()),
         Calls.time(copy.getWrittenOffAtMs()));
   }

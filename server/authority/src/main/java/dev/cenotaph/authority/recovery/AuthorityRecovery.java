@@ -19,6 +19,7 @@ import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
+import dev.cenotaph.authority.state.v1.Relocation;
 import dev.cenotaph.http.NodeLock;
 import dev.cenotaph.http.SavedMembers;
 import dev.cenotaph.proof.KeyRing;
@@ -148,7 +149,10 @@ public final class AuthorityRecovery implements Closeable {
             .setRecovered(SurvivingMembers.after(config, lists, order.lost, number));
     var hosting =
         new SurvivingHosting(config.cluster().hubs().size(), sources.standing(), survey.stores());
+    relocate(state, layout, stores, by);
     registerForgotten(state, hosting.withNodesOfTheirOwn(stores), by);
+    // A store that the state had forgotten has no moves yet.
+    relocate(state, layout, stores, by);
     hosting.registerForgotten(state, by);
     Set<String> external =
         config.cluster().stores().stream()
@@ -263,6 +267,22 @@ public final class AuthorityRecovery implements Closeable {
         state.apply(change.setAddCopies(store));
       } else if (!before.isRetired(store.getStore())) {
         state.apply(change.setRegister(store));
+      }
+    }
+  }
+
+  /** Repeats the moves that the state has forgotten. */
+  private void relocate(Image state, SurvivingLayout layout, List<Register> stores, String by) {
+    for (Register store : stores) {
+      String name = store.getStore();
+      boolean replica =
+          config.cluster().stores().stream()
+              .anyMatch(spec -> spec.name().equals(name) && spec.primary() != null);
+      for (ShardState newest : layout.moved(name).values()) {
+        if (!newest.equals(state.view().shards().state(name, newest.getShard()))) {
+          var found = Relocation.newBuilder().setStore(name).setNewest(newest).setReplica(replica);
+          state.apply(Change.newBuilder().setBy(by).setRelocate(found));
+        }
       }
     }
   }

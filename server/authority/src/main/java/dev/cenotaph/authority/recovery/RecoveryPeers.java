@@ -113,7 +113,7 @@ final class RecoveryPeers implements Closeable {
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() == Status.Code.ABORTED) {
           problems.add(name + " is still loading its state; try again");
-        } else if (!lost.contains(name)) {
+        } else if (!lost.contains(name) && !holdsNoCopy(e)) {
           problems.add(
               "%s does not answer (%s); start it, or name it with --lost if it is gone for good"
                   .formatted(name, e.getMessage()));
@@ -133,6 +133,10 @@ final class RecoveryPeers implements Closeable {
     // An agent that did not answer may be the one in charge.
     RecoveryRefusedException.throwIfAny(unread.problems(survey.stores));
     return survey;
+  }
+
+  private static boolean holdsNoCopy(StatusRuntimeException answer) {
+    return answer.getStatus().getCode() == Status.Code.NOT_FOUND;
   }
 
   void fetch(String member, OutputStream to) throws IOException {

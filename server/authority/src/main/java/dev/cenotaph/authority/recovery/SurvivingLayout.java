@@ -20,14 +20,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Which stores are in service and where their copies are, by all that survives. Copies are only
- * ever added, so for each shard the source that knows the most is right. Taking a replicated shard
- * for a sole copy would let a copy that is behind serve.
+ * Which stores are in service and where their copies are, by all that survives. Unless a shard has
+ * moved, copies are only ever added to it, so the source that knows the most is right. Once it has,
+ * only its newest state is. Taking a replicated shard for a sole copy would let a copy that is
+ * behind serve.
  *
  * @param registered the registries of all the surviving disks and the backup
  * @param known the states that those and the store nodes hold
@@ -51,10 +53,27 @@ record SurvivingLayout(
     return stores;
   }
 
+  /** The newest state of each of a store's shards that has ever moved, by shard. */
+  SortedMap<Integer, ShardState> moved(String store) {
+    SortedMap<Integer, ShardState> newest = new TreeMap<>();
+    for (ShardState state : known) {
+      if (state.getMoved() && storeOf(state).equals(store)) {
+        newest.merge(
+            state.getShard(), state, BinaryOperator.maxBy(comparingLong(ShardState::getVersion)));
+      }
+    }
+    return newest;
+  }
+
+  private static String storeOf(ShardState state) {
+    return CopyId.of(state.getCopies(0).getNode()).store();
+  }
+
   /** The nodes that the newest known state of each of their shards shows as written off. */
   Set<String> writtenOff() {
     Map<CopyId, ShardState> newest = new HashMap<>();
-    for (ShardState state : known) {
+    for (ShardState any : known) {
+      ShardState state = moved(storeOf(any)).getOrDefault(any.getShard(), any);
       for (CopyPlace place : state.getCopiesList()) {
         newest.merge(
             new CopyId(place.getNode(), state.getShard()),
@@ -81,7 +100,7 @@ record SurvivingLayout(
         .map(status -> status.nodes().stream().map(n -> place(n.name(), n.shard())).toList())
         .forEach(sources::add);
     known.stream()
-        .filter(state -> CopyId.of(state.getCopies(0).getNode()).store().equals(store))
+        .filter(state -> storeOf(state).equals(store))
         .map(s -> s.getCopiesList().stream().map(c -> place(c.getNode(), s.getShard())).toList())
         .forEach(sources::add);
     Stream.concat(
@@ -89,8 +108,10 @@ record SurvivingLayout(
             Stream.of(byTokens(store, shards)))
         .forEach(spec -> sources.add(Placement.of(spec).getPlacesList()));
     Register.Builder layout = Register.newBuilder().setStore(store).setShards(shards);
+    Map<Integer, ShardState> moved = moved(store);
     for (int shard = 0; shard < shards; shard++) {
-      layout.addAllPlaces(fullest(sources, shard));
+      ShardState newest = moved.get(shard);
+      layout.addAllPlaces(newest == null ? fullest(sources, shard) : places(newest));
     }
     return layout.build();
   }
@@ -118,6 +139,14 @@ record SurvivingLayout(
             .map(places -> places.stream().filter(place -> place.getShard() == shard).toList())
             .toList(),
         comparingInt(List::size));
+  }
+
+  private static List<Place> places(ShardState state) {
+    return Stream.concat(
+            state.getCopiesList().stream().map(CopyPlace::getNode),
+            state.getSheddingList().stream())
+        .map(node -> place(node, state.getShard()))
+        .toList();
   }
 
   private static Place place(String node, int shard) {

@@ -92,7 +92,11 @@ final class SurvivingTokens {
 
   /** The nodes of the stores that joined the running cluster, each of which brought a token. */
   List<String> newcomers() {
-    return heard.stream().filter(t -> is(Role.NODE, t)).map(Token::getName).distinct().toList();
+    return heard.stream()
+        .filter(t -> is(Role.NODE, t) && !t.getJoinedEmpty())
+        .map(Token::getName)
+        .distinct()
+        .toList();
   }
 
   /** The name of the operator who holds a token. No node is serving that could check it. */

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.service;
 
 import dev.cenotaph.authority.rpc.v1.Sightings;
+import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -91,6 +92,11 @@ public final class AuthorityNode {
         .setReady(operations.ready() && notServing().isEmpty())
         .addAllCopies(presence.sightings())
         .build();
+  }
+
+  /** A store node that holds no copy is up. */
+  public void heardFromIdle(String node) {
+    presence.asked(new CopyId(node, CopyId.NO_SHARD));
   }
 
   public Barriers barriers() {

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.MoveOrder;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.SweepControl;
@@ -153,6 +154,14 @@ public final class Controls {
 
   public CompletableFuture<Void> raise(StoreSpec store, Newcomer nodes, String by) {
     return raise(store, nodes, Requester.named(by));
+  }
+
+  /** Adds or drains a node, or orders or abandons moves, and answers once that is audited. */
+  public CompletableFuture<Void> move(MoveOrder order, Requester caller) {
+    return calls
+        .send(Change.newBuilder().setMove(order), caller)
+        .thenCompose(this::onceAudited)
+        .thenAccept(outcome -> {});
   }
 
   /** Gives the number of signing keys that the first sending of a call to rotate them found. */

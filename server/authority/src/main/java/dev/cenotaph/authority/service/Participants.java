@@ -10,6 +10,8 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.BackupRecord;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.PlaceReport;
+import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.Remainder;
@@ -111,6 +113,13 @@ public final class Participants {
     return access
         .commit(Change.newBuilder().setChangeShard(bounded).build())
         .thenApply(Outcome::getShard);
+  }
+
+  /** See {@code Moves.Report}. */
+  public CompletableFuture<PlaceRuling> report(PlaceReport report) {
+    return access
+        .commit(Change.newBuilder().setBy(report.getNode()).setReportPlace(report).build())
+        .thenApply(Outcome::getRuling);
   }
 
   public CompletableFuture<LogHead> head() {

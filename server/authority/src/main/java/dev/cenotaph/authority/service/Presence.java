@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When this member last heard from each copy, and what the copy said of itself. It is only shown to
- * people, and decides nothing. Any thread may call, for a copy that is registered.
+ * When this member last heard from each copy, and what the copy said of itself. It is shown to
+ * people, and chooses when and where copies move. No promise rests on it. Any thread may call, for
+ * a copy that is registered.
  */
 final class Presence {
   private record Word(long bootId, String condition, long atNanos) {}

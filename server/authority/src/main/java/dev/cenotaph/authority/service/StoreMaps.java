@@ -2,10 +2,13 @@ package dev.cenotaph.authority.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cenotaph.authority.moves.StoreRoster;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.RosterNode;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Roster;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import java.util.LinkedHashMap;
@@ -60,6 +63,41 @@ public final class StoreMaps {
   }
 
   private Optional<ClusterMap> described(View view, String store) {
+    return laidOut(view, store)
+        .map(map -> view.roster(store).map(roster -> withRoster(map, roster)).orElse(map));
+  }
+
+  /** Adds the nodes that have joined the store empty, and leaves out those that were drained. */
+  private static ClusterMap withRoster(ClusterMap map, StoreRoster roster) {
+    if (roster.store().getRosterCount() == 0) {
+      return map;
+    }
+    Map<String, NodeSpec> nodes = new LinkedHashMap<>();
+    map.nodes().forEach(node -> nodes.put(node.name(), node));
+    for (int node : roster.everHad()) {
+      RosterNode entry = roster.entry(node);
+      if (entry.getRemoved()) {
+        nodes.remove(roster.name(node));
+      } else if (entry.hasAddress()) {
+        nodes.putIfAbsent(
+            roster.name(node),
+            NodeSpec.heardOf(entry.getAddress(), roster.store().getStore(), node));
+      }
+    }
+    StoreSpec old = map.store(roster.store().getStore());
+    var changes =
+        new Roster(
+            Math.max(0, roster.everHad().last() + 1 - old.nodeCount()),
+            roster.everHad().stream().filter(node -> roster.entry(node).getRemoved()).toList());
+    return new ClusterMap(
+        map.id(),
+        map.stores().stream()
+            .map(spec -> spec.equals(old) ? old.withRoster(any -> changes) : spec)
+            .toList(),
+        List.copyOf(nodes.values()));
+  }
+
+  private Optional<ClusterMap> laidOut(View view, String store) {
     String json = view.controls().saved().getNewcomersOrDefault(store, "");
     return json.isEmpty()
         ? configured(store)

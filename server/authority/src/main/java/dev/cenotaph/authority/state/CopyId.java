@@ -9,6 +9,9 @@ import java.util.Objects;
 
 /** The copy of a shard that a node holds, whichever disk it is on. */
 public record CopyId(String node, int shard) {
+  /** Stands for a node itself, while it holds no copy. */
+  public static final int NO_SHARD = -1;
+
   /** The copy that a message means if it names no shard: the one of the node's own number. */
   public static CopyId of(String node) {
     Integer number = Ints.tryParse(node.substring(node.lastIndexOf('-') + 1));

@@ -54,7 +54,13 @@ record CopyLedger(
     Stamp stamp = stamps.apply(intent);
     Registration.Builder store = copies.store().toBuilder();
     for (Place place : fresh) {
-      Copy copy = late(copies, place, NodeState.NEW, stamp);
+      // A process of a copy that once had this place must not pass for the new one.
+      NodeState first =
+          copies
+              .newestAt(place.getShard(), place.getNode())
+              .map(old -> nodes.get(old).successor().started(0))
+              .orElse(NodeState.NEW);
+      Copy copy = late(copies, place, first, stamp);
       store.addCopies(copy);
       controls.events().add(event("copy_registered", new Member(copies.store(), copy), intent));
     }
@@ -83,7 +89,7 @@ record CopyLedger(
 
   private static Optional<String> lastCopy(StoreCopies copies, List<Member> members) {
     return members.stream()
-        .filter(member -> copies.counted(member.shard()).equals(List.of(member)))
+        .filter(member -> copies.staying(member.shard()).equals(List.of(member)))
         .findFirst()
         .map(
             last ->
@@ -108,6 +114,16 @@ record CopyLedger(
       after = writeOffForgotten(after, member.id(), intent.getAtMs());
     }
     return after;
+  }
+
+  /** Takes a copy's place away, after writing it off if it is not already. */
+  Registration leave(StoreCopies copies, Member member, WrittenOff.Builder off, Intent intent) {
+    Registration.Builder store = copies.store().toBuilder();
+    if (!member.writtenOff()) {
+      writeOff(copies, member, off.setStamp(stamps.apply(intent)).build(), store);
+    }
+    entry(copies, member, store).setLeft(true);
+    return writeOffForgotten(store.build(), member.id(), intent.getAtMs());
   }
 
   /** Takes in what a start says of its disks, before the start itself is applied. */
@@ -229,7 +245,8 @@ record CopyLedger(
         && nodes.get(member).disk().id() == diskId;
   }
 
-  private Registration wiped(StoreCopies copies, Member place, long diskId, Intent intent) {
+  /** Notes that a disk which once held this place, and was written off, has been emptied. */
+  Registration wiped(StoreCopies copies, Member place, long diskId, Intent intent) {
     Registration.Builder store = copies.store().toBuilder();
     for (Member member : copies.all(place.shard())) {
       if (isUnwiped(member, place, diskId) && !copies.present(place.shard()).contains(member)) {
@@ -271,7 +288,10 @@ record CopyLedger(
     custody.writtenOff(member, gone, intent.getAtMs());
     controls
         .events()
-        .add(event("disk_written_off", member, intent).putDetails("reason", off.getReason()));
+        .add(
+            off.getDeleted()
+                ? event("copy_deleted", member, intent)
+                : event("disk_written_off", member, intent).putDetails("reason", off.getReason()));
     controls.alerts().writtenOff(member, intent.getAtMs());
   }
 

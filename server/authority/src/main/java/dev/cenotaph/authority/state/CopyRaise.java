@@ -13,6 +13,9 @@ record CopyRaise(StoreCopies copies, Register request) {
 
   /** Why it must be refused. */
   Optional<String> obstacle(TokenList listed) {
+    if (addsCopies() && copies.store().getMovesCount() > 0) {
+      return Optional.of("A copy of " + request.getStore() + " is being moved");
+    }
     if (!copies.present().stream()
         .allMatch(member -> request.getPlacesList().contains(member.copy().getPlace()))) {
       return Optional.of(

@@ -42,6 +42,7 @@ final class ErasureHistories {
             .clearRowsRemoved()
             .clearExempt()
             .clearWrittenOffAtMs()
+            .clearDeletedAtMs()
             .clearLapses()
             .clearRecheck()
             .clearRestores()
@@ -85,7 +86,7 @@ final class ErasureHistories {
     Set<Long> named = new HashSet<>();
     return responsible
         .all()
-        .filter(Member::writtenOff)
+        .filter(Member::leftADisk)
         .filter(
             member ->
                 responsible.purgedAtMs(member) == 0
@@ -126,7 +127,8 @@ final class ErasureHistories {
             .setShard(member.shard())
             .setRowsRemoved(new RowCounts(responsible).removed(member))
             .setExempt(node.disk().exempt().contains(position))
-            .setWrittenOffAtMs(off.getStamp().getIntent().getAtMs())
+            .setWrittenOffAtMs(member.deleted() ? 0 : off.getStamp().getIntent().getAtMs())
+            .setDeletedAtMs(member.deleted() ? off.getWipedAtMs() : 0)
             .addAllLapses(responsible.lapses(member))
             .setAccount(
                 records.inspections().account(member.number(), position).setConfirmed(confirmed))

@@ -15,6 +15,7 @@ import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Relocation;
 import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Summary;
@@ -28,6 +29,8 @@ import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.PlaceReport;
+import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecheckOrder;
@@ -43,6 +46,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Applies the fence group's commands, one at a time, in the same way on every node. A command's
@@ -177,13 +181,25 @@ public final class FenceState {
               .setConfirmed(
                   ReceiptReply.newBuilder()
                       .setStanding(confirm(change.getReceipt(), intent.getAtMs())));
-      case CHANGE_SHARD -> Outcome.newBuilder().setShard(changeShard(change.getChangeShard()));
+      case CHANGE_SHARD ->
+          Outcome.newBuilder().setShard(changeShard(change.getChangeShard(), intent));
       case REGISTER ->
           new RegistryRules(registry)
               .againstRegistering(change.getRegister())
               .map(FenceState::conflict)
               .orElseGet(() -> register(change.getRegister(), intent));
       case ADD_COPIES -> addCopies(change.getAddCopies(), intent);
+      case MOVE ->
+          moves(change.getMove().getStore(), intent)
+              .map(moves -> moves.order(change.getMove()))
+              .orElseGet(() -> conflict("No store in service has this name"));
+      case REPORT_PLACE -> reportPlace(change.getReportPlace(), intent);
+      case RELOCATE -> {
+        Relocation found = change.getRelocate();
+        moves(found.getStore(), intent)
+            .ifPresent(moves -> moves.relocate(found.getNewest(), found.getReplica()));
+        yield Outcome.newBuilder();
+      }
       case RETIRE ->
           new RegistryRules(registry)
               .againstRetiring(change)
@@ -307,14 +323,36 @@ public final class FenceState {
             .noneMatch(duty -> duty.pending() && duty.name().equals(of.store().getStore()));
   }
 
-  private ShardChangeReply.Builder changeShard(ShardChangeRequest request) {
+  private ShardChangeReply.Builder changeShard(ShardChangeRequest request, Intent intent) {
     ShardChangeReply.Builder reply =
         ShardChangeReply.newBuilder().setStanding(standing(request.getFrom()));
     if (reply.getStanding() == Standing.CURRENT) {
       Member member = Objects.requireNonNull(registry.member(CopyId.of(request.getFrom())));
       reply.setState(shards.change(member, nodes.get(member).bootId(), request.getChange()));
+      moves(member.store().getStore(), intent.toBuilder().setBy(member.name()).build())
+          .ifPresent(MoveLedger::advance);
     }
     return reply;
+  }
+
+  private Outcome.Builder reportPlace(PlaceReport report, Intent intent) {
+    return Outcome.newBuilder()
+        .setRuling(
+            moves(Registry.storeOf(report.getNode()), intent)
+                .map(moves -> moves.report(report))
+                .orElse(PlaceRuling.getDefaultInstance()));
+  }
+
+  /** Empty unless the store is in service. */
+  private Optional<MoveLedger> moves(String store, Intent intent) {
+    Consumer<Registration> save =
+        entry -> {
+          registry = registry.with(entry);
+          shards.follow(registry, epoch);
+        };
+    return Optional.ofNullable(registry.store(store))
+        .filter(known -> !known.hasRetired())
+        .map(known -> new MoveLedger(registry.copiesOf(known), copies, shards, save, intent));
   }
 
   private Outcome.Builder register(Register request, Intent intent) {
@@ -382,6 +420,7 @@ public final class FenceState {
       return conflict(obstacle.get());
     }
     registry = registry.with(copies.writeOff(store, members, order.getReason(), intent));
+    moves(store.store().getStore(), intent).ifPresent(MoveLedger::advance);
     return Outcome.newBuilder();
   }
 

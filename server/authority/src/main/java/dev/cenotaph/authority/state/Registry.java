@@ -30,6 +30,11 @@ final class Registry {
       return copy.getPlace().getShard();
     }
 
+    /** The number that ends its node's name. */
+    int node() {
+      return copy.getPlace().getNode();
+    }
+
     /** Its node's name. */
     String name() {
       return store.getStore() + "-" + copy.getPlace().getNode();
@@ -41,6 +46,16 @@ final class Registry {
 
     boolean writtenOff() {
       return copy.hasWrittenOff();
+    }
+
+    /** Whether it was written off only because it had moved away and its files were gone. */
+    boolean deleted() {
+      return copy.getWrittenOff().getDeleted();
+    }
+
+    /** Whether it was written off while its disk may have held rows. */
+    boolean leftADisk() {
+      return writtenOff() && !deleted();
     }
 
     Stamp registered() {

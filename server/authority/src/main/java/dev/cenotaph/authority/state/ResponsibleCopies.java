@@ -22,9 +22,15 @@ record ResponsibleCopies(
     return copies.counted(shard);
   }
 
+  /** Such a copy's files were gone before the erasure began, so it has no part in it. */
+  boolean deletedBefore(Member member) {
+    return member.deleted() && member.copy().getWrittenOff().getStamp().getPosition() < position;
+  }
+
   /** All of them, written off or not. */
   Stream<Member> all() {
     return copies.all().stream()
+        .filter(member -> !deletedBefore(member))
         .filter(
             member ->
                 member.shard() == shard || state(member).kept().everLapsed().contains(position));
@@ -42,6 +48,7 @@ record ResponsibleCopies(
   /** The copies that the store's first confirmation had to wait for, or still does. */
   Stream<Member> firstAsked() {
     return copies.all(shard).stream()
+        .filter(member -> !deletedBefore(member))
         .filter(member -> !state(member).disk().inherited().contains(position));
   }
 

@@ -56,6 +56,7 @@ record RowCounts(ResponsibleCopies responsible) {
   /** Even if the other copies have no row, such a disk may have had the only ones. */
   private boolean wasWrittenOffUnchecked(Member member) {
     return member.writtenOff()
+        && !responsible.deletedBefore(member)
         && !responsible.everConfirmed(member)
         && !responsible.state(member).disk().inherited().contains(responsible.position());
   }

@@ -2,6 +2,8 @@ package dev.cenotaph.authority.state;
 
 import com.google.common.collect.ImmutableSortedMap;
 import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Move;
+import dev.cenotaph.authority.state.v1.Move.Phase;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.SavedShards;
@@ -47,12 +49,11 @@ final class ShardLedger {
       SavedShards old = book.entry(store.getStore());
       SavedShards.Builder entry = old.toBuilder();
       for (int shard = 0; shard < store.getShards(); shard++) {
-        List<CopyPlace> places =
-            registry.copiesOf(store).present(shard).stream().map(ShardLedger::place).toList();
+        StoreCopies copies = registry.copiesOf(store);
         if (shard == entry.getStatesCount()) {
-          entry.addStates(initial(shard, places).setVersion(era.number() + 1));
-        } else if (!places.equals(old.getStates(shard).getCopiesList())) {
-          entry.setStates(shard, next(old.getStates(shard)).clearCopies().addAllCopies(places));
+          entry.addStates(initial(copies, shard).setVersion(era.number() + 1));
+        } else if (!placed(old.getStates(shard), copies).equals(old.getStates(shard))) {
+          entry.setStates(shard, next(placed(old.getStates(shard), copies)));
         }
       }
       SavedShards now = entry.build();
@@ -69,7 +70,7 @@ final class ShardLedger {
    */
   ShardState change(Member caller, long bootId, ShardChange change) {
     ShardState old = book.state(caller.id());
-    if (change.getVersion() != old.getVersion()) {
+    if (change.getVersion() != old.getVersion() || old.getSheddingList().contains(caller.name())) {
       return old;
     }
     CopyProcess self = CopyProcess.newBuilder().setNode(caller.name()).setBootId(bootId).build();
@@ -83,6 +84,21 @@ final class ShardLedger {
         };
     changed.ifPresent(state -> put(caller.store().getStore(), old, state.build()));
     return book.state(caller.id());
+  }
+
+  /** Asks the primary of an epoch to hand over to a copy that is in sync. */
+  void prefer(CopyId copy, long epoch) {
+    ShardState old = book.state(copy);
+    if (old.getEpoch() == epoch && ShardBook.inSync(old, copy.node())) {
+      put(copy.store(), old, next(old).setPreferred(copy.node()).build());
+    }
+  }
+
+  /** Makes a copy of a replica the one that readers are sent to. */
+  void appoint(CopyId copy) {
+    ShardState old = book.state(copy);
+    ShardState.Builder now = next(old).setPrimary(copy.node()).clearAnyPair().clearInSync();
+    put(copy.store(), old, now.addInSync(CopyProcess.newBuilder().setNode(copy.node())).build());
   }
 
   /** Rebuilds every state, above {@code number}, from those that the survivors know. */
@@ -101,7 +117,8 @@ final class ShardLedger {
   private static Optional<ShardState.Builder> claim(
       ShardState old, CopyProcess caller, CopyProcess by) {
     return sameProcess(by, caller)
-        ? Optional.of(next(old).setEpoch(old.getEpoch() + 1).setClaimant(by).clearPrimary())
+        ? Optional.of(
+            next(old).setEpoch(old.getEpoch() + 1).setClaimant(by).clearPrimary().clearPreferred())
         : Optional.empty();
   }
 
@@ -133,10 +150,11 @@ final class ShardLedger {
     book = book.with(store, entry.build());
   }
 
-  private static ShardState.Builder initial(int shard, List<CopyPlace> places) {
-    ShardState.Builder state = ShardState.newBuilder().setShard(shard).addAllCopies(places);
-    if (places.size() == 1) {
-      String node = places.get(0).getNode();
+  private static ShardState.Builder initial(StoreCopies copies, int shard) {
+    ShardState.Builder state =
+        placed(ShardState.newBuilder().setShard(shard).build(), copies).toBuilder();
+    if (state.getCopiesCount() == 1) {
+      String node = state.getCopies(0).getNode();
       state.setPrimary(node).addInSync(CopyProcess.newBuilder().setNode(node));
     }
     return state;
@@ -146,8 +164,26 @@ final class ShardLedger {
     return old.toBuilder().setVersion(old.getVersion() + 1);
   }
 
-  private static CopyPlace place(Member member) {
-    return CopyPlace.newBuilder().setNode(member.name()).setWrittenOff(member.writtenOff()).build();
+  /** The same state, with the copies and the moves that the registry has. */
+  private static ShardState placed(ShardState old, StoreCopies copies) {
+    int shard = old.getShard();
+    ShardState.Builder state = old.toBuilder().clearCopies().clearShedding();
+    for (Member member : copies.present(shard)) {
+      if (copies.isShedding(member)) {
+        state.addShedding(member.name()).setMoved(true);
+        continue;
+      }
+      CopyPlace.Builder place =
+          state.addCopiesBuilder().setNode(member.name()).setWrittenOff(member.writtenOff());
+      for (Move move : copies.moves(shard, Phase.COPYING).toList()) {
+        if (move.getTo() == member.node()) {
+          place.setReplaces(copies.nodeName(move.getFrom()));
+          state.setMoved(true);
+        }
+      }
+    }
+    boolean anyLeft = copies.all(shard).stream().anyMatch(member -> member.copy().getLeft());
+    return state.setMoved(state.getMoved() || anyLeft).build();
   }
 
   private static boolean sameProcess(CopyProcess one, CopyProcess other) {

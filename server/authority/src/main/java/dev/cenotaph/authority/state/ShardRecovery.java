@@ -26,7 +26,13 @@ import java.util.stream.Stream;
 record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long number) {
   ShardState rebuild(ShardState held) {
     if (held.getCopiesCount() == 1) {
-      return held.toBuilder().setVersion(number).build();
+      ShardState.Builder alone = held.toBuilder().setVersion(number);
+      if (held.getMoved()) {
+        String node = held.getCopies(0).getNode();
+        alone.setEpoch(number).setPrimary(node).clearClaimant().clearAnyPair().clearInSync();
+        alone.addInSyncBuilder().setNode(node);
+      }
+      return alone.build();
     }
     List<String> nodes = held.getCopiesList().stream().map(CopyPlace::getNode).toList();
     List<CopyProcess> newestFirst =
@@ -49,7 +55,9 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
             .setVersion(number)
             .setEpoch(number)
             .setAnyPair(!raising)
-            .addAllCopies(held.getCopiesList());
+            .addAllCopies(held.getCopiesList())
+            .addAllShedding(held.getSheddingList())
+            .setMoved(held.getMoved());
     order.forEach(node -> state.addInSync(ids(node, newestFirst)));
     return state.build();
   }

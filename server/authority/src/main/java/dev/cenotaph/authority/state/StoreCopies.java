@@ -1,7 +1,10 @@
 package dev.cenotaph.authority.state;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Copy;
+import dev.cenotaph.authority.state.v1.Move;
+import dev.cenotaph.authority.state.v1.Move.Phase;
 import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.protocol.ShardMap;
@@ -10,7 +13,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One store's copies, indexed by shard. Immutable. */
 final class StoreCopies {
@@ -36,7 +41,7 @@ final class StoreCopies {
     all = store.getCopiesList().stream().map(copy -> new Member(store, copy)).toList();
     Map<Place, Member> newest = new LinkedHashMap<>();
     all.forEach(member -> newest.put(member.copy().getPlace(), member));
-    present = List.copyOf(newest.values());
+    present = newest.values().stream().filter(member -> !member.copy().getLeft()).toList();
     counted = present.stream().filter(member -> !member.writtenOff()).toList();
     allByShard = byShard(all);
     presentByShard = byShard(present);
@@ -63,9 +68,18 @@ final class StoreCopies {
     return map.shardOf(subject);
   }
 
-  /** Its version is the revision at which the newest copy was registered. */
+  /** The last copy that a place has had, which may have left it. */
+  Optional<Member> newestAt(int shard, int node) {
+    return Lists.reverse(all(shard)).stream().filter(member -> member.node() == node).findFirst();
+  }
+
+  Optional<Member> presentAt(int shard, int node) {
+    return newestAt(shard, node).filter(member -> !member.copy().getLeft());
+  }
+
+  /** Its version is the revision at which a copy was last registered, or a move last changed. */
   ShardTable table() {
-    ShardTable.Builder table = ShardTable.newBuilder();
+    ShardTable.Builder table = ShardTable.newBuilder().setVersion(store.getPlacedIn());
     all.forEach(
         member ->
             table.setVersion(Math.max(table.getVersion(), member.registered().getRevision())));
@@ -107,6 +121,24 @@ final class StoreCopies {
   /** Every shard has at least one. */
   List<Member> counted(int shard) {
     return countedByShard.get(shard);
+  }
+
+  /** The {@link #counted} copies that are not about to be deleted. */
+  List<Member> staying(int shard) {
+    return counted(shard).stream().filter(member -> !isShedding(member)).toList();
+  }
+
+  boolean isShedding(Member member) {
+    return moves(member.shard(), Phase.SHEDDING).anyMatch(move -> move.getFrom() == member.node());
+  }
+
+  Stream<Move> moves(int shard, Phase phase) {
+    return store.getMovesList().stream()
+        .filter(move -> move.getShard() == shard && move.getPhase() == phase);
+  }
+
+  String nodeName(int number) {
+    return store.getStore() + "-" + number;
   }
 
   private List<List<Member>> byShard(List<Member> members) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
+import dev.cenotaph.authority.moves.StoreRoster;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.StoreStatus.Decision;
 import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
@@ -136,6 +137,11 @@ public final class View {
   public ShardTable table(String store) {
     Registry registry = completion.registry();
     return registry.copiesOf(Objects.requireNonNull(registry.store(store))).table();
+  }
+
+  /** Empty unless the store has been registered. */
+  public Optional<StoreRoster> roster(String store) {
+    return Optional.ofNullable(completion.registry().store(store)).map(StoreRoster::new);
   }
 
   /** Of the copy's current incarnation, or 0. */
@@ -365,9 +371,9 @@ public final class View {
 
   /** Whether a node is registered for a store, which may since have been retired. */
   public boolean hasHad(String store, String node) {
-    Registration known = completion.registry().store(store);
-    return known != null
-        && status(known).nodes().stream().anyMatch(copy -> copy.name().equals(node));
+    return roster(store)
+        .filter(roster -> roster.everHad().stream().map(roster::name).anyMatch(node::equals))
+        .isPresent();
   }
 
   /** The retired stores that may still hold a lease. */
@@ -478,7 +484,7 @@ public final class View {
         store.hasRetired() ? decision(store.getRetired()) : null,
         nodes,
         copies.all().stream()
-            .filter(Member::writtenOff)
+            .filter(Member::leftADisk)
             .map(member -> ErasureHistories.disk(member, completion.nodes().get(member.number())))
             .toList());
   }

@@ -103,7 +103,10 @@ final class LedQueues {
     private MisdirectedException leadsNone() {
       return MisdirectedException.notPrimary(
           "This node leads none of the queue's shards",
-          router.node().primaryOf(router.node().copies().get(0).shard()));
+          router
+              .node()
+              .primaryOf(
+                  router.node().copies().stream().mapToInt(Store::shard).findFirst().orElse(0)));
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.cenotaph.store.NodeCopies;
 import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.store.data.Peers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +43,15 @@ record Router(NodeCopies node) {
           "The shards of %s move between its nodes, so the call must name its shard, from 0 to %s",
           node.spec().name(),
           shards - 1);
-      return node.copies().get(0);
+      return require(onlyShard(), "The shard");
     }
     checkArgument(shard >= 0 && shard < shards, "The shard must be from 0 to %s", shards - 1);
     return require(shard.intValue(), "Shard " + shard);
+  }
+
+  /** Only for a node that does not {@link #needsShard need} one to be named. */
+  int onlyShard() {
+    return node.spec().shards() == 1 ? 0 : Peers.numberOf(node.name());
   }
 
   boolean needsShard() {
@@ -61,7 +67,7 @@ record Router(NodeCopies node) {
 
   /** The node of a store with one copy takes an upload for any subject, to turn it away. */
   Store holding(String subject) {
-    return node.replicated() ? bySubject(subject) : node.copies().get(0);
+    return node.replicated() ? bySubject(subject) : byShard(null);
   }
 
   List<Store> led() {

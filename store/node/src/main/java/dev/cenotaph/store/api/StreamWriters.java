@@ -21,7 +21,7 @@ final class StreamWriters {
   /** The writes by shard. A copy turns away any write that is not its own. */
   Map<Integer, Batch> route(Batch writes) {
     if (!router.needsShard()) {
-      return Map.of(router.node().copies().get(0).shard(), writes);
+      return Map.of(router.onlyShard(), writes);
     }
     ShardMap map = router.shardMap();
     Map<Integer, BitSet> groups = new HashMap<>();

@@ -21,6 +21,7 @@ final class CommitMarks {
   private LogMark sent;
   private CompletableFuture<Void> committed = CompletableFuture.completedFuture(null);
   private long dueNanos;
+  private boolean needed;
 
   CommitMarks(LogRegistry registry, LogMark atStart, Duration interval, long nowNanos) {
     this.registry = registry;
@@ -41,7 +42,16 @@ final class CommitMarks {
     return stance.setLedEpoch(atStart.getEpoch()).setLedEnd(atStart.getOffset());
   }
 
-  /** To be called often while the copy serves as the primary of several. */
+  /** Says that the copy is not alone in the set. Its {@link PrimaryLog} then records no more. */
+  void needed() {
+    needed = true;
+  }
+
+  boolean areNeeded() {
+    return needed;
+  }
+
+  /** To be called often while the copy serves as the primary, if they {@link #areNeeded}. */
   void note(WriteLog log, long nowNanos) {
     if (log.committedOffset() != newest.getOffset()) {
       newest =

@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
  * One copy's log for the length of one start. The authority says how it may prove itself. If it is
  * alone in the in-sync set, it does so against the authority's record of its log ({@link
  * PrimaryLog}). Otherwise it does so against the other copies ({@link CopyRole}). A shard that is
- * raised to several copies passes from the first way to the second. Any thread may call.
+ * raised to several copies passes from the first way to the second. So does an only copy that
+ * moves, and its successor returns to the first at its next start. Any thread may call.
  */
 public final class CopyLog implements FeedSource, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CopyLog.class);
@@ -118,7 +119,7 @@ public final class CopyLog implements FeedSource, AutoCloseable {
     }
     if (role != null) {
       role.heard(newer);
-    } else if (!joining && (!alone || newer.getCopiesCount() > 1)) {
+    } else if (!joining && (!alone || newer.getCopiesCount() > 1 || newer.getPrimary().isEmpty())) {
       joining = true;
       join(links);
     }

@@ -3,6 +3,7 @@ package dev.cenotaph.store.copies;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -75,6 +76,7 @@ final class CopyRole implements Election.Owner {
     host = context.target().host();
     marks = context.marks();
     state = first;
+    noteCompany();
     WriteLog log = context.log();
     enteredBefore = Math.max(marks.epochAtStart(), log == null ? 0 : log.epochNumber());
     epoch = Math.max(first.getEpoch(), enteredBefore);
@@ -156,10 +158,22 @@ final class CopyRole implements Election.Owner {
       return;
     }
     state = newer;
+    noteCompany();
     raise(newer.getEpoch());
     if (term != null) {
       term.heard();
     }
+  }
+
+  private void noteCompany() {
+    if (!peers.isOnly(state.getInSyncList())) {
+      marks.needed();
+    }
+  }
+
+  /** Whether it is stopping, or its shard has moved away. */
+  private boolean standsAside() {
+    return leaving || !ShardMaps.holds(state, peers.self().getNode());
   }
 
   /** The term ends first, so that whoever sees the new epoch finds the log free. */
@@ -217,7 +231,7 @@ final class CopyRole implements Election.Owner {
   }
 
   private void seekPrimary() {
-    if (leaving || isDamaged() || term != null) {
+    if (standsAside() || isDamaged() || term != null) {
       return;
     }
     if (handedOverIn == epoch && loop.nanos() - handedOverAtNanos < HAND_OVER_LASTS_NANOS) {
@@ -236,7 +250,7 @@ final class CopyRole implements Election.Owner {
             && keeper.isReady()
             && !host.isQuarantined()
             && !Messenger.isWrittenOff(state, peers.self().getNode());
-    if (!leaving && term == null && watch.leaderlessFor(eager ? Duration.ZERO : RELUCTANCE)) {
+    if (!standsAside() && term == null && watch.leaderlessFor(eager ? Duration.ZERO : RELUCTANCE)) {
       election.consider();
     }
   }

@@ -6,6 +6,7 @@ import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.log.WriteLog;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +113,15 @@ final class Fitness {
       why = "it is quarantined";
     }
     return why == null ? null : handOver(state, why, any -> true);
+  }
+
+  /** The hand-over that the authority has asked for, once a follower is fit to take it. */
+  @Nullable HandOver asked(ShardState state) {
+    Predicate<String> wanted = new Swap(state, node).successors();
+    return handOver(
+        state,
+        "the authority has asked for it",
+        follower -> wanted.test(Objects.requireNonNull(follower.process()).getNode()));
   }
 
   /** The mean of the recent waits for this copy's disk, or the present one if that is longer. */

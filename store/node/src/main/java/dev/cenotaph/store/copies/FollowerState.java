@@ -57,6 +57,11 @@ final class FollowerState {
     return is(member) ? synced : -1;
   }
 
+  /** Whether it is this node's, and has synced the log this far. */
+  boolean hasSynced(String node, long offset) {
+    return process != null && process.getNode().equals(node) && synced >= offset;
+  }
+
   /** The last round of heartbeats that this very process has echoed, or -1. */
   long round(CopyProcess member) {
     return is(member) ? round : -1;

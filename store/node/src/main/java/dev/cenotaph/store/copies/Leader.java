@@ -1,5 +1,6 @@
 package dev.cenotaph.store.copies;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -186,9 +187,11 @@ final class Leader {
   void heard(ShardState state, boolean decided) {
     long reached;
     synchronized (this) {
-      for (String node : peers.others(state)) {
-        followers.computeIfAbsent(node, this::follower);
-      }
+      List<String> others = peers.others(state);
+      others.forEach(node -> followers.computeIfAbsent(node, this::follower));
+      Map<String, Follower> gone = Maps.filterKeys(followers, node -> !others.contains(node));
+      gone.values().forEach(each -> each.feed().stop());
+      gone.clear();
       if (decided || !proposalSent) {
         active |= state.getPrimary().equals(peers.self().getNode());
         rule = new CommitRule(state.getInSyncList(), decided ? null : rule.proposed());
@@ -237,7 +240,8 @@ final class Leader {
             follower ->
                 !Messenger.isWrittenOff(state, follower.getNode())
                     && (isMember(follower) || stateOf(follower).isReady()));
-    boolean sole = peers.isOnly(rule.accepted());
+    Swap swap = new Swap(state, peers.self().getNode());
+    boolean sole = peers.isOnly(rule.accepted()) || swap.leavesPrimaryAlone();
     if (chosen.isEmpty() && !sole) {
       chosen = keepingUp(follower -> !Messenger.isWrittenOff(state, follower.getNode()));
     }
@@ -253,7 +257,7 @@ final class Leader {
       return null;
     }
     List<CopyProcess> set = new ArrayList<>(List.of(peers.self()));
-    set.addAll(chosen);
+    set.addAll(swap.choose(chosen, follower -> !stateOf(follower).isQuarantined()));
     return set;
   }
 

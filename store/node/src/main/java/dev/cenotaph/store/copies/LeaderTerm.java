@@ -26,6 +26,7 @@ final class LeaderTerm {
 
   private static final Duration SETTLE_POLL = Duration.ofMillis(2);
   private static final Duration STEP_DOWN_PATIENCE = Duration.ofSeconds(1);
+  private static final long LEVEL_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
   private final long epoch;
   private final LogKeeper keeper;
@@ -39,6 +40,7 @@ final class LeaderTerm {
   private @Nullable Fitness fitness;
   private Fitness.@Nullable HandOver lastHandOver;
   private boolean applying;
+  private boolean steppingDown;
   private long ticks;
 
   LeaderTerm(long epoch, LogKeeper keeper, Election.Owner copy, Runnable resign) {
@@ -128,12 +130,50 @@ final class LeaderTerm {
     Fitness.HandOver handOver = Objects.requireNonNull(fitness).judge(copy.state());
     if (handOver != null) {
       handOver(handOver);
+    } else if (serving && !steppingDown) {
+      stepDownIfAsked(now);
     }
   }
 
-  /** A primary that is alone in the set keeps the record by itself. */
+  /**
+   * Nothing is wrong with this copy, so it first lets its writes end. Then no client is left in
+   * doubt, and no other log is longer than that of the copy that is meant to lead.
+   */
+  private void stepDownIfAsked(Leader now) {
+    Fitness.HandOver asked = Objects.requireNonNull(fitness).asked(copy.state());
+    if (asked != null) {
+      steppingDown = true;
+      now.writer().close();
+      handOverOnceLevel(now, asked, loop.nanos() + LEVEL_PATIENCE_NANOS);
+      loop.schedule(STEP_DOWN_PATIENCE, this::resignUnlessEnded);
+    }
+  }
+
+  private void handOverOnceLevel(Leader now, Fitness.HandOver asked, long untilNanos) {
+    long end = keeper.log.durableOffset();
+    boolean level =
+        now.writer().isSettled()
+            && now.successor(copy.state(), follower -> follower.hasSynced(asked.to(), end)) != null;
+    if (ended.isDone()) {
+      return;
+    }
+    if (level || loop.nanos() - untilNanos >= 0) {
+      handOver(asked);
+    } else {
+      loop.schedule(SETTLE_POLL, () -> handOverOnceLevel(now, asked, untilNanos));
+    }
+  }
+
+  /** A closed writer takes no write again, so the copy must win a new epoch to go on. */
+  private void resignUnlessEnded() {
+    if (!ended.isDone()) {
+      resign.run();
+    }
+  }
+
+  /** A primary that has been alone in the set since its start keeps the record by itself. */
   private void noteCommitted() {
-    if (serving && copy.state().getInSyncCount() > 1) {
+    if (serving && keeper.context.marks().areNeeded()) {
       keeper.context.marks().note(keeper.log, loop.nanos());
     }
   }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * spool is the node's.
  */
 public record Layout(Path data, Path log, Path backups, Path auditSpool) {
-  private static final String SUBFOLDER = "shard-";
+  static final String SUBFOLDER = "shard-";
 
   public static Layout of(NodeConfig config, int shard) {
     Layout node = of(config);
@@ -35,13 +35,14 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
 
   /**
    * The shards that the configuration gives a node, and those that it has been given since, as far
-   * as its folders show.
+   * as its folders show. Those that have moved away are left out.
    */
   public static List<Integer> shardsOf(NodeConfig config) {
     StoreSpec store = Peers.storeOf(config);
     List<Integer> configured = store.shardsOn(config.self().shard());
     return IntStream.range(0, store.shards())
         .filter(shard -> configured.contains(shard) || of(config, shard).exists())
+        .filter(shard -> !new LeftShard(config, shard).isMarked())
         .boxed()
         .toList();
   }

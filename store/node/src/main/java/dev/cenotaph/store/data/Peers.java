@@ -3,7 +3,6 @@ package dev.cenotaph.store.data;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import dev.cenotaph.participant.Identity;
-import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -45,7 +44,7 @@ public final class Peers {
   public Peers(NodeConfig config) {
     this.config = config;
     store = storeOf(config);
-    replicated = store.copies() > 1 || Layout.shardsOf(config).size() > 1;
+    replicated = store.copies() > 1 || store.roster() != null || Layout.shardsOf(config).size() > 1;
   }
 
   /** Throws {@link IllegalArgumentException} if the node's name and number disagree. */
@@ -55,7 +54,7 @@ public final class Peers {
         config.cluster().store(Objects.requireNonNull(self.store(), "Not a store node"));
     boolean beyondShards =
         self.shard() >= store.shards()
-            && self.shard() < store.nodeCount()
+            && self.shard() < store.nextNode()
             && store.nodeName(self.shard()).equals(self.name());
     return beyondShards ? store : Identity.of(config).store();
   }
@@ -78,7 +77,7 @@ public final class Peers {
    * and stop writing alone, before the map says so.
    */
   public void learnOwn(ShardState shard) {
-    if (shard.getCopiesCount() > 1) {
+    if (shard.getCopiesCount() > 1 || shard.getMoved()) {
       replicated = true;
     }
   }
@@ -89,7 +88,10 @@ public final class Peers {
     return () -> listeners.remove(listener);
   }
 
-  /** Whether the store's shards are known to have several copies. It never turns false again. */
+  /**
+   * Whether the store's shards are known to have several copies, or to move. It never turns false
+   * again.
+   */
   public boolean replicated() {
     return replicated;
   }
@@ -132,6 +134,13 @@ public final class Peers {
         .toList();
   }
 
+  /** Whether the map says that this node is to delete its files of a shard. */
+  public boolean sheds(int shard) {
+    return state(store.name(), shard)
+        .filter(state -> state.getSheddingList().contains(config.name()))
+        .isPresent();
+  }
+
   /** The node that last led a shard of the named store, which may be out of date. */
   public @Nullable String primaryOf(String storeName, int shard) {
     Optional<ShardState> state = state(storeName, shard);
@@ -139,7 +148,9 @@ public final class Peers {
       return Strings.emptyToNull(state.get().getPrimary());
     }
     StoreSpec spec = config.cluster().store(storeName);
-    return spec.copies() == 1 && !(replicated && spec.equals(store)) ? spec.nodeName(shard) : null;
+    return spec.copies() == 1 && spec.roster() == null && !(replicated && spec.equals(store))
+        ? spec.nodeName(shard)
+        : null;
   }
 
   /** Whether a shard has a primary that its other copies would replace if it fell silent. */
@@ -180,11 +191,14 @@ public final class Peers {
     Stream<String> configured =
         config.cluster().stores().stream()
             .filter(other -> store.name().equals(other.primary()))
+            .filter(
+                other -> stores.stream().noneMatch(known -> known.getStore().equals(other.name())))
             .map(other -> other.nodeName(shard));
     Stream<String> registered =
         stores.stream()
             .filter(other -> store.name().equals(other.getFollows()))
-            .map(other -> other.getStore() + "-" + shard);
+            .flatMap(other -> other.getShards(shard).getCopiesList().stream())
+            .map(CopyPlace::getNode);
     return Stream.concat(configured, registered).distinct().toList();
   }
 
@@ -192,20 +206,17 @@ public final class Peers {
     return !node.equals(config.name()) && copiesOf(shard).contains(node);
   }
 
-  /** Whether the caller is the node of a backup-fed replica that follows this shard. */
+  /** Whether the caller is a backup-fed replica's node for this shard, or one that joined empty. */
   public boolean isReplica(Grant caller, int shard) {
-    ClusterMap cluster = config.cluster();
-    String name = caller.name();
+    String its = StoreSpec.storeOfNode(caller.name());
+    int number = numberOf(caller.name());
     // A replica that joined later is not in this node's configuration; its grant names the store.
-    boolean joined =
+    boolean follows =
         caller.stores().contains(store.name())
-            && name.endsWith("-" + shard)
-            && !name.equals(store.nodeName(shard));
-    return joined
-        || cluster.stores().stream()
-            .anyMatch(
-                other ->
-                    store.name().equals(other.primary()) && other.nodeName(shard).equals(name));
+            || config.cluster().stores().stream()
+                .anyMatch(
+                    other -> other.name().equals(its) && store.name().equals(other.primary()));
+    return follows && !its.equals(store.name()) && (number == shard || number >= store.shards());
   }
 
   /**

@@ -58,7 +58,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     this.store = store;
     this.followerLoop = followerLoop;
     primaryStore = Objects.requireNonNull(context.identity().store().primary());
-    target = context.config().cluster().nodesOf(primaryStore).get(context.identity().shard());
+    target = context.config().cluster().copiesOf(primaryStore, context.identity().shard()).get(0);
     channel = Channels.peer(context.config(), target.rpc());
     stopListening = context.peers().listen(this::turnToPrimary);
     turnToPrimary();

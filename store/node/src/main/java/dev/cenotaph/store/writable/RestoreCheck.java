@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.NodeConfig;
-import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Layout;
@@ -54,10 +53,9 @@ public record RestoreCheck(NodeConfig config, int shard, Backup backup) {
     if (held != null && (held.offset() == 0 || own.contains(held))) {
       return true;
     }
-    StoreSpec store = config.cluster().store(primaryStore);
+
     List<Holding> copies =
-        store.nodesOf(shard).stream()
-            .map(number -> config.cluster().node(store.nodeName(number)))
+        config.cluster().copiesOf(primaryStore, shard).stream()
             .flatMap(node -> OtherCopies.ask(config, shard, node).stream())
             .toList();
     LogMarker rows = held == null ? backup.marker() : held;

@@ -18,6 +18,10 @@ public final class WritableCopies {
     byShard.put(shard, primary);
   }
 
+  public void remove(int shard) {
+    byShard.remove(shard);
+  }
+
   /** Each serves the whole node, and finds a call's copy with {@link #of}. */
   public List<BindableService> services() {
     return List.of(new ReplicationService(this), new CopiesService(this));

@@ -10,6 +10,7 @@ import dev.cenotaph.bench.history.Manifest.Outage;
 import dev.cenotaph.bench.load.ErasureTraffic;
 import dev.cenotaph.bench.load.Operator;
 import dev.cenotaph.bench.load.Run;
+import dev.cenotaph.bench.load.Tasks;
 import dev.cenotaph.bench.measure.Meters;
 import dev.cenotaph.bench.workload.Fault;
 import dev.cenotaph.bench.workload.Fault.Action;
@@ -22,15 +23,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Carries out a workload's faults on a cluster on this machine, each on a thread of its own. */
 public final class Faults {
   private static final Duration LONGEST_RETURN = Duration.ofMinutes(10);
   private static final long ALIVE_POLL_MS = 500;
+  private static final long MOVE_POLL_MS = 100;
   private static final long STALL_AFTER_END_US = 10 * US_PER_S;
 
   private final Run run;
@@ -130,6 +134,8 @@ public final class Faults {
     say.accept(action.label() + " " + String.join(", ", names));
     if (disrupts(action)) {
       takeOut(action, nodes, names, startUs + (long) (fault.forS() * US_PER_S));
+    } else if (action == Action.DRAIN) {
+      each(nodes, this::drain);
     } else {
       each(nodes, action == Action.BACKUP ? this::backUp : this::copyDisk);
     }
@@ -149,7 +155,7 @@ public final class Faults {
   }
 
   private static boolean disrupts(Action action) {
-    return action != Action.BACKUP && action != Action.COPY_DISK;
+    return action != Action.BACKUP && action != Action.COPY_DISK && action != Action.DRAIN;
   }
 
   /** Finds the target's nodes, and counts them as under the fault from now on. */
@@ -189,7 +195,12 @@ public final class Faults {
   private void takeOut(Action action, List<Integer> nodes, Set<String> names, long undoUs)
       throws InterruptedException {
     // An erasure need not wait for a copy that has never served.
-    List<NodeControl> awaited = nodes.stream().map(controls::get).filter(c -> !c.blank()).toList();
+    List<NodeControl> awaited =
+        nodes.stream()
+            .filter(node -> !controls.get(node).blank())
+            .map(run.stores::originOf)
+            .map(controls::get)
+            .toList();
     switch (action) {
       case ISOLATE -> cut(nodes, names);
       case PAUSE -> each(nodes, node -> controls.get(node).pause());
@@ -255,6 +266,36 @@ public final class Faults {
       }
     }
     run.health.end(node);
+  }
+
+  /** It excuses nothing. Restarts wait for it, since a shard is not in sync while it moves. */
+  private void drain(int target) throws InterruptedException {
+    restartTurn.lockInterruptibly();
+    try {
+      int node = run.stores.heirOf(target);
+      int spare =
+          IntStream.range(0, controls.size())
+              .filter(other -> run.stores.storeOf(other) == run.stores.storeOf(node))
+              .filter(other -> run.stores.isSpare(other) && run.stores.originOf(other) == other)
+              .findFirst()
+              .orElseThrow();
+      String name = controls.get(node).name();
+      String to = controls.get(spare).name();
+      AtomicBoolean ended = new AtomicBoolean();
+      insist("drain " + name, () -> operator.drain(name, to));
+      while (!ended.get()) {
+        Thread.sleep(MOVE_POLL_MS);
+        insist("list the moves", () -> ended.set(!operator.anyMoves()));
+      }
+      run.stores.replace(node, spare);
+      controls.get(node).stop(machine.cluster()::stop);
+    } finally {
+      restartTurn.unlock();
+    }
+  }
+
+  private void insist(String what, Tasks.Task step) throws InterruptedException {
+    run.tasks.await(run.tasks.insist(what, () -> run.tasks.attempt(step)));
   }
 
   private void backUp(int node) throws InterruptedException {

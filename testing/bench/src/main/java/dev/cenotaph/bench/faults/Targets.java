@@ -8,6 +8,8 @@ import dev.cenotaph.bench.workload.Fault.Action;
 import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Workload;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.config.Roster;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -58,6 +60,10 @@ public final class Targets {
   }
 
   private void check(Fault fault, List<Integer> nodes, boolean byRole) {
+    checkArgument(
+        fault.action() != Action.DRAIN || (nodes.size() == 1 && stores.storeOf(nodes.get(0)) >= 0),
+        "drain applies to one store node, not to %s",
+        fault.target());
     checkArgument(
         nodes.stream().anyMatch(node -> stores.storeOf(node) >= 0)
             || (fault.action() != Action.BACKUP && fault.action() != Action.RESTORE),
@@ -112,14 +118,18 @@ public final class Targets {
     List<Integer> named =
         nodes(n -> target.equals(stores.node(n).name()) || target.equals(stores.node(n).store()));
     if (!named.isEmpty()) {
-      return List.of(named);
+      return List.of(inUse(named));
     }
     List<Integer> authority = nodes(node -> stores.storeOf(node) < 0);
     return switch (target) {
       case AUTHORITY -> List.of(authority);
       case LEADER, FOLLOWER -> eachAlone(authority);
       case LEADERS_MACHINE ->
-          authority.stream().map(machines.get()::of).map(machines.get()::nodesOn).toList();
+          authority.stream()
+              .map(machines.get()::of)
+              .map(machines.get()::nodesOn)
+              .map(this::inUse)
+              .toList();
       default -> machineOrCopy(target);
     };
   }
@@ -127,7 +137,7 @@ public final class Targets {
   private List<List<Integer>> machineOrCopy(String target) {
     Matcher machine = MACHINE.matcher(target);
     if (machine.matches()) {
-      return List.of(machines.get().nodesOn(Integer.parseInt(machine.group(1))));
+      return List.of(inUse(machines.get().nodesOn(Integer.parseInt(machine.group(1)))));
     }
     Matcher copy = COPY.matcher(target);
     if (!copy.matches()) {
@@ -139,6 +149,22 @@ public final class Targets {
         "%s needs a store with three copies",
         target);
     return eachAlone(shard.nodes());
+  }
+
+  /** A node that has taken a drained one's copies takes its name and its machine too. */
+  private List<Integer> inUse(List<Integer> nodes) {
+    return nodes.stream().filter(node -> !stores.isSpare(node)).map(stores::heirOf).toList();
+  }
+
+  /** The topology with one empty node more for each drain. The authority learns of it only then. */
+  public static Topology withSpares(Topology topology, Workload workload) {
+    for (Fault fault : workload.faultsInTime()) {
+      if (fault.action() == Action.DRAIN) {
+        String store = fault.target().replaceFirst("-([0-9]+|primary|follower)$", "");
+        topology = topology.withRoster(store, Roster::withOneMore);
+      }
+    }
+    return topology;
   }
 
   private Shard firstShard(String store) {

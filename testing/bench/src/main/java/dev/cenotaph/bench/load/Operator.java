@@ -32,6 +32,11 @@ public interface Operator {
   /** Asks every store to purge, and does not wait for that. */
   void purge() throws IOException;
 
+  /** Adds an empty node that the cluster's files have, and orders another's copies moved to it. */
+  void drain(String node, String to) throws IOException;
+
+  boolean anyMoves() throws IOException;
+
   void backup(String node) throws IOException;
 
   /** Restores the newest backup onto a stopped node on this machine, and says when it was taken. */

@@ -42,12 +42,13 @@ public record Fault(double atS, @JsonProperty("do") Action action, String target
   public Fault {
     checkArgument(action != null && target != null, "a fault needs \"do\" and \"target\"");
     checkArgument(
-        action != Action.SPLIT && action != Action.DRAIN,
-        "the fault %s is not supported, because shards cannot be split or moved",
+        action != Action.SPLIT,
+        "the fault %s is not supported, because shards cannot be split",
         action.label());
     checkArgument(atS >= 0 && forS >= 0, "at_s and for_s cannot be negative");
     checkArgument(
-        forS == 0 || (action != Action.BACKUP && action != Action.COPY_DISK),
-        "backup and copy_disk take no for_s");
+        forS == 0
+            || (action != Action.BACKUP && action != Action.COPY_DISK && action != Action.DRAIN),
+        "drain, backup and copy_disk take no for_s");
   }
 }

@@ -7,9 +7,19 @@ import java.util.List;
  *
  * @param number its position among all the cluster's shards
  * @param index its position in its store
- * @param nodes those that hold a copy of it
+ * @param nodes those that hold a copy of it. A drain replaces one
  */
 public record Shard(int number, int store, int index, List<Integer> nodes) {
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Shard shard && shard.number == number;
+  }
+
+  @Override
+  public int hashCode() {
+    return number;
+  }
+
   public boolean replicated() {
     return nodes.size() > 1;
   }

@@ -2,6 +2,9 @@ package dev.cenotaph.bench.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Maps;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -11,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -23,6 +27,7 @@ public final class Stores {
   private final int[][] withReplicas;
   private final List<Shard> shards = new ArrayList<>();
   private final Shard[][] shardsByStore;
+  private final BiMap<Integer, Integer> successors = Maps.synchronizedBiMap(HashBiMap.create());
 
   public Stores(ClusterMap cluster) {
     this.cluster = cluster;
@@ -44,7 +49,8 @@ public final class Stores {
       for (int index = 0; index < spec.shards(); index++) {
         List<Integer> nodes =
             spec.nodesOf(index).stream().map(spec::nodeName).map(this::nodeNumber).toList();
-        shardsByStore[store][index] = new Shard(shards.size(), store, index, nodes);
+        shardsByStore[store][index] =
+            new Shard(shards.size(), store, index, new CopyOnWriteArrayList<>(nodes));
         shards.add(shardsByStore[store][index]);
       }
     }
@@ -111,6 +117,31 @@ public final class Stores {
     return store < 0
         ? List.of()
         : shards(store).stream().filter(shard -> shard.nodes().contains(node)).toList();
+  }
+
+  /** Whether the node was laid out empty, for a drain. */
+  public boolean isSpare(int node) {
+    return storeOf(node) >= 0
+        && node(node).shard() >= cluster.stores().get(storeOf(node)).nodeCount();
+  }
+
+  /** Notes that a drain has moved all of one node's copies to another. */
+  public void replace(int drained, int successor) {
+    shardsOn(drained)
+        .forEach(shard -> shard.nodes().replaceAll(node -> node == drained ? successor : node));
+    successors.put(drained, successor);
+  }
+
+  /** The node that now holds what this one was laid out with. */
+  public int heirOf(int node) {
+    Integer next = successors.get(node);
+    return next == null ? node : heirOf(next);
+  }
+
+  /** The node that was laid out with what this one now holds. */
+  public int originOf(int node) {
+    Integer earlier = successors.inverse().get(node);
+    return earlier == null ? node : originOf(earlier);
   }
 
   /** The shard of a store that holds a subject. */

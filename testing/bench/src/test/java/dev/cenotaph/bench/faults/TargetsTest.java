@@ -27,7 +27,8 @@ class TargetsTest {
     rejects(COPIED, "kill", "machine-5", "machine-5");
     rejects(COPIED, "kill", "nothing-primary", "No store is named nothing");
     rejects(COPIED, "split", "ledger", "split is not supported");
-    rejects(COPIED, "drain", "ledger-0", "drain is not supported");
+    rejects(COPIED, "drain", "ledger", "drain applies to one store node");
+    rejects(COPIED, "drain", "authority-leader", "drain applies to one store node");
   }
 
   @Test

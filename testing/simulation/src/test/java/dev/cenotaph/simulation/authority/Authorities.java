@@ -108,7 +108,7 @@ public final class Authorities {
 
   /** The observer is shown each state that any member reaches, old ones included. */
   public void observe(Consumer<View> newObserver) {
-    observer = newObserver;
+    observer = observer.andThen(newObserver);
   }
 
   void reached(View view) {

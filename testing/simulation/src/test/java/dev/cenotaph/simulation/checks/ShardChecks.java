@@ -108,8 +108,11 @@ public final class ShardChecks implements SimShard.Observer {
   public Optional<String> unwell() {
     ShardState state = shard.state();
     for (StoreHost copy : shard.copies()) {
-      if (state.getPrimary().isEmpty()
-          || !state.getInSyncList().contains(copy.program().asCopy())) {
+      // An only copy restarts without telling the set.
+      boolean only = state.getCopiesCount() == 1 && state.getPrimary().equals(copy.name());
+      if (!only
+          && (state.getPrimary().isEmpty()
+              || !state.getInSyncList().contains(copy.program().asCopy()))) {
         return Optional.of(copy + " is not in sync: " + state);
       }
     }

@@ -3,8 +3,10 @@ package dev.cenotaph.simulation.clients;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.Custodian.Rechecked;
 import dev.cenotaph.authority.service.Requester;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.MemberChange;
+import dev.cenotaph.authority.state.v1.MoveOrder;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -158,6 +160,17 @@ public final class Operator {
   public void changeMembers(MemberChange.Builder change) {
     Control control = Control.newBuilder().setMembers(change).build();
     ask(authority -> authority.controls().change(control.toBuilder(), NAME), done -> {});
+  }
+
+  /** Repeats an order, made anew from the state each time, until it is acknowledged. */
+  public void move(String store, Function<View, MoveOrder.Builder> order, Runnable acknowledged) {
+    insist(
+        authority ->
+            authority
+                .controls()
+                .read(view -> order.apply(view).setStore(store).build())
+                .thenCompose(made -> authority.controls().move(made, Requester.named(NAME))),
+        acknowledged);
   }
 
   public void retire(String store) {

@@ -9,6 +9,7 @@ public abstract class Host {
   private final String name;
   private SimProcess process;
   private long downUntil;
+  private boolean scrapped;
 
   protected Host(World world, String name) {
     this.world = world;
@@ -31,7 +32,7 @@ public abstract class Host {
   }
 
   public final void start() {
-    if (process == null || !process.alive()) {
+    if (!scrapped && (process == null || !process.alive())) {
       replaceProcess();
     }
   }
@@ -40,6 +41,12 @@ public abstract class Host {
     downUntil = world.now() + downtime.toNanos();
     process.kill();
     world.after(downtime, this::supervise);
+  }
+
+  /** Stops it for good. */
+  public final void scrap() {
+    scrapped = true;
+    process.kill();
   }
 
   /** Starts a process whether or not the last one has ended. */

@@ -3,6 +3,8 @@ package dev.cenotaph.cli.controls;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
+import dev.cenotaph.cli.moves.AddNodeCommand;
+import dev.cenotaph.cli.moves.DrainCommand;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
 import java.util.Map;
@@ -13,13 +15,15 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "node",
-    description = "Write off a store node that is gone for good.",
+    description = "Add, drain or write off a store node.",
     synopsisSubcommandLabel = "COMMAND",
     footer = {
       "%nExamples:",
+      "  cenotaph node add ledger --dir run",
+      "  cenotaph node drain ledger-0 --wait --dir run",
       "  cenotaph node write-off ledger-2 --reason 'Machine destroyed, INC-412' --dir run"
     },
-    subcommands = NodeCommands.WriteOff.class)
+    subcommands = {AddNodeCommand.class, DrainCommand.class, NodeCommands.WriteOff.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class NodeCommands {
   @Command(

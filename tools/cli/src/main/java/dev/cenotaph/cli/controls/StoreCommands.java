@@ -6,6 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
+import dev.cenotaph.cli.moves.AbandonMovesCommand;
+import dev.cenotaph.cli.moves.RebalanceCommand;
+import dev.cenotaph.cli.moves.RebuildAfterCommand;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.launcher.ClusterEdits;
 import dev.cenotaph.launcher.HubFiles;
@@ -38,6 +41,9 @@ import picocli.CommandLine.Parameters;
       LeaseCommand.class,
       AddStoreCommand.class,
       CopiesCommand.class,
+      RebalanceCommand.class,
+      AbandonMovesCommand.class,
+      RebuildAfterCommand.class,
       MoveStoreCommand.class,
       ReopenedRowsCommand.class,
       StoreCommands.Retire.class

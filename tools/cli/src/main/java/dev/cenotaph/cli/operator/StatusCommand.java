@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.moves.MoveText;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.cli.remote.InspectionText;
@@ -88,9 +89,10 @@ public final class StatusCommand extends ClusterCommand {
     JsonNode stores = fromAuthority(probed, api::stores);
     Map<String, List<String>> releases =
         byRelease(fromAuthority(probed, () -> api.get("/v1/upgrade").path("nodes")));
+    JsonNode moves = fromAuthority(probed, () -> api.get("/v1/moves").path("items"));
     List<NodeState> nodes = probed.stream().map(node -> withFaults(node, stores)).toList();
     print(
-        Map.of("nodes", nodes, "stores", stores, "releases", releases),
+        Map.of("nodes", nodes, "stores", stores, "releases", releases, "moves", moves),
         nodes.stream()
                 .map(
                     node ->
@@ -102,6 +104,7 @@ public final class StatusCommand extends ClusterCommand {
                 .collect(Collectors.joining("\n"))
             + describe(releases)
             + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores))
+            + (moves.isEmpty() ? "" : "\n\n" + MoveText.of(moves))
             + writtenOff(stores)
             + leases(stores));
   }

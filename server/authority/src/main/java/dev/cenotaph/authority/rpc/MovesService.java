@@ -1,0 +1,34 @@
+package dev.cenotaph.authority.rpc;
+
+import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.IdleReply;
+import dev.cenotaph.protocol.v1.IdleRequest;
+import dev.cenotaph.protocol.v1.MovesGrpc;
+import dev.cenotaph.protocol.v1.PlaceReport;
+import dev.cenotaph.protocol.v1.PlaceRuling;
+import io.grpc.stub.StreamObserver;
+
+/** What store nodes call about the copies that move, and while they hold none. */
+public final class MovesService extends MovesGrpc.MovesImplBase {
+  private final AuthorityNode node;
+
+  public MovesService(AuthorityNode node) {
+    this.node = node;
+  }
+
+  @Override
+  public void report(PlaceReport report, StreamObserver<PlaceRuling> reply) {
+    ParticipationService.requireSelf(Callers.require(Role.NODE), report.getNode());
+    Replies.send(node.participants().report(report), reply);
+  }
+
+  @Override
+  public void idle(IdleRequest request, StreamObserver<IdleReply> reply) {
+    ParticipationService.requireSelf(Callers.require(Role.NODE), request.getNode());
+    node.heardFromIdle(request.getNode());
+    reply.onNext(IdleReply.getDefaultInstance());
+    reply.onCompleted();
+  }
+}

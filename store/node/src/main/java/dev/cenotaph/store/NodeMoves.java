@@ -1,0 +1,167 @@
+package dev.cenotaph.store;
+
+import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.rpc.UnaryCalls;
+import dev.cenotaph.protocol.v1.IdleRequest;
+import dev.cenotaph.protocol.v1.MovesGrpc;
+import dev.cenotaph.protocol.v1.PlaceReport;
+import dev.cenotaph.protocol.v1.PlaceRuling;
+import dev.cenotaph.store.data.LeftShard;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in moves, beside what its copies do as members of their shards. It deletes the
+ * copies that have moved away, and reports that.
+ *
+ * <p>The shard map may be behind, so it only prompts a question. Files are deleted on the
+ * authority's committed ruling alone.
+ */
+final class NodeMoves implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeMoves.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration DEADLINE = Duration.ofSeconds(3);
+
+  private final StoreNode node;
+  private final Supplier<List<ManagedChannel>> authority;
+  private final BooleanSupplier spoolIsEmpty;
+  private final ThreadLoop loop = new ThreadLoop("moves");
+  private final AtomicBoolean prompted = new AtomicBoolean();
+
+  // These belong to the loop.
+  private final Set<Integer> marked = new HashSet<>();
+  private final Set<Integer> reported = new HashSet<>();
+  private final Set<Integer> warned = new HashSet<>();
+  private int member;
+
+  NodeMoves(
+      NodeConfig config,
+      StoreNode node,
+      Supplier<List<ManagedChannel>> authority,
+      BooleanSupplier spoolIsEmpty) {
+    this.node = node;
+    this.authority = authority;
+    this.spoolIsEmpty = spoolIsEmpty;
+    shards().filter(shard -> new LeftShard(config, shard).isMarked()).forEach(marked::add);
+    node.peers().listen(this::prompt);
+    loop.execute(this::tick);
+  }
+
+  private IntStream shards() {
+    return IntStream.range(0, node.spec().shards());
+  }
+
+  private void tick() {
+    loop.schedule(INTERVAL, this::tick);
+    if (node.copies().isEmpty()) {
+      IdleRequest idle = IdleRequest.newBuilder().setNode(node.name()).build();
+      for (ManagedChannel channel : authority.get()) {
+        channel.resetConnectBackoff();
+        var unused = UnaryCalls.call(channel, MovesGrpc.getIdleMethod(), idle, DEADLINE);
+      }
+    }
+    prompt();
+  }
+
+  private void prompt() {
+    if (node.replicated() && !node.awaitsMap() && !prompted.getAndSet(true)) {
+      loop.execute(
+          () -> {
+            prompted.set(false);
+            shards().forEach(this::tryToReview);
+          });
+    }
+  }
+
+  private void tryToReview(int shard) {
+    try {
+      review(shard);
+    } catch (StatusRuntimeException e) {
+      member++;
+    } catch (IOException e) {
+      Fatal.halt("Cannot delete or open the copy of shard " + shard, e);
+    }
+  }
+
+  private void review(int shard) throws IOException {
+    List<String> holders = node.peers().copiesOf(shard);
+    ShardCopy copy = node.copy(shard);
+    if (!holders.contains(node.name())) {
+      if (copy != null
+          || node.peers().sheds(shard)
+          || (marked.contains(shard) && !reported.contains(shard))) {
+        shed(shard, copy);
+      }
+    } else if (marked.contains(shard)) {
+      if (report(about(shard)).getKind() == PlaceRuling.Kind.HOLD) {
+        node.takeBack(shard);
+        marked.remove(shard);
+        reported.remove(shard);
+      }
+    } else if (node.spec().primary() != null && holders.size() > 1 && hasCaughtUp(copy)) {
+      report(about(shard).setCaughtUp(true));
+    }
+  }
+
+  private static boolean hasCaughtUp(@Nullable ShardCopy replica) {
+    StoreStatus status = replica == null ? null : replica.status();
+    return status != null && status.notServing() == null && status.notFollowing() == null;
+  }
+
+  private void shed(int shard, @Nullable ShardCopy copy) throws IOException {
+    PlaceRuling ruling = report(about(shard));
+    if (ruling.getKind() != PlaceRuling.Kind.DELETE) {
+      reported.add(shard);
+      return;
+    }
+    String why = copy == null ? null : copy.whyIrreplaceable();
+    if (why != null) {
+      if (warned.add(shard)) {
+        LOG.warn("Shard {} has moved away, but this copy is not deleted yet. {}", shard, why);
+      }
+      return;
+    }
+    long diskId = node.delete(shard);
+    if (marked.add(shard)) {
+      reported.remove(shard);
+      LOG.info("Shard {} has moved away, and its files are deleted", shard);
+    }
+    // The last report lets the node be removed, and nobody would then ship its audit events.
+    if (!node.copies().isEmpty() || spoolIsEmpty.getAsBoolean()) {
+      var deletion = PlaceReport.Deletion.newBuilder().setCopy(ruling.getCopy()).setDiskId(diskId);
+      report(about(shard).setDeleted(deletion));
+      reported.add(shard);
+    }
+  }
+
+  private PlaceReport.Builder about(int shard) {
+    return PlaceReport.newBuilder().setNode(node.name()).setShard(shard);
+  }
+
+  private PlaceRuling report(PlaceReport.Builder report) {
+    List<ManagedChannel> members = authority.get();
+    return MovesGrpc.newBlockingStub(members.get(Math.floorMod(member, members.size())))
+        .withDeadlineAfter(DEADLINE)
+        .report(report.build());
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.cenotaph.store.data;
+
+import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.protocol.Formats;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.store.log.JsonFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Deletes a node's files of a shard that has moved away. A mark in the node's log folder comes
+ * first. So a crash leaves no half-deleted copy to be opened, and the disk's id outlives its files.
+ */
+public record LeftShard(NodeConfig config, int shard) {
+  private static final int FORMAT = 1;
+
+  /** {@code diskId} is 0 if the node had no files of the shard. */
+  record Mark(int format, long diskId) {
+    Mark {
+      Formats.check(format, FORMAT);
+    }
+  }
+
+  public boolean isMarked() {
+    return Files.exists(folder().resolve(name()));
+  }
+
+  /** Deletes what is left of a closed copy, and gives the id of the disk that it was on. */
+  public long delete() throws IOException {
+    Layout copy = Layout.of(config, shard);
+    List<Path> folders = List.of(copy.data(), copy.backups(), copy.log());
+    var disk = new FolderDisk(folder());
+    if (!isMarked()) {
+      long diskId = folders.stream().allMatch(Files::exists) ? DiskId.of(copy).id() : 0;
+      JsonFiles.write(disk, name(), new Mark(FORMAT, diskId));
+    }
+    for (Path folder : folders) {
+      if (copy.equals(Layout.of(config))) {
+        empty(folder);
+      } else if (Files.exists(folder)) {
+        FileTrees.delete(folder);
+        DurableFiles.sync(folder.resolveSibling(""));
+      }
+    }
+    return JsonFiles.read(disk, name(), Mark.class).orElseThrow().diskId();
+  }
+
+  /** Lets the shard come back, as a new copy. */
+  public void forget() throws IOException {
+    delete();
+    Files.delete(folder().resolve(name()));
+    DurableFiles.sync(folder());
+  }
+
+  /** The node's own folders also hold its other copies and its marks, and may hold each other. */
+  private void empty(Path folder) throws IOException {
+    Layout node = Layout.of(config);
+    List<Path> kept = List.of(node.data(), node.log(), node.backups(), node.auditSpool());
+    DurableFiles.createFolder(folder);
+    for (Path entry : MoreFiles.listFiles(folder)) {
+      String name = entry.getFileName().toString();
+      if (!name.startsWith(Layout.SUBFOLDER)
+          && !name.equals("lost+found")
+          && kept.stream().noneMatch(other -> other.startsWith(entry))) {
+        FileTrees.delete(entry);
+      }
+    }
+    DurableFiles.sync(folder);
+  }
+
+  private Path folder() {
+    return Layout.of(config).log();
+  }
+
+  private String name() {
+    return Layout.SUBFOLDER + shard + "-left.json";
+  }
+}

@@ -1,0 +1,80 @@
+package dev.cenotaph.cli.moves;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.Consent;
+import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.cli.remote.HttpApi;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that shows a plan, asks, orders it, and can wait for its moves. */
+abstract class MovingCommand extends ClusterCommand {
+  static final Duration POLL = Duration.ofMillis(250);
+
+  @Mixin Consent consent = new Consent();
+
+  @Option(
+      names = "--wait",
+      description = "Show the moves' progress, and return once they have ended.")
+  boolean waits;
+
+  Map<String, ?> request(boolean preview) {
+    return Map.of("preview", preview);
+  }
+
+  final JsonNode preview(HttpApi api, String path) throws IOException {
+    return api.post(path, request(true));
+  }
+
+  final JsonNode order(HttpApi api, String path) throws IOException {
+    return api.post(path, request(false));
+  }
+
+  /** Gives the plan that was ordered, which differs from the one shown if the store has changed. */
+  final JsonNode orderOnceConfirmed(HttpApi api, String path, String question) throws IOException {
+    if (!consent.given()) {
+      confirm((MoveText.ofPlan(preview(api, path)) + "\n" + question).strip());
+    }
+    return order(api, path);
+  }
+
+  /** An outage of the authority only delays it, as it does the moves. */
+  final void awaitMoves(HttpApi api, String store) throws IOException, InterruptedException {
+    Set<String> shown = new HashSet<>();
+    while (true) {
+      try {
+        JsonNode moves = api.get("/v1/moves?store=" + HttpApi.encode(store)).path("items");
+        if (moves.isEmpty()) {
+          return;
+        }
+        moves.valueStream().map(MoveText::line).filter(shown::add).forEach(progress()::println);
+      } catch (Failure e) {
+        if (e.kind() != Failure.Kind.UNAVAILABLE) {
+          throw e;
+        }
+      }
+      Thread.sleep(POLL.toMillis());
+    }
+  }
+
+  /** Empty if the authority lists no such node. */
+  static Optional<String> stateOf(HttpApi api, String node) throws IOException {
+    return api.get("/v1/nodes")
+        .path("items")
+        .valueStream()
+        .filter(item -> item.path("name").asText().equals(node))
+        .map(item -> item.path("state").asText())
+        .findAny();
+  }
+
+  static String storePath(String store, String action) {
+    return "/v1/stores/" + HttpApi.encode(store) + "/" + action;
+  }
+}
