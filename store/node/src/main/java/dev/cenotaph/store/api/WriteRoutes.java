@@ -75,11 +75,14 @@ record WriteRoutes(Requests requests) {
   }
 
   private Value body(Context context, Named named) throws IOException {
-    if (context.req().getContentLengthLong() > requests.maxValueBytes()) {
+    long declared = context.req().getContentLengthLong();
+    if (declared > requests.maxValueBytes()) {
       throw Failure.problem(requests.turnAway(requests.tooLarge()));
     }
     InputStream body = context.req().getInputStream();
-    byte[] piece = body.readNBytes(Capacity.SMALL_BYTES + 1);
+    byte[] piece =
+        body.readNBytes(
+            (int) Math.min(declared < 0 ? Long.MAX_VALUE : declared, Capacity.SMALL_BYTES) + 1);
     if (piece.length <= Capacity.SMALL_BYTES) {
       return new Value.InMemory(UnsafeByteOperations.unsafeWrap(piece));
     }
