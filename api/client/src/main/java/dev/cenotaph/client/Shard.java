@@ -13,18 +13,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param agents null unless the shard is an external store's and has a standby. Only the agent in
  *     charge answers, and every call that an agent serves is safe to repeat.
+ * @param uploadBudget for large values, a few of which would leave small writes no room
  */
 record Shard(
     Route route,
     @Nullable NodeGroup agents,
     Budget budget,
+    Budget uploadBudget,
     WriteStream writes,
     Consumer<Write> resending) {
   static Shard open(Route route, @Nullable NodeGroup agents, ClientOptions options, String store) {
     Budget budget = new Budget(options);
     Consumer<Write> resending = write -> options.resends().resending(store, write);
     return new Shard(
-        route, agents, budget, new WriteStream(route, budget, options, resending), resending);
+        route,
+        agents,
+        budget,
+        new Budget(options),
+        new WriteStream(route, budget, options, resending),
+        resending);
   }
 
   /** Of two agents, a route to the one that answered last. */

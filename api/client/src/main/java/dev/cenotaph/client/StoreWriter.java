@@ -38,7 +38,7 @@ final class StoreWriter {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     if (valid(write, outcome::complete)) {
       Shard shard = owners.apply(write.subject());
-      shard.budget().acquire(write.bytes());
+      budget(shard, write).acquire(write.bytes());
       sendInTurn(shard, write, true, outcome::complete);
     }
     return outcome;
@@ -50,7 +50,7 @@ final class StoreWriter {
       return;
     }
     Shard shard = owners.apply(write.subject());
-    if (shard.budget().tryAcquire(write.bytes())) {
+    if (budget(shard, write).tryAcquire(write.bytes())) {
       sendInTurn(shard, write, urgent, callback);
     } else {
       callback.accept(NO_ROOM);
@@ -110,11 +110,15 @@ final class StoreWriter {
         (stalled, ended) -> {
           var pending = new PendingWrite(write, urgent, ended.andThen(callback));
           if (stalled && System.nanoTime() - dueNanos > 0) {
-            PendingWrite.deliver(List.of(pending.ending(LEFT_WAITING)), shard.budget());
+            PendingWrite.deliver(List.of(pending.ending(LEFT_WAITING)), budget(shard, write));
           } else {
             send(shard, pending);
           }
         });
+  }
+
+  private static Budget budget(Shard shard, Write write) {
+    return isLarge(write) ? shard.uploadBudget() : shard.budget();
   }
 
   private static boolean isLarge(Write write) {
@@ -127,7 +131,7 @@ final class StoreWriter {
       return;
     }
     Consumer<Outcome> end =
-        outcome -> PendingWrite.deliver(List.of(pending.ending(outcome)), shard.budget());
+        outcome -> PendingWrite.deliver(List.of(pending.ending(outcome)), shard.uploadBudget());
     try {
       uploads.execute(() -> end.accept(upload(shard, pending.write)));
     } catch (RejectedExecutionException closed) {

@@ -106,6 +106,18 @@ class ReadsAndBlobsTest {
   }
 
   @Test
+  void largeValuesLeaveRoomForSmallWrites() throws Exception {
+    node.silentUploads = true;
+    StoreClient tight =
+        cluster.client(ClientOptions.DEFAULT.withLimits(100, 1 << 20)).store("documents");
+    Write large = Write.put("s", 1, "large", ByteString.copyFrom(random(2 << 20)));
+    tight.tryWrite(large, outcome -> {});
+
+    assertThat(tight.tryWrite(large).get()).isInstanceOf(Outcome.Overloaded.class);
+    assertThat(tight.tryWrite(Write.delete("other", 1, "k")).get()).isEqualTo(Outcomes.ACCEPTED);
+  }
+
+  @Test
   void anUploadThatIsTooLargeOrUnreadableStoresNothing() throws Exception {
     InputStream tooLarge = new ByteArrayInputStream(new byte[Limits.BLOB_BYTES + 1]);
     assertThat(documents.upload("s", 1, "k", tooLarge)).isInstanceOf(Outcome.Invalid.class);
