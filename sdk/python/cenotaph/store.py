@@ -4,9 +4,11 @@ import base64
 import itertools
 import uuid
 import zlib
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import Any
 
 from ._http import Request, Response, Transport
@@ -14,6 +16,10 @@ from ._ids import checked, segment
 from .errors import CenotaphError, Refused
 
 _CALLS_AT_ONCE = 16
+
+# So many values of this size fit in the 4 MiB of one call.
+_BATCH_WRITES = 250
+_BATCHED_VALUE_BYTES = 8192
 
 
 @dataclass(frozen=True)
@@ -54,6 +60,20 @@ class _Shard:
     urls: Sequence[str]
 
 
+@dataclass
+class _Pending:
+    """`once` is the idempotency key of each of the write's sendings."""
+
+    write: Write
+    once: str = field(default_factory=lambda: uuid.uuid4().hex)
+    ended: bool = False
+    error: CenotaphError | None = None
+
+    def entry(self) -> dict[str, object]:
+        value = base64.b64encode(self.write.value).decode()
+        return {**vars(self.write), "value": value, "idempotency_key": self.once}
+
+
 class Store:
     def __init__(self, name: str, transport: Transport, members: Sequence[str]) -> None:
         self._name = name
@@ -64,33 +84,30 @@ class Store:
 
     def put(self, subject: str, generation: int, key: str, value: bytes) -> None:
         """Returns once the row is durable, or raises Refused. A resent write is stored once."""
-        self._change("PUT", subject, generation, key, value)
+        self._change(subject, generation, key, value or b"", uuid.uuid4().hex)
 
     def delete(self, subject: str, generation: int, key: str) -> None:
-        self._change("DELETE", subject, generation, key, None)
+        self._change(subject, generation, key, None, uuid.uuid4().hex)
 
     def put_many(self, writes: Sequence[Write]) -> list[CenotaphError | None]:
         """Gives each write's error, or None if it is stored.
 
-        Subjects are written side by side, and each subject's writes in order.
+        Different subjects share calls, and each subject's writes are made in order.
         """
-        by_subject: dict[str, list[int]] = {}
+        # A write that is tried again must not follow a later one of its subject.
+        waves: dict[int, list[int]] = {}
+        counts: Counter[str] = Counter()
         for index, write in enumerate(writes):
             checked(write.key)
-            by_subject.setdefault(checked(write.subject), []).append(index)
-        outcomes: list[CenotaphError | None] = [None] * len(writes)
-
-        def put_each(indexes: list[int]) -> None:
-            for index in indexes:
-                write = writes[index]
-                try:
-                    self.put(write.subject, write.generation, write.key, write.value)
-                except CenotaphError as error:
-                    outcomes[index] = error
-
+            counts[checked(write.subject)] += 1
+            waves.setdefault(counts[write.subject], []).append(index)
+        pending = [_Pending(write) for write in writes]
         with ThreadPoolExecutor(_CALLS_AT_ONCE) as threads:
-            list(threads.map(put_each, by_subject.values()))
-        return outcomes
+            for wave in waves.values():
+                due = [pending[index] for index in wave]
+                list(threads.map(self._put_batch, self._batches(due)))
+                list(threads.map(self._put_alone, [one for one in due if not one.ended]))
+        return [one.error for one in pending]
 
     def get(self, subject: str, key: str) -> bytes | None:
         """None if there is no such row, or the subject is erased."""
@@ -122,14 +139,54 @@ class Store:
         path = f"/v1/jobs/{segment(job.id)}/ack?shard={self._shard_of(job.subject).number}"
         self._call(job.subject, Request("POST", path)).ok()
 
+    def _batches(self, due: list[_Pending]) -> list[list[_Pending]]:
+        by_shard: dict[int, list[_Pending]] = {}
+        with suppress(CenotaphError):  # Each write then goes alone, and gets its own error.
+            for one in due:
+                if len(one.write.value) <= _BATCHED_VALUE_BYTES:
+                    by_shard.setdefault(self._shard_of(one.write.subject).number, []).append(one)
+        return [
+            own[at : at + _BATCH_WRITES]
+            for own in by_shard.values()
+            for at in range(0, len(own), _BATCH_WRITES)
+        ]
+
+    def _put_batch(self, batch: list[_Pending]) -> None:
+        """Ends the writes that are stored or refused, and leaves the others to go alone."""
+        request = Request.post("/v1/writes", {"writes": [one.entry() for one in batch]})
+        try:
+            response = self._call(batch[0].write.subject, request)
+        except CenotaphError as error:
+            for one in batch:
+                one.ended, one.error = True, error
+            return
+        if response.status not in (200, 207):
+            return
+        failures = {failure["index"]: failure for failure in response.json()["failures"]}
+        for index, one in enumerate(batch):
+            if index not in failures:
+                one.ended = True
+            elif failures[index]["status"] == 409:
+                one.ended, one.error = True, _refused(failures[index])
+        if any(failure["status"] == 421 for failure in failures.values()):
+            with suppress(CenotaphError):
+                self._shards(afresh=True)
+
+    def _put_alone(self, one: _Pending) -> None:
+        write = one.write
+        try:
+            self._change(write.subject, write.generation, write.key, write.value, one.once)
+        except CenotaphError as error:
+            one.error = error
+
     def _change(
-        self, method: str, subject: str, generation: int, key: str, value: bytes | None
+        self, subject: str, generation: int, key: str, value: bytes | None, once: str
     ) -> None:
-        headers = {"Cenotaph-Generation": str(generation), "Idempotency-Key": uuid.uuid4().hex}
+        method = "DELETE" if value is None else "PUT"
+        headers = {"Cenotaph-Generation": str(generation), "Idempotency-Key": once}
         response = self._call(subject, Request(method, _path(subject, key), value, headers))
         if response.status == 409:
-            details = response.details()
-            raise Refused(details["reason"], details["expected_generation"])
+            raise _refused(response.details())
         response.ok()
 
     def _call(self, subject: str, request: Request) -> Response:
@@ -155,6 +212,10 @@ class Store:
                 raise ValueError(f"{self._name} is no built-in store")
             self._table = table
         return self._table
+
+
+def _refused(details: Any) -> Refused:
+    return Refused(details["reason"], details["expected_generation"])
 
 
 def _shard(shard: Any) -> _Shard:

@@ -6,6 +6,10 @@ import { checked, segment } from "./ids.js";
 
 const CALLS_AT_ONCE = 16;
 
+// So many values of this size fit in the 4 MiB of one call.
+const BATCH_WRITES = 250;
+const BATCHED_VALUE_BYTES = 8192;
+
 /** `generation` is the subject's at the time when the data was first read. */
 export interface Write {
   subject: string;
@@ -28,6 +32,20 @@ export interface Job extends Row {
 
 /** As a listing has it, which leaves out a large value. */
 type Listed<T> = Omit<T, "value"> & { value?: string | null };
+
+/** `once` is the idempotency key of each of the write's sendings. A null outcome means stored. */
+interface Pending {
+  write: Write;
+  once: string;
+  outcome?: CenotaphError | null | undefined;
+}
+
+interface Failure {
+  index: number;
+  status: number;
+  reason: string;
+  expected_generation: number;
+}
 
 interface Shard {
   shard: number;
@@ -58,31 +76,30 @@ export class Store {
   }
 
   /**
-   * Gives each write's error, or null if it is stored. Subjects are written side by side, and each
-   * subject's writes in order.
+   * Gives each write's error, or null if it is stored. Different subjects share calls, and each
+   * subject's writes are made in order.
    */
   async putMany(writes: readonly Write[]): Promise<(CenotaphError | null)[]> {
-    const bySubject = new Map<string, [number, Write][]>();
-    for (const [index, write] of writes.entries()) {
-      checked(write.key);
-      const own = bySubject.get(checked(write.subject)) ?? [];
-      bySubject.set(write.subject, own);
-      own.push([index, write]);
+    // A write that is tried again must not follow a later one of its subject.
+    const waves: Pending[][] = [];
+    const counts = new Map<string, number>();
+    const pending = writes.map((write): Pending => ({ write, once: randomUUID() }));
+    for (const one of pending) {
+      checked(one.write.key);
+      const earlier = counts.get(checked(one.write.subject)) ?? 0;
+      counts.set(one.write.subject, earlier + 1);
+      (waves[earlier] ??= []).push(one);
     }
-    const outcomes: (CenotaphError | null)[] = writes.map(() => null);
-    const queue = bySubject.values();
-    const work = async () => {
-      for (const own of queue) {
-        for (const [index, { subject, generation, key, value }] of own) {
-          await this.put(subject, generation, key, value).catch((error: unknown) => {
-            if (!(error instanceof CenotaphError)) throw error;
-            outcomes[index] = error;
-          });
-        }
-      }
-    };
-    await Promise.all(Array.from({ length: CALLS_AT_ONCE }, work));
-    return outcomes;
+    for (const wave of waves) {
+      await sideBySide(await this.#batches(wave), (batch) => this.#putBatch(batch));
+      const left = wave.filter((one) => one.outcome === undefined);
+      await sideBySide(left, async (one) => {
+        const { subject, generation, key, value } = one.write;
+        const sent = this.#change("PUT", subject, generation, key, value, one.once);
+        one.outcome = await sent.then(() => null, ownError);
+      });
+    }
+    return pending.map((one) => one.outcome ?? null);
   }
 
   /** Null if there is no such row, or the subject is erased. */
@@ -123,14 +140,56 @@ export class Store {
     (await this.#call(job.subject, { method: "POST", path })).ok();
   }
 
+  async #batches(wave: Pending[]): Promise<Pending[][]> {
+    // Without the table each write goes alone, and gets its own error.
+    if ((await this.#shards().catch(ownError)) instanceof CenotaphError) return [];
+    const batches: Pending[][] = [];
+    const open = new Map<number | undefined, Pending[]>();
+    for (const one of wave.filter(({ write }) => write.value.length <= BATCHED_VALUE_BYTES)) {
+      const shard = (await this.#shardOf(one.write.subject))?.shard;
+      let batch = open.get(shard);
+      if (batch === undefined || batch.length === BATCH_WRITES) {
+        batch = [];
+        open.set(shard, batch);
+        batches.push(batch);
+      }
+      batch.push(one);
+    }
+    return batches;
+  }
+
+  /** Ends the writes that are stored or refused, and leaves the others to go alone. */
+  async #putBatch(batch: Pending[]): Promise<void> {
+    const writes = batch.map(({ write: { subject, generation, key, value }, once }) => ({
+      subject,
+      generation,
+      key,
+      value: Buffer.from(value).toString("base64"),
+      idempotency_key: once,
+    }));
+    const request = post("/v1/writes", { writes });
+    const response = await this.#call(batch[0]!.write.subject, request).catch(ownError);
+    if (response instanceof CenotaphError) {
+      for (const one of batch) one.outcome = response;
+    } else if (response.status === 200 || response.status === 207) {
+      const { failures } = response.json<{ failures: Failure[] }>();
+      for (const one of batch) one.outcome = null;
+      for (const { index, status, reason, expected_generation: expected } of failures) {
+        batch[index]!.outcome = status === 409 ? new Refused(reason, expected) : undefined;
+      }
+      if (failures.some(({ status }) => status === 421)) await this.#shards(true).catch(ownError);
+    }
+  }
+
   async #change(
     method: string,
     subject: string,
     generation: number,
     key: string,
     body?: Uint8Array,
+    once: string = randomUUID(),
   ): Promise<void> {
-    const headers = { "Cenotaph-Generation": String(generation), "Idempotency-Key": randomUUID() };
+    const headers = { "Cenotaph-Generation": String(generation), "Idempotency-Key": once };
     const response = await this.#call(subject, {
       method,
       path: pathOf(subject, key),
@@ -173,6 +232,19 @@ export class Store {
     }
     return this.#table;
   }
+}
+
+async function sideBySide<T>(items: T[], call: (item: T) => Promise<void>): Promise<void> {
+  const queue = items.values();
+  const work = async () => {
+    for (const item of queue) await call(item);
+  };
+  await Promise.all(Array.from({ length: CALLS_AT_ONCE }, work));
+}
+
+function ownError(error: unknown): CenotaphError {
+  if (error instanceof CenotaphError) return error;
+  throw error;
 }
 
 /** The primary's comes first. */
