@@ -6,6 +6,7 @@ import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.protocol.config.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
@@ -36,6 +37,9 @@ public final class InterfacesBenchmark implements Callable<Integer> {
   @Option(names = "--loaded", description = "Use an earlier run's cluster, which must be up")
   private boolean loaded;
 
+  @Option(names = "--ledger-only", description = "Start one key-value node, and time only its gets")
+  private boolean ledgerOnly;
+
   private InterfacesBenchmark() {}
 
   public static void main(String[] args) {
@@ -50,7 +54,16 @@ public final class InterfacesBenchmark implements Callable<Integer> {
       return 0;
     }
     checkArgument(Files.notExists(dir), "%s exists already", dir);
-    Timing.once("up empty", () -> cli.run("up", "--base-port", Integer.toString(basePort)));
+    String port = Integer.toString(basePort);
+    if (ledgerOnly) {
+      Path topology = Files.createTempFile("topology", ".json");
+      Files.writeString(
+          topology, "{\"stores\": [{\"name\": \"ledger\", \"kind\": \"key-value\"}]}");
+      cli.run("up", "--base-port", port, "--topology", topology.toString());
+      Files.delete(topology);
+    } else {
+      Timing.once("up empty", () -> cli.run("up", "--base-port", port));
+    }
     try {
       measure(cli);
     } finally {
@@ -65,6 +78,11 @@ public final class InterfacesBenchmark implements Callable<Integer> {
     Http http = new Http(cluster);
     try (var writer = new CenotaphClient(cluster, cluster.tokens().writer());
         var operator = new CenotaphClient(cluster, cluster.tokens().operator())) {
+      if (ledgerOnly) {
+        Rows.loadSkewed(writer, List.of("ledger"));
+        new StoreCases(timing, writer, http).ledgerGets();
+        return;
+      }
       if (!loaded) {
         Timing.once("load", () -> System.out.println(Rows.load(writer, operator) + " rows"));
       }

@@ -75,14 +75,24 @@ final class Rows {
     verify(value(subject, key).equals(value), "Wrong value for %s of %s", key, subject);
   }
 
-  /** Returns the number of rows written. */
-  static long load(CenotaphClient writer, CenotaphClient operator) throws InterruptedException {
-    Loader accepted = new Loader(Outcome.Accepted.class);
+  static void loadSkewed(CenotaphClient writer, List<String> stores) throws InterruptedException {
+    skewed(writer, stores).drain();
+  }
+
+  private static Loader skewed(CenotaphClient writer, List<String> stores)
+      throws InterruptedException {
+    Loader loader = new Loader(Outcome.Accepted.class);
     for (int rank = 1; rank <= SUBJECTS; rank++) {
-      for (String store : SKEWED_STORES) {
-        accepted.put(writer.store(store), subject(rank), count(rank));
+      for (String store : stores) {
+        loader.put(writer.store(store), subject(rank), count(rank));
       }
     }
+    return loader;
+  }
+
+  /** Returns the number of rows written. */
+  static long load(CenotaphClient writer, CenotaphClient operator) throws InterruptedException {
+    Loader accepted = skewed(writer, SKEWED_STORES);
     for (int lines : EXPORT_LINES) {
       for (Map.Entry<String, Integer> share : ROWS_PER_TEN_LINES.entrySet()) {
         accepted.put(writer.store(share.getKey()), exported(lines), share.getValue() * lines / 10);

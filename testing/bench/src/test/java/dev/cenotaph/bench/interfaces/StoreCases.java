@@ -34,6 +34,23 @@ record StoreCases(Timing timing, CenotaphClient client, Http http) {
       lists(store, 10, () -> Rows.subject(between(8001, 8888)));
       lists(store, 1000, () -> Rows.subject(between(1, 80)));
     }
+    pipelinedGets();
+    searches("rare", 1, () -> Rows.rareWord(Rows.subject(anyRank()), Rows.key(0)));
+    searches("common", MATCHES, () -> Rows.COMMON_WORD);
+    timing.loop(
+        "put http",
+        () -> {
+          String subject = "put" + anyRank();
+          http.put("ledger", path(subject, "k"), Rows.value(subject, "k").toByteArray());
+        });
+  }
+
+  void ledgerGets() throws Exception {
+    pipelinedGets();
+    gets("ledger", "any", StoreCases::anyRank);
+  }
+
+  private void pipelinedGets() throws Exception {
     timing.pipelined(
         "get pipelined ledger java",
         () -> {
@@ -44,14 +61,6 @@ record StoreCases(Timing timing, CenotaphClient client, Http http) {
               .store("ledger")
               .get(subject, key)
               .thenAccept(row -> checkRow(subject, key, row.orElseThrow()));
-        });
-    searches("rare", 1, () -> Rows.rareWord(Rows.subject(anyRank()), Rows.key(0)));
-    searches("common", MATCHES, () -> Rows.COMMON_WORD);
-    timing.loop(
-        "put http",
-        () -> {
-          String subject = "put" + anyRank();
-          http.put("ledger", path(subject, "k"), Rows.value(subject, "k").toByteArray());
         });
   }
 
