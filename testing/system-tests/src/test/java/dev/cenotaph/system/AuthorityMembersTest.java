@@ -40,7 +40,7 @@ class AuthorityMembersTest {
 
   @Test
   void everyMemberIsReplacedWithNoFailedWriteAndAnEarlierBackupStillRecovers() throws Exception {
-    try (TestCluster first = TestCluster.up(dir, TestCluster.ledgerAndCopy())) {
+    try (TestCluster first = TestCluster.up(dir, TestCluster.ledgerAndCopy().withHubs(1))) {
       cluster = first;
       Path backup =
           Files.copy(
@@ -77,12 +77,17 @@ class AuthorityMembersTest {
       assertThat(first.processes.nodes())
           .filteredOn(LocalNode::isRunning)
           .extracting(LocalNode::name)
-          .containsExactly("ledger-0", "copy-0");
+          .containsExactly("ledger-0", "copy-0", "hub-0");
       Files.move(formerConfig, first.node("authority-1").folder().config());
       first.wipe("authority-1");
       first.node("authority-1").start();
 
       reopen();
+      soon()
+          .until(
+              () ->
+                  cluster.look("/v1/nodes").items().stream()
+                      .allMatch(node -> node.get("state").asText().equals("serving")));
       checkTheApi();
       recoverFrom(backup);
       assertThat(first.node("authority-1").isReady()).isFalse();
@@ -160,6 +165,8 @@ class AuthorityMembersTest {
       reopen();
       soon().until(() -> cluster.put("ledger-0", "ann", 1, "late").status() == 409);
       cluster.awaitComplete(cluster.erase("bo"));
+
+      soon().until(this::aLeaderThatIsStoppedHandsOver);
     }
   }
 
@@ -195,6 +202,27 @@ class AuthorityMembersTest {
       hosts.initAgain(0);
       assertThat(hosts.cluster().map().authority()).isEqualTo(members).hasSize(3);
     }
+  }
+
+  /** On a busy machine an election can come first, so the caller tries again. */
+  private boolean aLeaderThatIsStoppedHandsOver() throws IOException {
+    for (NodeSpec member : cluster.layout.cluster().map().authority()) {
+      String name = member.name();
+      if (cluster
+          .send(name, cluster.tokens.auditor(), "GET", "/v1/cluster", "")
+          .expect(200)
+          .json()
+          .hasNonNull("leader")) {
+        Path log = cluster.node(name).folder().messages();
+        int before = Files.readString(log).length();
+        cluster.processes.stop(name);
+        if (Files.readString(log).indexOf("Handed the fence group over", before) >= 0) {
+          return true;
+        }
+        cluster.restart(name);
+      }
+    }
+    return false;
   }
 
   private static Map<String, Object> addition(NodeSpec node) {

@@ -99,7 +99,7 @@ final class Seating {
     if (handing.isDone() && server.leads()) {
       handing =
           heir()
-              .thenComposeAsync(heir -> Io.call(() -> server.handOver(heir, HAND_OVER)), blocking)
+              .thenComposeAsync(this::handOverTo, blocking)
               .orTimeout(2 * HAND_OVER.toMillis(), TimeUnit.MILLISECONDS)
               .exceptionally(
                   failure -> {
@@ -111,6 +111,11 @@ final class Seating {
                   });
     }
     return handing;
+  }
+
+  private CompletableFuture<Void> handOverTo(String heir) {
+    return Io.call(() -> server.handOver(heir, HAND_OVER))
+        .thenRun(() -> LOG.info("Handed the {} group over to {}", memberConfig.group(), heir));
   }
 
   private CompletableFuture<String> heir() {
