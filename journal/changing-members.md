@@ -86,3 +86,18 @@ and gives that list the new era's version. It refuses if any node that it survey
 
 The simulation's stand-in for Ratis now has joint consensus. `MembersTest` keeps changing the members under all the usual faults, and its removed members never stop. It also scripts each case above,
 since random faults almost never keep a node asleep through four changes. `AuthorityMembersTest` does it on real processes, and over TLS.
+In 1,500 seeds of the simulation 3,047 members were removed, up to ten in one seed, and no promise broke.
+
+## Under load
+
+One run, on a shared machine with a load average of 42 on 32 cores, so the times are only upper bounds. Two stores with three copies took 20,000 writes a second and 600 erasures a minute for 85 s.
+The commands took the authority from three members to five, and then to three new ones, in 23 s. Each addition took 5 to 6 s, with the start of its JVM, and each removal 2 to 3 s.
+
+| Measure | Result |
+|---|---|
+| Failed writes, retried writes, failed reads, takeovers | 0, 0, 0, 0 |
+| Longest wait of a write | 73 ms |
+| Write p99, acknowledgement p99 | 16 ms, 125 ms |
+| Violations, in 3,840,224 events | 0 |
+
+The bench's Java clients had only the first `cluster.json`. Its HTTP calls go by that file too, so for this run they were patched to read it again. The run was not repeated at 200,000 writes a second, or with a large snapshot.
