@@ -36,6 +36,15 @@ final class Budget {
     congestion.accepted(count, nowNanos - queuedAtNanos, nowNanos);
   }
 
+  /** Moves a write's room to another shard's budget, however full that is. */
+  void passOn(PendingWrite pending, Budget to) {
+    release(1, pending.bytes);
+    synchronized (to) {
+      to.writes++;
+      to.bytes += pending.bytes;
+    }
+  }
+
   synchronized void release(int count, long size) {
     writes -= count;
     bytes -= size;

@@ -165,10 +165,11 @@ public final class CenotaphClient implements AutoCloseable {
         name -> {
           StoreKind kind = Json.MAPPER.convertValue(first.getKind(), StoreKind.class);
           StoreRoutes routes = new StoreRoutes(first, this::connectTo, options.deadline());
+          StoreClient store = new StoreClient(name, kind, routes, options, uploads);
           if (!members.all().isEmpty() && kind != StoreKind.EXTERNAL) {
             routes.follow(watcher());
           }
-          return new StoreClient(name, kind, routes, options, uploads);
+          return store;
         });
   }
 

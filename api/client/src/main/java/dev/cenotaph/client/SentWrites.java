@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +140,16 @@ final class SentWrites {
     }
   }
 
+  /** Moves the writes that {@code taken} accepts, with their ids, to a child that has sent none. */
+  void splitOff(SentWrites child, Predicate<PendingWrite> taken) {
+    byFirstId.forEach((firstId, batch) -> child.byFirstId.put(firstId, batch.splitOff(taken)));
+    child.nextId = nextId;
+    for (SentWrites half : List.of(this, child)) {
+      half.byFirstId.values().removeIf(batch -> batch.unanswered == 0);
+      half.resendFromId = half.settledBelow();
+    }
+  }
+
   /** Whether any write may be stored, or may yet be. */
   boolean anyMaybeStored() {
     return byFirstId.values().stream()
@@ -172,6 +183,21 @@ final class SentWrites {
       this.writes = writes;
       this.sentAtNanos = sentAtNanos;
       unanswered = writes.length;
+    }
+
+    Batch splitOff(Predicate<PendingWrite> taken) {
+      Batch half = new Batch(new PendingWrite[writes.length], sentAtNanos);
+      half.unanswered = 0;
+      for (int i = 0; i < writes.length; i++) {
+        PendingWrite pending = writes[i];
+        if (pending != null && taken.test(pending)) {
+          half.writes[i] = pending;
+          half.unanswered++;
+          writes[i] = null;
+          unanswered--;
+        }
+      }
+      return half;
     }
 
     /** Returns whether the whole batch has now ended. */

@@ -8,6 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -153,8 +155,13 @@ final class ShardWorker {
   }
 
   private void ack(List<Job> jobs) {
-    queue
-        .ack(shard, jobs.stream().map(Job::id).toList())
+    // A job that was taken before a split may be another shard's by now.
+    Map<Integer, List<Long>> ids = new TreeMap<>();
+    jobs.forEach(
+        job ->
+            ids.computeIfAbsent(queue.shardOf(job.subject()), first -> new ArrayList<>())
+                .add(job.id()));
+    Futures.all(List.copyOf(ids.entrySet()), owner -> queue.ack(owner.getKey(), owner.getValue()))
         .whenComplete(
             (done, failure) -> {
               // A shard may not know the ids from before a repair. It hands those jobs out again.

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -53,27 +54,19 @@ public final class StoreClient {
   private final String name;
   private final StoreKind kind;
   private final StoreRoutes routes;
-  private final List<Shard> shards;
+  private final StoreShardList shards;
   private final ToIntFunction<String> owner;
   private final Duration deadline;
   private final StoreWriter writer;
-  private final List<ShardReads> reads;
 
   StoreClient(
       String name, StoreKind kind, StoreRoutes routes, ClientOptions options, Executor uploads) {
     this.name = name;
     this.kind = kind;
     this.routes = routes;
-    shards =
-        IntStream.range(0, routes.shards())
-            .mapToObj(shard -> Shard.open(routes.route(shard), routes.agents(shard), options, name))
-            .toList();
+    shards = new StoreShardList(name, kind, routes, options);
     owner = routes::shardOf;
     deadline = options.deadline();
-    reads =
-        shards.stream()
-            .map(shard -> new ShardReads(shard, options.deadline(), kind != StoreKind.EXTERNAL))
-            .toList();
     writer = new StoreWriter(kind, this::owner, deadline, uploads);
   }
 
@@ -82,7 +75,7 @@ public final class StoreClient {
   }
 
   public int shards() {
-    return shards.size();
+    return routes.owners().shards();
   }
 
   public int shardOf(String subject) {
@@ -141,7 +134,7 @@ public final class StoreClient {
 
   /** One row with its whole value. */
   public CompletableFuture<Optional<Row>> get(String subject, String key) {
-    return reads.get(shardOf(subject)).get(getRequest(subject, key));
+    return shards.reads(shardOf(subject)).get(getRequest(subject, key));
   }
 
   /**
@@ -166,7 +159,7 @@ public final class StoreClient {
   /** A page of one subject's rows. The first page's cursor is empty, as is the last one's next. */
   public CompletableFuture<RowPage> list(String subject, String cursor, int limit) {
     ListRequest.Builder request = ListRequest.newBuilder().setSubject(Ids.subject(subject));
-    return reads.get(shardOf(subject)).list(request.setCursor(cursor).setLimit(limit).build());
+    return shards.reads(shardOf(subject)).list(request.setCursor(cursor).setLimit(limit).build());
   }
 
   /** A page of all subjects' rows on one shard. On an append log, an offset is a cursor too. */
@@ -181,8 +174,7 @@ public final class StoreClient {
   public CompletableFuture<List<Row>> search(String query, int limit) {
     SearchRequest.Builder request = SearchRequest.newBuilder().setQuery(query).setLimit(limit);
     return Futures.all(
-            IntStream.range(0, shards()).boxed().toList(),
-            shard -> searchOn(request.setShard(shard).build(), new ArrayList<>()))
+            shards.serving(), shard -> searchOn(request.setShard(shard).build(), new ArrayList<>()))
         .thenApply(matches -> interleave(matches, limit));
   }
 
@@ -308,6 +300,11 @@ public final class StoreClient {
     return kind == StoreKind.KEY_VALUE || kind == StoreKind.BLOB || kind == StoreKind.SEARCH;
   }
 
+  /** See {@link StoreShardList#onServing}. */
+  Runnable onServing(IntConsumer listener) {
+    return shards.onServing(listener);
+  }
+
   StoreWriter writer() {
     return writer;
   }
@@ -317,7 +314,7 @@ public final class StoreClient {
   }
 
   void close() {
-    shards.forEach(shard -> shard.writes().close());
+    shards.close();
     routes.close();
   }
 

@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +27,9 @@ final class StoreRoutes {
   private final Function<NodeSpec, Connection> dial;
   private final Duration deadline;
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
-  private final List<Route> routes = new ArrayList<>();
-
+  private final List<Route> routes = new CopyOnWriteArrayList<>();
   private volatile ShardMap owners;
+  private volatile Consumer<ShardMap> beforeSplit = table -> {};
 
   // Guarded by this.
   private final Map<String, NodeAddress> dialled = new HashMap<>();
@@ -41,17 +43,24 @@ final class StoreRoutes {
     this.deadline = deadline;
     owners = ShardMaps.owners(first);
     first.getNodesList().forEach(node -> connections.put(node.getName(), connect(node)));
-    for (ShardState shard : first.getShardsList()) {
-      List<Connection> copies =
-          List.copyOf(Lists.transform(shard.getCopiesList(), copy -> node(copy.getNode())));
-      Route route = new Route(copies);
-      route.update(shard, this::node);
-      routes.add(route);
-    }
+    first.getShardsList().forEach(this::addRoute);
   }
 
-  int shards() {
-    return routes.size();
+  private void addRoute(ShardState shard) {
+    List<Connection> copies =
+        List.copyOf(Lists.transform(shard.getCopiesList(), copy -> node(copy.getNode())));
+    Route route = new Route(copies);
+    route.update(shard, this::node);
+    routes.add(route);
+  }
+
+  ShardMap owners() {
+    return owners;
+  }
+
+  /** Sets the listener, which is given a table with other owners before any request goes by it. */
+  void beforeSplit(Consumer<ShardMap> listener) {
+    beforeSplit = listener;
   }
 
   int shardOf(String subject) {
@@ -73,8 +82,10 @@ final class StoreRoutes {
   void follow(ShardWatcher watcher) {
     watcher.listen(
         newest -> {
-          // With another number of shards, the map's shards are not the ones that are routed here.
-          if (newest.getStore().equals(store) && newest.getShardsCount() == routes.size()) {
+          // A number of shards that no split leads to means that the cluster file is wrong.
+          if (newest.getStore().equals(store)
+              && newest.getShardsCount() > 0
+              && newest.getShardsCount() % routes.size() == 0) {
             update(newest);
           }
         });
@@ -91,12 +102,21 @@ final class StoreRoutes {
   private void update(StoreShards newest) {
     List<Connection> replaced = reconnect(newest.getNodesList());
     for (ShardState shard : newest.getShardsList()) {
-      if (shard.getCopiesList().stream()
+      if (!shard.getCopiesList().stream()
           .allMatch(copy -> connections.containsKey(copy.getNode()))) {
+        continue;
+      }
+      if (shard.getShard() < routes.size()) {
         routes.get(shard.getShard()).update(shard, this::node);
+      } else if (shard.getShard() == routes.size()) {
+        addRoute(shard);
       }
     }
-    owners = ShardMaps.owners(newest);
+    ShardMap table = ShardMaps.owners(newest);
+    if (table.shards() == routes.size() && !table.equals(owners)) {
+      beforeSplit.accept(table);
+      owners = table;
+    }
     replaced.forEach(Connection::close);
   }
 

@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Runs a queue's jobs, many at once and without a thread each. A job is acknowledged when its
@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
  * so a handler must be safe to repeat.
  */
 public final class Workers implements AutoCloseable {
-  private final List<ShardWorker> shards;
+  private final List<ShardWorker> shards = new CopyOnWriteArrayList<>();
+  private final Runnable stopFollowing;
   private final Duration visibility;
 
   /** Does one job. The stage that it returns must wait for the job's writes. */
@@ -22,9 +23,17 @@ public final class Workers implements AutoCloseable {
     CompletionStage<?> handle(Job job);
   }
 
-  private Workers(List<ShardWorker> shards, Duration visibility) {
-    this.shards = shards;
-    this.visibility = visibility;
+  private Workers(StoreClient queue, IntPredicate chosen, WorkerOptions options, Handler handler) {
+    visibility = options.visibility();
+    stopFollowing =
+        queue.onServing(
+            shard -> {
+              if (chosen.test(shard)) {
+                ShardWorker worker = new ShardWorker(queue, shard, options, handler);
+                shards.add(worker);
+                worker.advance();
+              }
+            });
   }
 
   public static Workers start(StoreClient queue, WorkerOptions options, Handler handler) {
@@ -34,13 +43,7 @@ public final class Workers implements AutoCloseable {
   /** Works on some shards alone. Each gets the part of the concurrency that it would among all. */
   public static Workers start(
       StoreClient queue, IntPredicate chosen, WorkerOptions options, Handler handler) {
-    List<ShardWorker> shards =
-        IntStream.range(0, queue.shards())
-            .filter(chosen)
-            .mapToObj(shard -> new ShardWorker(queue, shard, options, handler))
-            .toList();
-    shards.forEach(ShardWorker::advance);
-    return new Workers(shards, options.visibility());
+    return new Workers(queue, chosen, options, handler);
   }
 
   /**
@@ -48,6 +51,7 @@ public final class Workers implements AutoCloseable {
    * the latest when their visibility has run out. Fails if the queue had turned the workers away.
    */
   public CompletableFuture<Void> stop() {
+    stopFollowing.run();
     return Futures.all(shards, ShardWorker::stop)
         .thenAccept(all -> {})
         .completeOnTimeout(null, visibility.toMillis(), TimeUnit.MILLISECONDS);

@@ -3,7 +3,10 @@ package dev.cenotaph.client;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -82,6 +85,20 @@ final class WriteQueue {
     lastBatchBytes = batch.length();
     removed(batch.size());
     return batch;
+  }
+
+  /** Moves the writes that {@code taken} accepts. Those that shared a batch still do. */
+  void splitOff(WriteQueue child, Predicate<PendingWrite> taken) {
+    for (int left = queue.size(); left > 0; left--) {
+      Set<WriteQueue> begun = new HashSet<>();
+      for (PendingWrite pending : takeBatch().writes()) {
+        WriteQueue to = taken.test(pending) ? child : this;
+        if (begun.add(to)) {
+          to.queue.add(new PackedBatch(pending.bytes));
+        }
+        to.add(pending, /* joins= */ true);
+      }
+    }
   }
 
   boolean due(long nowNanos, boolean scheduled, boolean crowded) {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ final class WriteStream {
   /** The first few after a failure only find out whether the node takes writes. */
   private static final int PROBE_WRITES = 16;
 
+  /** A shard that was split off this one, and its subjects. */
+  private record Child(WriteStream writes, Predicate<String> serves) {}
+
   private final Route route;
   private final Budget budget;
   private final Consumer<Write> resending;
@@ -49,6 +53,7 @@ final class WriteStream {
   private final PrimarySearch search;
   private final SentWrites sent = new SentWrites();
   private final WriteQueue queue;
+  private final List<Child> children = new ArrayList<>(0);
 
   private Sender sender = Sendings.newSender();
 
@@ -80,12 +85,56 @@ final class WriteStream {
     route.listen(this::routeChanged);
   }
 
-  /** Queues writes whose room in the budget has been acquired, to go in one batch. */
+  /** Queues one subject's writes whose room in the budget has been acquired, to go in one batch. */
   void send(List<PendingWrite> together) {
-    if (!enqueue(together)) {
+    if (enqueue(together)) {
+      return;
+    }
+    WriteStream child = childFor(together.get(0));
+    if (child != null) {
+      together.forEach(pending -> budget.passOn(pending, child.budget));
+      child.send(together);
+    } else {
       together.forEach(pending -> pending.ending(Outcomes.CLOSED));
       PendingWrite.deliver(together, budget);
     }
+  }
+
+  /**
+   * Hands a new shard's writes to its stream, which has had none. Those that were sent keep their
+   * sender and ids, because the new shard remembers what this one had stored.
+   */
+  void splitOff(WriteStream child, Predicate<String> serves) {
+    Predicate<PendingWrite> taken =
+        pending -> {
+          boolean moves = serves.test(pending.write.subject());
+          if (moves) {
+            budget.passOn(pending, child.budget);
+          }
+          return moves;
+        };
+    synchronized (this) {
+      drop();
+      synchronized (child) {
+        child.sender = sender;
+        sent.splitOff(child.sent, taken);
+        queue.splitOff(child.queue, taken);
+      }
+      children.add(new Child(child, serves));
+    }
+    resume();
+    child.resume();
+    child.ticker.wake();
+  }
+
+  /** A caller may have chosen this shard just before it was split. */
+  private synchronized @Nullable WriteStream childFor(PendingWrite pending) {
+    for (int i = 0; i < children.size(); i++) {
+      if (children.get(i).serves.test(pending.write.subject())) {
+        return children.get(i).writes;
+      }
+    }
+    return null;
   }
 
   /** Ends overdue writes and sends lingering ones. Returns whether any write is left. */
@@ -175,7 +224,7 @@ final class WriteStream {
   private boolean enqueue(List<PendingWrite> together) {
     Call opening;
     synchronized (this) {
-      if (closed) {
+      if (closed || (!children.isEmpty() && childFor(together.get(0)) != null)) {
         return false;
       }
       for (int i = 0; i < together.size(); i++) {

@@ -72,7 +72,15 @@ public record ShardMap(int shards, Set<Integer> unsplit) {
     }
     CRC32 crc = new CRC32();
     crc.update(bytes, from, length);
-    int shard = (int) (crc.getValue() % shards);
+    return ownerOf(crc.getValue());
+  }
+
+  /**
+   * The shard that owns a CRC-32. Given a shard of a later table, this is the one that it came
+   * from.
+   */
+  public int ownerOf(long crc) {
+    int shard = (int) (crc % shards);
     int parent = shard - shards / 2;
     return !unsplit.isEmpty() && unsplit.contains(parent) ? parent : shard;
   }
