@@ -113,6 +113,22 @@ class GateTest extends Scenario {
   }
 
   @Test
+  void answersFromBeforeANewMemberListCountForNothing() {
+    authority.holdsReplies = true;
+    Batch batch = write(new Row("live", 1));
+    List<Runnable> byOldList = List.copyOf(authority.heldReplies);
+
+    authority.membersVersion++;
+    byOldList.forEach(Runnable::run);
+    pass(5);
+    assertThat(batch.admitted).isEmpty();
+
+    List.copyOf(authority.heldReplies).forEach(Runnable::run);
+    pass(5);
+    assertThat(batch.admitted).hasSize(1);
+  }
+
+  @Test
   void fetchesALongRunOfFencesBeforeJudging() {
     for (int i = 0; i < 20_000; i++) {
       authority.fence("s" + i);

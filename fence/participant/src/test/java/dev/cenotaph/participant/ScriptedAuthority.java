@@ -49,6 +49,7 @@ final class ScriptedAuthority implements AuthorityLink {
   final Set<Refusal> audited = new LinkedHashSet<>();
   final List<SweepReport> reports = new ArrayList<>();
   final List<Runnable> heldReplies = new ArrayList<>();
+  long membersVersion;
   boolean holdsReplies;
   boolean auditDown;
   boolean hasRelay;
@@ -113,6 +114,11 @@ final class ScriptedAuthority implements AuthorityLink {
   @Override
   public int members() {
     return applied.length;
+  }
+
+  @Override
+  public long membersVersion() {
+    return membersVersion;
   }
 
   @Override

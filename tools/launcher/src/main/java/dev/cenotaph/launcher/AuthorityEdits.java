@@ -59,8 +59,8 @@ public final class AuthorityEdits {
   }
 
   /**
-   * Writes a draft under the first name after these. An earlier draft for the same host is kept,
-   * since the authority may yet be told of it.
+   * Writes a draft under the first name after these. It keeps the token of an earlier draft, since
+   * the authority may yet be told of that one.
    *
    * @param site null on this machine
    */
@@ -76,16 +76,14 @@ public final class AuthorityEdits {
     Host host = site == null ? null : describe(site, map);
     Path home = host == null ? dir : bundleOf(host.address());
     Optional<Path> earlier = homeOf(planned.name());
-    if (earlier.equals(Optional.of(home))) {
-      return find(planned.name()).orElseThrow();
-    }
+    String token = find(planned.name()).map(NodeConfig::token).orElseGet(Secrets::token);
     if (earlier.isPresent()) {
       Files.delete(NodeFolder.of(earlier.get(), planned.name()).config());
     }
 
     NodeSpec node = host == null ? placeHere(planned, map) : placeOn(host, planned, map);
     NodeConfig member = configOf(map.authority().get(0).name());
-    String token = Secrets.token();
+
     Grant grant = Grant.of(node.name(), Role.NODE, token);
     NodeConfig config =
         new NodeConfig(

@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -282,6 +283,42 @@ class DeploymentTest {
     ObjectNode contents = Json.read(file, ObjectNode.class);
     change.accept(contents);
     Secrets.write(file, contents);
+  }
+
+  @Test
+  void anAuthorityNodeMovesToANewHostAndInitKeepsItThere() throws IOException {
+    init(TOPOLOGY, false);
+    AuthorityEdits files = new AuthorityEdits(dir);
+    NodeConfig refused = files.draft(List.of(), new AuthorityEdits.Site("a.example", null, null));
+    NodeConfig draft = files.draft(List.of(), new AuthorityEdits.Site("b.example", "/srv/c", 9000));
+    assertThat(draft.token()).isEqualTo(refused.token());
+    assertThat(Layout.readClusterFile(dir).map().authority()).hasSize(3);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      files.enter(draft);
+      files.strike("authority-1");
+    }
+
+    assertThat(Json.read(HostFile.in(dir.resolve("hosts/b.example")), HostFile.class))
+        .isEqualTo(new HostFile(HostFile.FORMAT, "b.example", "/srv/c", List.of("authority-3")));
+    assertThat(files.find("authority-1")).isEmpty();
+    NodeConfig ledger = config("a.example", "ledger-0");
+    assertThat(ledger.cluster().authority())
+        .extracting(NodeSpec::name)
+        .containsExactly("authority-0", "authority-2", "authority-3");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> init(TOPOLOGY, false))
+        .withMessageContaining("authority-3");
+
+    init(
+        TOPOLOGY
+            .replace("\"192.0.2.1\"", "\"b.example\", \"dir\": \"/srv/c\"")
+            .replace("authority-1", "authority-3"),
+        false);
+
+    assertThat(config("b.example", "authority-3").self()).isEqualTo(draft.self());
+    assertThat(config("a.example", "ledger-0").grants())
+        .containsExactlyInAnyOrderElementsOf(ledger.grants());
   }
 
   @Test

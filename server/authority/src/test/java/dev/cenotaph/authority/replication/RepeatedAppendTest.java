@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
@@ -23,12 +24,16 @@ import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A leader that has reconnected sends an entry again, to a member whose disk is slow. */
+/** The test plays a leader, and sends one real member its appends. */
 class RepeatedAppendTest {
   private static final String LOG_WORKER = "SegmentedRaftLogWorker.runWorker";
 
+  private static final AppendEntriesReplyProto REFUSED =
+      AppendEntriesReplyProto.newBuilder().setResult(AppendResult.NOT_LEADER).build();
+
   private final BlockingQueue<AppendEntriesReplyProto> replies = new LinkedBlockingQueue<>();
 
+  /** A leader that has reconnected sends an entry again, to a member whose disk is slow. */
   @Test
   void neitherCopyIsAcknowledgedBeforeTheSync(@TempDir Path root) throws Exception {
     Cluster cluster = new Cluster(root, 3);
@@ -44,8 +49,8 @@ class RepeatedAppendTest {
             .build();
     try (RatisServer member =
         RatisServer.start(memberConfig, new ListMachine(), gate, new AppliedIndex())) {
-      append(leader);
-      append(leader);
+      append(leader, "authority-0", 1);
+      append(leader, "authority-0", 1);
       Cluster.await("the entry", () -> member.last().equals(new LogPosition(1, 0)));
       assertThat(replies.poll(1, SECONDS)).isNull();
 
@@ -59,16 +64,57 @@ class RepeatedAppendTest {
     }
   }
 
-  private void append(ManagedChannel leader) {
+  /** Ratis can neither pause the elections of such a server, nor raise its term. */
+  @Test
+  void aMemberWhoseOldLogLeavesItOutFollowsNoOldLeaderAndDoesNotStand(@TempDir Path root)
+      throws Exception {
+    Cluster cluster = new Cluster(root, 4);
+    try (cluster) {
+      cluster.first =
+          cluster.fenceConfig(0).members().list().toBuilder()
+              .removeMembers(3)
+              .setVersion(1)
+              .build();
+      cluster.start(0, 1, 2);
+      cluster.commit(0, "first");
+      cluster.read(2);
+    }
+    Files.move(cluster.disk(2), cluster.disk(3));
+    MemberConfig memberConfig = cluster.fenceConfig(3);
+    StartupGate gate = new StartupGate("authority-3", memberConfig::members);
+    gate.adopt(new StartupGate.Floor(100, new LogPosition(100, 100)));
+    ManagedChannel leader =
+        NettyChannelBuilder.forTarget(memberConfig.address(memberConfig.config().self()))
+            .usePlaintext()
+            .build();
+
+    try (RatisServer member =
+        RatisServer.start(memberConfig, new ListMachine(), gate, new AppliedIndex())) {
+      append(leader, "authority-3", 99);
+      assertThat(replies.take()).isSameAs(REFUSED);
+      append(leader, "authority-3", 100);
+      assertThat(replies.take().getTerm()).isPositive();
+
+      assertThat(member.term()).isEqualTo(100);
+      assertThat(member.stands()).isFalse();
+    } finally {
+      leader.shutdownNow();
+    }
+  }
+
+  /** The first term's leader sends the first entry, and a later one a heartbeat. */
+  private void append(ManagedChannel leader, String member, long term) {
     RaftGroupId group = RaftGroupId.valueOf(UUID.nameUUIDFromBytes("test/fence".getBytes(UTF_8)));
     AppendEntriesRequestProto.Builder request =
-        AppendEntriesRequestProto.newBuilder().setLeaderTerm(1).setLeaderCommit(-1);
+        AppendEntriesRequestProto.newBuilder().setLeaderTerm(term).setLeaderCommit(-1);
     request
         .getServerRequestBuilder()
         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group))
         .setRequestorId(ByteString.copyFromUtf8("authority-1"))
-        .setReplyId(ByteString.copyFromUtf8("authority-0"));
-    request.addEntriesBuilder().setTerm(1).getMetadataEntryBuilder().setCommitIndex(0);
+        .setReplyId(ByteString.copyFromUtf8(member));
+    if (term == 1) {
+      request.addEntriesBuilder().setTerm(1).getMetadataEntryBuilder().setCommitIndex(0);
+    }
     RaftServerProtocolServiceGrpc.newStub(leader)
         .appendEntries(
             new StreamObserver<>() {
@@ -78,7 +124,9 @@ class RepeatedAppendTest {
               }
 
               @Override
-              public void onError(Throwable closed) {}
+              public void onError(Throwable closed) {
+                replies.add(REFUSED);
+              }
 
               @Override
               public void onCompleted() {}
