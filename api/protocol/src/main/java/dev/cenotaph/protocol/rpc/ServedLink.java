@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.capacity.ClientConnection;
 import dev.cenotaph.protocol.capacity.ResourcePool;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.Role;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
@@ -13,6 +14,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -169,6 +171,13 @@ final class ServedLink extends FrameLink {
     greeted = true;
     attributes = attributes.toBuilder().set(Callers.GREETED_AS, caller).build();
     connection.identify(caller.name());
+    if (caller.role() != Role.NODE) {
+      // Barriers and heartbeats wait while every ready socket is read, by default for 1 MiB each.
+      channel
+          .config()
+          .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+          .maxMessagesPerRead(1);
+    }
     helloDue.cancel(false);
     headers.put(Callers.AUTHORIZATION, hello.text);
     SslHandler tls = channel.pipeline().get(SslHandler.class);
