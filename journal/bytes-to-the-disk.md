@@ -60,6 +60,16 @@ Files grow by 1,845 bytes a write. So by arithmetic this disk sustains 270,000 w
 Nothing is trimmed until a log passes 1 GiB. In `main.json` at 200,000 writes/s that takes two minutes, so **reuse does little or
 nothing for a capacity run on a new cluster**. It is for every cluster that has run longer.
 
+## Zeros, until there is a file to reuse
+
+Appending costs the device 4 to 5 kB more for each sync, whatever its size. Zeros cost as much as the sync carries. So the rate above
+which a log goes without them fell from 8 to 2 MiB/s, which is 8 KiB a sync. At 200,000 writes/s the ledger's and the warehouse's
+logs had been just under the old limit. By the first table, this saves about 560 of the 645 bytes of zeros.
+
+It is a trade. By the second table those syncs take 0.5 to 0.9 ms longer until reuse begins. One run with a limit of 1.5 MB/s took 1,775 bytes a write,
+against 2,015 to 2,718 in three with the old one. Other tenants swamped the host in all four, so the engines lagged and the figures
+are too low. **The cost in latency was not measured on a cluster.**
+
 ## Keeping old records out
 
 A reused file is full of sound frames, and some hold erased subjects' rows.

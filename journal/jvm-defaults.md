@@ -22,6 +22,10 @@ Each row adds its change to those above it. Memory is the proportional set size,
 The last row was an accident. The archive's warnings named generated JFR classes, which showed that Netty 4.2 sets up the flight
 recorder in every process. Half of what remains is the compilers, so the goal of 2.5 CPU-s is missed by a little.
 
+A node that was busy must also replay its log. With 630,000 records past the checkpoint, at a load average of 60, an append log served after 3.8 s,
+a key-value store after 4.1 and a search store after 7.5. So the goal of 3 s holds only for a node with little to replay. With the old, large young
+generation those took 3.2, 3.8 and 6.3 s, which is a price of the small heaps.
+
 An archive fits one JDK and one set of jars at one path, so a release cannot contain one. Making it takes 20 to 30 s on one core.
 
 | Who makes it | Verdict |

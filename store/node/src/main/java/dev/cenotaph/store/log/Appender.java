@@ -29,7 +29,8 @@ final class Appender implements AutoCloseable {
   private static final long FIRST_SEGMENT_BYTES = 1 << 20;
   private static final Duration RETRY = Duration.ofSeconds(10);
 
-  private static final long BUSY_BYTES_PER_S = 8 << 20;
+  /** From here on a sync carries over 8 KiB, so its zeros would cost more than its metadata. */
+  private static final long BUSY_BYTES_PER_S = 2 << 20;
 
   /** Side files go only with their segment, so one ends when they would fill this many. */
   private static final int SEGMENTS_OF_SIDE_FILES = 8;
