@@ -81,3 +81,9 @@ A reused file is full of sound frames, and some hold erased subjects' rows.
 - A purge clears those last, and in that order. A segment can be dropped before the purge has reached it, and a file moves only that way.
 
 `LogReuseTest` writes, trims and purges at random through 400 power cuts, and searches the disk's bytes. Five mutants cover these rules.
+
+## The engines' CPU, which was left alone
+
+The plan was to let engines take batches as bytes. `perf` on eight nodes at 150,000 writes/s, on a busy machine, gave no reason to. The engine threads' largest items
+were the kernel clearing new pages (11%), one spot inside RocksDB (6%), staging rows (6%) and remembering stamps (7%). Decoding was not among the first 45.
+So engines still take lists of changes.

@@ -127,3 +127,13 @@ flushed, and that replay will refuse after a crash. Only a journalled sweep cove
 The node's gate thread was 95% busy in the fetch, part of it on rounds that each brought 32 fences while 8,192 were on their way. Waiting
 for the large answer took the fetch from 54 to 49.6 s, in single runs on different nodes, the first at idle priority. Asking for the next batch before appending
 the last was not tried.
+
+## A filter before the index, and no sync on the loop
+
+With 40 processes on 32 cores, `FenceTable.positions` was the hottest method, at 0.3 cores. A look-up took a lock and five dependent reads.
+A Bloom filter of 256 KiB now answers first, from one word. With 100,000 fences it passes under 2% of live subjects on to the index. It does not grow, because
+a large one would miss the cache too, so past a million fences it is skipped. Its gain was not measured by itself.
+
+A segment that filled was synced and sealed inside `append`, on the loop that serves every request. A store node now leaves that to
+its next sync, on another thread. A start used to take the next segment's existence as proof of that sync, and now takes the seal. The authority still syncs
+in `append`, since nothing else there does. The stall that this removes was not timed.

@@ -81,3 +81,19 @@ can give each of them other options. The figures are thousandths of a core, for 
 Compiling less only moves the time into the product's threads, so the compilers' settings stay. The quick compiler alone wins the first minute
 by up to a third, because its code gathers no profile. It was rejected all the same. The compilers' cost passes, while a busy node's
 14% does not. The fast forms of TLS's ciphers also need the optimising compiler.
+
+A longer run showed when it passes. Three key-value stores with three copies took 15,000 writes/s each, at a load average of up to 200.
+The third tried a mixture: compiler directives kept the optimising compiler for the engines, the log, checksums and ciphers.
+The figures are for a store's three nodes together.
+
+| Seconds of traffic | The defaults | The quick compiler alone | The mixture |
+|---|---|---|---|
+| 15 to 45 | 179 + 820 | 35 + 905 | 102 + 933 |
+| 45 to 75 | 131 + 809 | 26 + 917 | 50 + 925 |
+| 75 to 105 | 65 + 808 | 10 + 949 | 30 + 944 |
+| 105 to 135 | 53 + 746 | 5 + 871 | 34 + 876 |
+
+We had expected the mixture to have the best of both, and it had the worst. The defaults are ahead after a minute.
+
+Compilers at the lowest priority were tried once on the whole cluster. Other tenants swamped the host in that run and in those beside it, so there is no verdict.
+It was the only one of four such runs that had takeovers, so it was left off.
