@@ -1,11 +1,11 @@
 """Joins a service to a Cenotaph cluster, and calls its authority and its built-in stores."""
 
-from .authority import Authority, Erasure, ExportedRow, Subject
+from .authority import Authority, Erasure, Evidence, ExportedRow, Subject
 from .cluster import Cluster
 from .database import Cursor, Database, MySQL, PostgreSQL, SQLite
 from .errors import CenotaphError, Held, Problem, Refused, Unavailable
 from .gate import Gate, Verdict
-from .service import Reading, Service
+from .service import Directory, Reading, Service
 from .store import Job, Row, Store, Write
 from .web import TestRoutes, application, serve
 
@@ -15,7 +15,9 @@ __all__ = [
     "Cluster",
     "Cursor",
     "Database",
+    "Directory",
     "Erasure",
+    "Evidence",
     "ExportedRow",
     "Gate",
     "Held",

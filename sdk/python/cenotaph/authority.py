@@ -21,13 +21,27 @@ class Subject:
 
 
 @dataclass(frozen=True)
+class Evidence:
+    """What one store has shown. `level` is "fenced", "counted" or "attested"."""
+
+    level: str
+    not_checked: bool
+    reference: str | None
+
+
+@dataclass(frozen=True)
 class Erasure:
-    """`details` has every field of the HTTP API's answer."""
+    """`details` has every field of the HTTP API's answer.
+
+    `weaker_stores` have confirmed with no fence. With any, `state` is at best "settled".
+    """
 
     id: str
     subject: str
     state: str
     pending_stores: Sequence[str]
+    weaker_stores: Sequence[str]
+    evidence: Mapping[str, Evidence] = field(repr=False)
     details: Mapping[str, Any] = field(repr=False)
 
 
@@ -46,19 +60,33 @@ class Authority:
     def subject(self, subject: str) -> Subject:
         return _subject(self._get(f"/v1/subjects/{segment(subject)}").json())
 
-    def erase(self, subject: str, generation: int = 1, ticket: str | None = None) -> Erasure:
+    def resolve(self, kind: str, value: str) -> list[str]:
+        """The subjects that the directory has for an identifier, such as an "email"."""
+        return list(self._change("/v1/resolve", {"kind": kind, "value": value})["subjects"])
+
+    def erase(
+        self,
+        subject: str,
+        generation: int = 1,
+        ticket: str | None = None,
+        *,
+        literal_ids: bool = False,
+    ) -> Erasure:
         """Ends this generation of the subject, and returns once that is acknowledged.
 
-        Asking again gives the same erasure. It raises Held under a legal hold.
+        Asking again gives the same erasure. It raises Held under a legal hold. An id that looks
+        like an e-mail address, and has no row, needs `literal_ids`.
         """
         body = {"subject": checked(subject), "expected_generation": generation, **_ticket(ticket)}
-        return _erasure(self._change("/v1/erasures", body))
+        return _erasure(self._change("/v1/erasures", {**body, "literal_ids": literal_ids}))
 
     def erase_many(
         self,
         subjects: Iterable[str],
         generations: Mapping[str, int] | None = None,
         ticket: str | None = None,
+        *,
+        literal_ids: bool = False,
     ) -> list[Mapping[str, Any]]:
         """Gives the HTTP API's result for each subject. Some may be held, or left as reopened.
 
@@ -70,17 +98,18 @@ class Authority:
             batch = ids[start : start + _BATCH]
             expected = {s: generations[s] for s in batch if generations and s in generations}
             body = {"subjects": batch, "expected_generations": expected, **_ticket(ticket)}
-            results += self._change("/v1/erasures/batch", body)["items"]
+            answer = self._change("/v1/erasures/batch", {**body, "literal_ids": literal_ids})
+            results += answer["items"]
         return results
 
     def erasure(self, erasure_id: str) -> Erasure:
         return _erasure(self._get(f"/v1/erasures/{segment(erasure_id)}").json())
 
     def wait(self, erasure_id: str, timeout_s: float = 60) -> Erasure:
-        """Returns the erasure once it is complete, or raises TimeoutError."""
+        """Returns the erasure once it is complete or settled, or raises TimeoutError."""
         deadline = time.monotonic() + timeout_s
         rest_s = 0.02
-        while (erasure := self.erasure(erasure_id)).state != "complete":
+        while (erasure := self.erasure(erasure_id)).state not in ("complete", "settled"):
             if time.monotonic() >= deadline:
                 waiting = ", ".join(erasure.pending_stores) or "no store"
                 raise TimeoutError(f"Erasure {erasure.id} is {erasure.state}, awaiting {waiting}")
@@ -93,7 +122,7 @@ class Authority:
         return self._get(f"/v1/erasures/{segment(erasure_id)}/certificate").ok()
 
     def reopen(self, subject: str, generation: int = 2) -> Subject:
-        """Ends the complete erasure that has this generation."""
+        """Ends the complete or settled erasure that has this generation."""
         body = {"expected_generation": generation}
         return _subject(self._change(f"/v1/subjects/{segment(subject)}/reopen", body))
 
@@ -121,6 +150,10 @@ def _subject(answer: Any) -> Subject:
 
 
 def _erasure(answer: Any) -> Erasure:
-    return Erasure(
-        answer["id"], answer["subject"], answer["state"], answer["pending_stores"], answer
-    )
+    evidence = {
+        name: Evidence(store["level"], store["not_checked"], store["reference"])
+        for name, store in answer["stores"].items()
+        if store["verified_at"] is not None
+    }
+    stores = answer["pending_stores"], answer["weaker_stores"]
+    return Erasure(answer["id"], answer["subject"], answer["state"], *stores, evidence, answer)

@@ -33,6 +33,20 @@ class Reading(Generic[T]):
     value: T | None
 
 
+@dataclass(frozen=True)
+class Directory(Generic[Tx]):
+    """What the service that is the directory adds. None of these asks the gate.
+
+    `resolve(tx, kind, value)` gives the subjects that have an identifier, such as an "email".
+    `identifiers(tx, subject)` gives a subject's identifiers by kind, for the stores that need them.
+    `linked(tx, subject)` gives the same person's other subjects, also once this one is erased.
+    """
+
+    resolve: Callable[[Tx, str, str], Sequence[str]]
+    identifiers: Callable[[Tx, str], Mapping[str, str | Sequence[str]]] | None = None
+    linked: Callable[[Tx, str], Sequence[str]] | None = None
+
+
 class _Overtaken(Exception):
     """An erasure reached the guard before the write did."""
 
@@ -54,8 +68,10 @@ class Service(Generic[Tx]):
         delete: Callable[[Tx, str, int], int],
         count: Callable[[Tx, str], int],
         export: Callable[[Tx, str, str, int], Sequence[tuple[str, bytes]]] | None = None,
+        directory: Directory[Tx] | None = None,
     ) -> None:
         self._gate = gate
+        self._directory = directory
         self._database = database
         self._delete = delete
         self._count = count
@@ -141,8 +157,27 @@ class Service(Generic[Tx]):
 
     def answer_count(self, subjects: Sequence[str]) -> Mapping[str, Any]:
         with self._database.transaction(Purpose.READ) as tx:
-            counts = [(self._count(tx, s), self._database.guard(tx, s)) for s in subjects]
-        return {"results": [{"rows": int(rows), "generation": guard} for rows, guard in counts]}
+            return {"results": [self._counted(tx, subject) for subject in subjects]}
+
+    def _counted(self, tx: Tx, subject: str) -> Mapping[str, Any]:
+        rows, guard = int(self._count(tx, subject)), self._database.guard(tx, subject)
+        linked = self._directory.linked if self._directory else None
+        others = {"stored_as": list(linked(tx, subject))} if linked else {}
+        return {"rows": rows, "generation": guard, **others}
+
+    def answer_resolve(self, kind: str, value: str) -> Mapping[str, Any] | None:
+        """None unless the service is a directory."""
+        if self._directory is None:
+            return None
+        with self._database.transaction(Purpose.READ) as tx:
+            return {"subjects": list(self._directory.resolve(tx, kind, value))}
+
+    def answer_identifiers(self, subject: str) -> Mapping[str, Any] | None:
+        """None unless the service is a directory that gives them."""
+        if self._directory is None or self._directory.identifiers is None:
+            return None
+        with self._database.transaction(Purpose.READ) as tx:
+            return {"identifiers": dict(self._directory.identifiers(tx, subject))}
 
     def answer_export(self, subject: str, cursor: str) -> Mapping[str, Any] | None:
         """None if the service has no export."""

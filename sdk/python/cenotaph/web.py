@@ -97,8 +97,10 @@ def _answer(service: Service[Tx], test: TestRoutes[Tx] | None, environ: dict[str
         return _hub(service, call, body)
     except _BadRequest as error:
         return 400, {"detail": str(error)}
-    except Exception:
-        _LOG.exception("%s %s failed", method, path)
+    except Exception as error:
+        # A database's error can quote the address that was looked up.
+        quotable = path != _PREFIX + "resolve"
+        _LOG.error("%s %s failed with %s", method, path, type(error).__name__, exc_info=quotable)
         return 500, {"detail": "The call failed. See the service's log"}
 
 
@@ -113,12 +115,15 @@ def _hub(service: Service[Tx], call: str, body: Any) -> _Answer:
         return (409, {"detail": "The mark is another"}) if results is None else (200, results)
     if call == "count":
         return 200, service.answer_count([_subject(s) for s in _field(body, "subjects", list)])
+    found = None
     if call == "export":
         subject = _subject(_field(body, "subject", str))
-        page = service.answer_export(subject, _field(body, "cursor", str))
-        if page is not None:
-            return 200, page
-    return 404, {"detail": "There is no such call"}
+        found = service.answer_export(subject, _field(body, "cursor", str))
+    elif call == "resolve":
+        found = service.answer_resolve(_field(body, "kind", str), _field(body, "value", str))
+    elif call == "identifiers":
+        found = service.answer_identifiers(_subject(_field(body, "subject", str)))
+    return (404, {"detail": "There is no such call"}) if found is None else (200, found)
 
 
 def _test(service: Service[Tx], test: TestRoutes[Tx], call: str, body: Any) -> _Answer:

@@ -70,9 +70,9 @@ class RunningCluster:
     def run(self, *arguments: object) -> str:
         return command(*arguments, "--dir", self.dir)
 
-    def join(self, name: str, port: int) -> None:
+    def join(self, name: str, port: int, level: str = "fenced", *options: str) -> None:
         self.run(
-            *("store", "add", name, "--kind", "service", "--level", "fenced"),
+            *("store", "add", name, "--kind", "service", "--level", level, *options),
             *("--url", f"http://127.0.0.1:{port}", "--token-file", self.token_file),
         )
 

@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+import sqlite3
 import subprocess
 import sys
 import threading
@@ -14,6 +15,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
 import pytest
 from conftest import Connect
@@ -233,3 +236,52 @@ def test_the_tutorial_ends_in_a_certificate(cluster: RunningCluster, tmp_path: P
                 assert b'"crm"' in cluster.authority.certificate(erasure.id)
         finally:
             service.kill()
+
+
+def test_a_directory_finds_a_person_and_a_counted_store_only_settles(
+    cluster: RunningCluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    name, port, address = unique("people"), ports(), "zelda@example.com"
+    first, second = f"{name}-1", f"{name}-2"
+    people = {first: address, second: address}
+
+    def resolve(tx: cenotaph.Cursor, kind: str, value: str) -> list[str]:
+        if kind != "email":
+            raise ValueError(value)
+        return [subject for subject, known in people.items() if known == value]
+
+    service = cenotaph.Service(
+        cluster.app.gate(name),
+        cenotaph.SQLite(lambda: sqlite3.connect(tmp_path / "people.db")),
+        delete=lambda tx, subject, limit: int(people.pop(subject, None) is not None),
+        count=lambda tx, subject: int(subject in people),
+        directory=cenotaph.Directory(
+            resolve,
+            identifiers=lambda tx, subject: {"email": people[subject]},
+            linked=lambda tx, subject: [second] if subject == first else [],
+        ),
+    )
+    with serving(cenotaph.application(service, TOKEN), port):
+        cluster.join(name, port, "counted")
+        try:
+            settled = cluster.erase(first)
+            assert (settled.state, settled.weaker_stores) == ("settled", [name])
+            assert settled.evidence[name] == cenotaph.Evidence("counted", False, None)
+
+            cluster.run("store", "level", name, "fenced", "--yes")
+            assert cluster.erase(first).state == "complete"
+            cluster.join(name, port, "fenced", "--directory")
+            assert cluster.authority.resolve("email", address) == [second]
+            assert service.answer_identifiers(second) == {"identifiers": {"email": address}}
+            assert second in cluster.run("erase", first, "--dry-run")
+            with pytest.raises(cenotaph.Problem):
+                cluster.authority.erase(address)
+            assert cluster.authority.erase(f"{name}@example.com", literal_ids=True).id
+
+            body = json.dumps({"kind": "fax", "value": address}).encode()
+            url = f"http://127.0.0.1:{port}/cenotaph/v1/resolve"
+            with pytest.raises(HTTPError, match="500"):
+                urlopen(Request(url, body, {"Authorization": f"Bearer {TOKEN}"}))
+            assert "ValueError" in caplog.text and address not in caplog.text
+        finally:
+            cluster.retire(name)

@@ -17,8 +17,26 @@ export interface Erasure {
   subject: string;
   state: string;
   pending_stores: string[];
-  stores: Record<string, { rows_removed: number; last_error: string | null }>;
+  /** They have confirmed with no fence. With any, `state` is at best "settled". */
+  weaker_stores: string[];
+  stores: Record<string, StoreProgress>;
   [field: string]: unknown;
+}
+
+/** What one store has done and shown. It has shown nothing while `verified_at` is null. */
+export interface StoreProgress {
+  rows_removed: number;
+  last_error: string | null;
+  verified_at: string | null;
+  level: "fenced" | "counted" | "attested";
+  not_checked: boolean;
+  reference: string | null;
+}
+
+export interface Terms {
+  ticket?: string;
+  /** Erases an id that looks like an e-mail address, even if no store has a row of it. */
+  literalIds?: boolean;
 }
 
 /** As the HTTP API gives it. The subject may be held, or may have been left alone as reopened. */
@@ -44,29 +62,39 @@ export class Authority {
     return (await this.#get(`/v1/subjects/${segment(subject)}`)).json();
   }
 
+  /** The subjects that the directory has for an identifier, such as an "email". */
+  async resolve(kind: string, value: string): Promise<string[]> {
+    return (await this.#change<{ subjects: string[] }>("/v1/resolve", { kind, value })).subjects;
+  }
+
   /**
    * Ends one generation of the subject, and resolves once that is acknowledged. Asking again gives
    * the same erasure. It throws Held under a legal hold.
    */
   async erase(
     subject: string,
-    { generation = 1, ticket }: { generation?: number; ticket?: string } = {},
+    { generation = 1, ticket, literalIds }: Terms & { generation?: number } = {},
   ): Promise<Erasure> {
     const body = { subject: checked(subject), expected_generation: generation, ticket };
-    return this.#change("/v1/erasures", body);
+    return this.#change("/v1/erasures", { ...body, literal_ids: literalIds });
   }
 
   /** `generations` has the generation to end, for each subject where that is not 1. */
   async eraseMany(
     subjects: Iterable<string>,
-    { generations, ticket }: { generations?: ReadonlyMap<string, number>; ticket?: string } = {},
+    { generations, ticket, literalIds }: Terms & { generations?: ReadonlyMap<string, number> } = {},
   ): Promise<BatchResult[]> {
     const ids = Array.from(subjects, checked);
     const results: BatchResult[][] = [];
     for (let start = 0; start < ids.length; start += BATCH) {
       const batch = ids.slice(start, start + BATCH);
       const expected = Object.fromEntries(batch.map((id) => [id, generations?.get(id)]));
-      const body = { subjects: batch, expected_generations: expected, ticket };
+      const body = {
+        subjects: batch,
+        expected_generations: expected,
+        ticket,
+        literal_ids: literalIds,
+      };
       results.push(
         (await this.#change<{ items: BatchResult[] }>("/v1/erasures/batch", body)).items,
       );
@@ -78,12 +106,12 @@ export class Authority {
     return (await this.#get(`/v1/erasures/${segment(id)}`)).json();
   }
 
-  /** Gives the erasure once it is complete. If that takes too long, it throws Unavailable. */
+  /** Gives the erasure once it is complete or settled, or throws Unavailable after the timeout. */
   async wait(id: string, timeoutMs = 60_000): Promise<Erasure> {
     const deadline = performance.now() + timeoutMs;
     for (let restMs = 20; ; restMs = Math.min(1000, restMs * 1.5)) {
       const erasure = await this.erasure(id);
-      if (erasure.state === "complete") return erasure;
+      if (erasure.state === "complete" || erasure.state === "settled") return erasure;
       if (performance.now() >= deadline) {
         const waiting = erasure.pending_stores.join(", ") || "no store";
         throw new Unavailable(`Erasure ${id} is ${erasure.state}, awaiting ${waiting}`);
@@ -97,7 +125,7 @@ export class Authority {
     return (await this.#get(`/v1/erasures/${segment(id)}/certificate`)).ok();
   }
 
-  /** Ends the complete erasure that has this generation. */
+  /** Ends the complete or settled erasure that has this generation. */
   async reopen(subject: string, generation = 2): Promise<Subject> {
     const path = `/v1/subjects/${segment(subject)}/reopen`;
     return this.#change(path, { expected_generation: generation });

@@ -1,5 +1,12 @@
 export { Authority } from "./authority.js";
-export type { BatchResult, Erasure, ExportedRow, Subject } from "./authority.js";
+export type {
+  BatchResult,
+  Erasure,
+  ExportedRow,
+  StoreProgress,
+  Subject,
+  Terms,
+} from "./authority.js";
 export { Cluster } from "./cluster.js";
 export { PostgreSQL } from "./database.js";
 export type { Database, PostgresClient, Purpose } from "./database.js";

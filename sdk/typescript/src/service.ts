@@ -24,6 +24,15 @@ export interface Tables<Tx> {
     after: string,
     limit: number,
   ): Promise<{ key: string; value: Uint8Array }[]>;
+
+  /** For the directory: the subjects that have an identifier, such as an "email". */
+  resolve?(tx: Tx, kind: string, value: string): Promise<string[]>;
+
+  /** For the directory: a subject's identifiers by kind, for the stores that need them. */
+  identifiers?(tx: Tx, subject: string): Promise<Record<string, string | string[]>>;
+
+  /** For the directory: the same person's other subjects, also once this one is erased. */
+  linked?(tx: Tx, subject: string): Promise<string[]>;
 }
 
 /**
@@ -123,7 +132,8 @@ export class Service<Tx> {
       const results = [];
       for (const subject of subjects) {
         const rows = await this.tables.count(tx, subject);
-        results.push({ rows, generation: await this.database.guard(tx, subject) });
+        const generation = await this.database.guard(tx, subject);
+        results.push({ rows, generation, stored_as: await this.tables.linked?.(tx, subject) });
       }
       return { results };
     });
@@ -172,5 +182,24 @@ export class Service<Tx> {
     await this.database.setGuard(tx, subject, generation);
     const removed = limit > 0 ? await this.tables.delete(tx, subject, limit) : 0;
     return { status: removed < limit ? "done" : "more", removed };
+  }
+
+  /** Null unless the service is a directory. */
+  async answerResolve(kind: string, value: string) {
+    const subjects = await this.database
+      .transaction("read", async (tx) => this.tables.resolve?.(tx, kind, value))
+      .catch((error: unknown) => {
+        // A database's error can quote the address that was looked up, and errors are logged.
+        throw new Error(`The look-up failed with ${Object(error).constructor.name}`);
+      });
+    return subjects ? { subjects } : null;
+  }
+
+  /** Null unless the service is a directory that gives them. */
+  async answerIdentifiers(subject: string) {
+    const identifiers = await this.database.transaction("read", async (tx) =>
+      this.tables.identifiers?.(tx, subject),
+    );
+    return identifiers ? { identifiers } : null;
   }
 }

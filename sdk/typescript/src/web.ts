@@ -82,9 +82,11 @@ async function answerHub<Tx>(service: Service<Tx>, call: string, body: Fields): 
     return results ? [200, results] : [409, { detail: "The mark is another" }];
   }
   if (call === "count") return [200, await service.answerCount(body.list("subjects").map(id))];
-  const page =
-    call === "export" && (await service.answerExport(body.subject(), body.text("cursor")));
-  return page ? [200, page] : NO_SUCH_CALL;
+  const found =
+    (call === "export" && (await service.answerExport(body.subject(), body.text("cursor")))) ||
+    (call === "resolve" && (await service.answerResolve(body.text("kind"), body.text("value")))) ||
+    (call === "identifiers" && (await service.answerIdentifiers(body.subject())));
+  return found ? [200, found] : NO_SUCH_CALL;
 }
 
 async function answerTest<Tx>(

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { request, type RequestListener } from "node:http";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { Cluster, Gate, Held, Problem, Refused, Unavailable } from "cenotaph";
 import { command, openShop, ports, serving, soon, startCluster, startPostgres } from "./rig.js";
@@ -159,5 +160,58 @@ test("a service's customer is exported, erased, restored and reopened", async ()
     await authority.reopen("ann");
     await write("ann", 3);
     assert.deepEqual([await shown("ann"), await shown("bo")], [2, 2]);
+
+    await command(
+      "store",
+      "add",
+      "shop",
+      ...kind,
+      "--url",
+      url,
+      "--directory",
+      "--dir",
+      cluster.dir,
+    );
+    assert.deepEqual(await authority.resolve("email", "bo@example.com"), ["bo"]);
+    assert.match(
+      await command("erase", "bos-phone", "--dry-run", "--json", "--dir", cluster.dir),
+      /other_spelling/,
+    );
+    await assert.rejects(authority.erase("bo@example.com"), { status: 409 });
+    await authority.erase("literal@example.com", { literalIds: true });
+
+    const asked: string[] = [];
+    const vendor: RequestListener = async (call, answer) => {
+      const { targets = [] } = JSON.parse((await text(call)) || "{}");
+      const results = targets.map((target: { identifiers: { email: string } }) => {
+        asked.push(target.identifiers.email);
+        return { status: "done", reference: "R-1" };
+      });
+      answer.end(JSON.stringify({ protocol: 1, level: "attested", results }));
+    };
+    const vendorPort = ports();
+    await serving(vendor, vendorPort, async () => {
+      const attested = [
+        ...kind.map((word) => word.replace("fenced", "attested")),
+        "--needs",
+        "email",
+      ];
+      await command(
+        "store",
+        "add",
+        "mailer",
+        ...attested,
+        "--url",
+        `http://127.0.0.1:${vendorPort}`,
+        "--dir",
+        cluster.dir,
+      );
+      const { state, weaker_stores, stores } = await cluster.erase("bo");
+      assert.deepEqual(
+        [state, weaker_stores, stores.mailer?.reference],
+        ["settled", ["mailer"], "R-1"],
+      );
+      assert.ok(asked.includes("bo@example.com"));
+    });
   });
 });

@@ -139,6 +139,10 @@ export async function openShop(gate: Gate, pool: pg.Pool) {
 
   const service = await Service.open<pg.PoolClient>(gate, new PostgreSQL(() => pool.connect()), {
     count: test.count,
+    resolve: async (_tx, kind, value) =>
+      `${kind} ${value}` === "email bo@example.com" ? ["bo"] : [],
+    identifiers: async (_tx, subject) => ({ email: `${subject}@example.com` }),
+    linked: async (_tx, subject) => (subject === "bos-phone" ? ["bo"] : []),
     async delete(tx, subject, limit) {
       let removed = 0;
       for (const table of TABLES) {

@@ -93,6 +93,7 @@ paths:
               properties:
                 subject: {$ref: "#/components/schemas/Id"}
                 expected_generation: {type: integer}
+                literal_ids: {type: boolean, description: "Erase an id that looks like an e-mail address even if no store has a row of it, which is otherwise a 409"}
                 ticket: {type: string}
                 due_at: {type: string, format: date-time}
       responses:
@@ -113,7 +114,7 @@ paths:
       summary: "Held requests, then erasures, newest first"
       security: [{token: [operator]}, {token: [auditor]}]
       parameters:
-        - {name: state, in: query, description: "With no state and no subject, cancelled requests are left out", schema: {type: string, enum: [partial, complete, held, cancelled, any]}}
+        - {name: state, in: query, description: "With no state and no subject, cancelled requests are left out", schema: {type: string, enum: [partial, settled, complete, held, cancelled, any]}}
         - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: ticket, in: query, schema: {type: string}}
         - {name: ids, in: query, description: "Erasure ids and ranges, such as 3,10-20", schema: {type: string}}
@@ -156,6 +157,7 @@ paths:
                 ticket: {type: string}
                 due_at: {type: string, format: date-time}
                 expected_generations: {type: object, additionalProperties: {type: integer}, description: "The generation to end, for each subject where that is not 1. A subject at any other generation is left alone."}
+                literal_ids: {type: boolean, description: "Erase an id that looks like an e-mail address even if no store has a row of it, which is otherwise a 409"}
                 skip_reopened: {type: boolean, const: true, deprecated: true}
       responses:
         "202":
@@ -194,10 +196,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [partial, complete, held, cancelled, at_risk, retained]
+                required: [partial, settled, complete, held, cancelled, at_risk, retained]
                 additionalProperties: false
                 properties:
                   partial: {type: integer}
+                  settled: {type: integer}
                   complete: {type: integer}
                   held: {type: integer}
                   cancelled: {type: integer}
@@ -380,7 +383,9 @@ paths:
       tags: [authority]
       summary: "A subject's rows as JSON Lines; a failure part-way cuts the connection"
       security: [{token: [operator]}]
-      parameters: [{name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}]
+      parameters:
+        - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: without, in: query, description: Stores to leave out, schema: {type: array, items: {type: string}}}
       responses:
         "200": {description: Done, content: {application/x-ndjson: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -918,9 +923,72 @@ paths:
               additionalProperties: false
               properties:
                 kind: {type: string, description: "The name of the hubs' connector, such as service"}
-                level: {type: string, enum: [fenced]}
+                level: {type: string, enum: [fenced, counted, attested]}
+                directory: {type: boolean, description: This fenced store tells which subjects have an identifier}
+                needs: {type: array, items: {type: string}, description: The kinds of identifier that this attested store is given}
       responses:
         "201": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/level:
+    post:
+      operationId: raiseStoreLevel
+      tags: [authority]
+      summary: Raise a service's level, and have it confirm every erasure again
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [level]
+              additionalProperties: false
+              properties:
+                level: {type: string, enum: [fenced, counted, attested]}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/attest:
+    post:
+      operationId: attest
+      tags: [authority]
+      summary: Record a store owner's word that an erasure is finished there
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [store, reference]
+              additionalProperties: false
+              properties:
+                store: {type: string}
+                reference: {type: string, maxLength: 200}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object, required: [store, reference], properties: {store: {type: string}, reference: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/resolve:
+    post:
+      operationId: resolve
+      tags: [authority]
+      summary: Ask the directory which subjects have an identifier, which enters no log
+      security: [{token: [operator]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind, value]
+              additionalProperties: false
+              properties:
+                kind: {type: string, description: Such as email}
+                value: {type: string, maxLength: 1024}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object, required: [subjects], properties: {subjects: {type: array, items: {$ref: "#/components/schemas/Id"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/move:
     post:
@@ -1733,13 +1801,14 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks]
+      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks]
       additionalProperties: false
       properties:
         id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
-        state: {type: string, enum: [partial, complete, held, cancelled]}
+        state: {type: string, enum: [partial, settled, complete, held, cancelled]}
+        weaker_stores: {type: array, items: {type: string}, description: "Counted and attested stores that have confirmed. With any, the erasure is at best settled."}
         pending_stores: {type: array, items: {type: string}}
         pending_nodes: {type: array, items: {type: string}, description: "The nodes whose copies have not confirmed"}
         stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Progress"}}
@@ -1808,7 +1877,7 @@ components:
         wiped_at: {type: [string, "null"], format: date-time, description: "When the node said that it had wiped the disk"}
     Progress:
       type: object
-      required: [rows_removed, count_exact, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired, rows_kept, stored_as]
+      required: [rows_removed, count_exact, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired, rows_kept, stored_as, level, waiting, not_checked, reference, attested_by]
       additionalProperties: false
       properties:
         rows_removed: {type: integer, description: "The largest count of any one copy"}
@@ -1822,15 +1891,21 @@ components:
         retired: {type: boolean}
         rows_kept: {type: integer, description: "While there are any, verified_at is null"}
         stored_as: {type: array, items: {type: string}, description: "Other spellings of the id that have rows here, and hold the erasure up"}
+        level: {type: string, enum: [fenced, counted, attested], description: "Below fenced, verified_at is when the store gave its weaker evidence"}
+        waiting: {type: boolean, description: "The store is at work, and is asked again at retry_at"}
+        not_checked: {type: boolean, description: "The store was not asked, because the subject was reopened or had no identifier to ask by"}
+        reference: {type: [string, "null"], description: An attestation's}
+        attested_by: {type: [string, "null"], description: Null if the store gave the reference itself}
     ErasureSummary:
       type: object
-      required: [id, subject, generation, state, pending_stores, requested_by, requested_at, ticket, due_at, at_risk, late, hold_reasons, unconfirmed_stores, nothing_found, reopened_at, retained, written_off_disks]
+      required: [id, subject, generation, state, pending_stores, weaker_stores, requested_by, requested_at, ticket, due_at, at_risk, late, hold_reasons, unconfirmed_stores, nothing_found, reopened_at, retained, written_off_disks]
       additionalProperties: false
       properties:
         id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
-        state: {type: string, enum: [partial, complete, held, cancelled]}
+        state: {type: string, enum: [partial, settled, complete, held, cancelled]}
+        weaker_stores: {type: array, items: {type: string}, description: "Counted and attested stores that have confirmed. With any, the erasure is at best settled."}
         pending_stores: {type: array, items: {type: string}}
         requested_by: {type: string}
         requested_at: {type: [string, "null"], format: date-time}
@@ -1981,7 +2056,9 @@ components:
         longest_lease_ms: {type: [integer, "null"], description: The longest lease that a copy has ever claimed}
         name: {type: string}
         kind: {type: [string, "null"]}
-        level: {type: string, enum: [fenced], description: Only for a store that the hubs serve}
+        level: {type: string, enum: [fenced, counted, attested], description: Only for a store that the hubs serve}
+        directory: {type: boolean}
+        needs: {type: array, items: {type: string}}
         hub: {type: string, description: "The hub that sweeps it while that is up, if an operator has chosen one"}
         state: {type: string, enum: [current, behind, faulty, retired]}
         paused: {type: boolean}
@@ -2168,7 +2245,11 @@ components:
           additionalProperties:
             type: object
             properties:
-              status: {type: string, enum: [confirmed, retained, retired_unconfirmed]}
+              status: {type: string, enum: [confirmed, counted, attested, not_checked, retained, retired_unconfirmed]}
+              level: {type: string, enum: [fenced, counted, attested]}
+              verified: {type: [object, "null"], description: Null unless the store counted zero behind its fence}
+              counted: {type: [object, "null"], description: "When a store with no fence counted zero"}
+              attested: {type: [object, "null"], description: "The attestation's time and reference, and the operator who gave it, if any"}
               coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
               retention_ended_at: {type: [string, "null"], format: date-time}
               other_subjects: {type: array, items: {type: object}, description: "Spellings whose rows an operator declared to be someone else's"}
@@ -2194,7 +2275,8 @@ components:
         algorithm: {type: string}
         key_id: {type: string}
         signature: {type: string, contentEncoding: base64}
-        state: {type: string, enum: [complete, partial]}
+        state: {type: string, enum: [complete, settled, partial]}
+        weaker_stores: {type: array, items: {type: string}}
         retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
     Checkpoint:
       type: object

@@ -113,17 +113,30 @@ function storeStatus(store) {
     return [
       badge("warn", store.lapses ? "◐ Rows came back" : "◐ Pending"),
       muted(some(store.pendingNodes)),
+      store.waiting && muted("The store is at work."),
       store.paused && badge("hold", "Sweeps paused"),
     ];
   if (store.rows_kept > 0) return badge("hold", `Keeps ${count(store.rows_kept, "row")}`);
+  if (store.verified_at && store.level !== "fenced") return weakerEvidence(store);
   return store.verified_at
     ? badge("good", "✓ Verified empty")
     : badge("bad", "Retired, never verified");
 }
 
+/** @param {StoreLine} store */
+function weakerEvidence({ level, not_checked, reference, attested_by }) {
+  if (not_checked) return badge("warn", "Not checked");
+  return level === "counted"
+    ? badge("plain", "Counted empty, no fence")
+    : [
+        badge("plain", `Attested by ${attested_by ?? "the store"}`),
+        muted(`Reference: ${reference}`),
+      ];
+}
+
 /** @param {Erasure} erasure */
 function summary(erasure, stores) {
-  const verified = stores.filter((s) => !s.pending && s.verified_at).length;
+  const verified = stores.filter((s) => !s.pending && s.verified_at && s.level === "fenced").length;
   const rows = stores.reduce((sum, s) => sum + s.rows_removed, 0);
   const tally = `${number(verified)} of ${count(stores.length, "store")} verified empty, ${stores.some(isLowerBound) ? "at least " : ""}${count(rows, "row")} removed`;
   return card(
@@ -166,6 +179,11 @@ function verdict(erasure) {
       return notice(
         "warn",
         `Not complete: waiting for ${some(erasure.pending_stores, 6)}. ${erasure.reopened_at ? "Rows from before the erasure are hidden, but" : "Writes are refused and reads return nothing, but rows"} may remain.`,
+      );
+    case "settled":
+      return notice(
+        "plain",
+        `Not complete: every store has answered, but the evidence from ${some(erasure.weaker_stores, 6)} is weaker than a count behind a fence.`,
       );
     case "held":
       return notice(

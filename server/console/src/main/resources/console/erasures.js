@@ -25,6 +25,7 @@ import { writtenOffNodes } from "./written-off.js";
 const STATES = [
   ["", "Any"],
   ["partial", "Partial"],
+  ["settled", "Settled"],
   ["complete", "Complete"],
   ["held", "Held"],
   ["cancelled", "Cancelled"],
@@ -149,6 +150,7 @@ function tiles(counts) {
     link("partial"),
     link("at_risk", badge("bad", "! At risk")),
     link("held"),
+    counts.settled > 0 && link("settled"),
     link("complete"),
   );
 }
@@ -174,6 +176,7 @@ async function exportList(source, signal) {
         String(e.nothing_found),
         e.reopened_at,
         writtenOffNodes(e).join(" "),
+        e.weaker_stores.join(" "),
       ]),
     );
     if (rows.length > EXPORT_ITEMS)
@@ -195,6 +198,7 @@ async function exportList(source, signal) {
       "nothing_found",
       "reopened_at",
       "written_off_nodes",
+      "weaker_stores",
     ],
     rows,
   );

@@ -74,12 +74,19 @@ export function intakePage({ signal }) {
     ]),
     submit("Check file"),
   );
-  one.oninput = many.onchange = () => void startOver();
+  const person = form(
+    "row",
+    ({ address }) => reviewPerson(address.trim(), startOver()),
+    input("E-mail address", "address", { required: true }),
+    submit("Look up"),
+  );
+  one.oninput = person.oninput = many.onchange = () => void startOver();
   return stack(
     heading("New erasure"),
     muted("Nothing is erased until you have seen the preview and confirmed it."),
     card(null, terms),
     h("div", { class: "columns" }, card("One subject", one), card("From a file", many)),
+    card("By e-mail address", person),
     holder,
   );
 }
@@ -146,6 +153,44 @@ async function reviewOne(subject, { area, terms }) {
       `Preview of ${subject}`,
       singlePreview(preview),
       row(button("Erase this subject…", erase, { class: "danger" })),
+    ),
+  );
+}
+
+/** The address goes only to the directory, in a body. */
+async function reviewPerson(address, { area, signal, terms }) {
+  const holdsAddress = (text) => text.toLowerCase().includes(address.toLowerCase());
+  const { subjects } = await ask("/v1/resolve", { kind: "email", value: address });
+  if (subjects.length === 0)
+    return present(
+      area,
+      card("Nobody was found", notice("warn", "The directory knows no subject with this address.")),
+    );
+  const entries = subjects.map((subject, i) => ({ line: i + 1, subject }));
+  const previews = await countRows(entries, area, signal);
+  if (signal.aborted) return;
+  const what = count(subjects.length, "subject");
+  const generations = new Map(previews.filter(isReopened).map((p) => [p.subject, p.generation]));
+  async function erase() {
+    terms.elements.ticket.value ||= `request-${crypto.randomUUID()}`;
+    if (holdsAddress(values(terms).ticket))
+      throw new Error("The ticket is kept for good, so it must not hold the address.");
+    const explain = (current, asked) => `${warningsInWords(current, subjects.length)} ${asked}`;
+    const given = await confirmed({ terms, what, previews, explain });
+    if (given) eraseBatch(entries, generations, given, area);
+  }
+  present(
+    area,
+    card(
+      "The subjects with this address",
+      subjects.some(holdsAddress) &&
+        notice("warn", "An id holds the address itself, and an erased id is kept for good."),
+      batchPreview(
+        entries,
+        previews,
+        false,
+        row(button(`Erase ${what}…`, erase, { class: "danger" })),
+      ),
     ),
   );
 }

@@ -51,7 +51,10 @@ export function storesPage({ signal, operator, pulse }) {
     );
     /** @type {(Column<Store> | false)[]} */
     const columns = [
-      column("Store", (s) => [h("strong", null, s.name), muted(s.kind, layout(s))]),
+      column("Store", (s) => [
+        h("strong", null, s.name),
+        muted(s.level && `${s.level} `, s.kind, s.directory && ", directory", layout(s)),
+      ]),
       column("Health", (s) => health(s, nodes)),
       numeric("Backlog", (s) => s.backlog),
       column("Trend", (s) => plot(`Backlog of ${s.name}`, backlogs(samples, s.name))),
@@ -137,10 +140,10 @@ function backlogs(samples, name) {
 
 /** @param {Sample[]} samples */
 function completions(samples) {
+  const finished = ({ counts }) => counts.complete + counts.settled;
   return samples.slice(1).map((now, i) => {
     const perS =
-      ((now.counts.complete - samples[i].counts.complete) * 1000) /
-      Math.max(1, now.atMs - samples[i].atMs);
+      ((finished(now) - finished(samples[i])) * 1000) / Math.max(1, now.atMs - samples[i].atMs);
     return [now.atMs, Math.max(0, Math.round(perS * 10) / 10)];
   });
 }

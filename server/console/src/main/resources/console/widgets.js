@@ -4,6 +4,7 @@ import { number } from "./format.js";
 /** Each state has its own word and mark, so that colour is never all that tells them apart. */
 const STATES = {
   complete: ["good", "✓ Complete"],
+  settled: ["plain", "○ Settled"],
   partial: ["warn", "◐ Partial"],
   held: ["hold", "‖ Held"],
   cancelled: ["plain", "✕ Cancelled"],

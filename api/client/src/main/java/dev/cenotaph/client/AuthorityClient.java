@@ -86,7 +86,8 @@ public final class AuthorityClient {
   /** Erases under a ticket, which may be empty. With no due date, they are due in 30 days. */
   public CompletableFuture<List<EraseResult>> eraseAll(
       List<String> subjects, String ticket, @Nullable Instant due) {
-    return eraseInParts(subjects, subject -> Generations.FIRST, ticket, due)
+    return eraseInParts(
+            subjects, subject -> Generations.FIRST, ticket, due, /* literalIds= */ false)
         .thenApply(ReopenedException::unlessAny)
         .thenApply(HeldException::unlessAny);
   }
@@ -106,17 +107,33 @@ public final class AuthorityClient {
       ToLongFunction<String> expected,
       String ticket,
       @Nullable Instant due) {
-    return eraseInParts(subjects, expected, ticket, due).thenApply(HeldException::unlessAny);
+    return eraseAllAt(subjects, expected, ticket, due, /* literalIds= */ false);
+  }
+
+  /**
+   * Every other call fails with FAILED_PRECONDITION for an id that looks like an e-mail address, if
+   * no store has a row of it. With {@code literalIds}, this one erases such an id too.
+   */
+  public CompletableFuture<List<EraseResult>> eraseAllAt(
+      List<String> subjects,
+      ToLongFunction<String> expected,
+      String ticket,
+      @Nullable Instant due,
+      boolean literalIds) {
+    return eraseInParts(subjects, expected, ticket, due, literalIds)
+        .thenApply(HeldException::unlessAny);
   }
 
   private CompletableFuture<List<EraseResult>> eraseInParts(
       List<String> subjects,
       ToLongFunction<String> expected,
       String ticket,
-      @Nullable Instant due) {
+      @Nullable Instant due,
+      boolean literalIds) {
     EraseRequest terms =
         EraseRequest.newBuilder()
             .setTicket(ticket)
+            .setLiteralIds(literalIds)
             .setDueAtMs(due == null ? 0 : due.toEpochMilli())
             .build();
     List<SubjectChange> changes =
@@ -173,7 +190,8 @@ public final class AuthorityClient {
 
   /**
    * Like {@link #awaitComplete}, but it does not wait for kept rows to fall due, which can take
-   * years. {@link #erasure} then lists them.
+   * years. {@link #erasure} then lists them. It also accepts counted and attested stores, with
+   * which an erasure is never complete.
    */
   public CompletableFuture<Void> awaitSettled(long id) {
     return settlements.await(id);

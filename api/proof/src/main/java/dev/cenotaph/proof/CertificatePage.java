@@ -36,11 +36,12 @@ public final class CertificatePage {
   private String whole() {
     text("title", "Certificate of erasure " + certificate.path("erasure_id").asText());
     html.append("<style>\n").append(style()).append("</style></head><body>\n");
-    text(
-        "h1",
-        certificate.path("retained").isEmpty()
+    String finished =
+        certificate.path("weaker_stores").isEmpty()
             ? "Certificate of erasure"
-            : "Certificate of partial erasure");
+            : "Certificate of settled erasure";
+    text(
+        "h1", certificate.path("retained").isEmpty() ? finished : "Certificate of partial erasure");
     text("p", words.summary());
     words
         .cautions()
@@ -78,11 +79,14 @@ public final class CertificatePage {
 
   private void stores() {
     text("h2", "Stores");
-    text("p", "Each store's verifier counted the subject's raw rows, apart from its sweeper.");
+    text(
+        "p",
+        "Each fenced store's verifier counted the subject's raw rows, apart from its sweeper.");
     html.append("<table class=\"list\"><thead>");
     row(
         "th",
         "Store",
+        "Level",
         "Rows removed",
         "Zero verified",
         "Node, incarnation",
@@ -95,13 +99,12 @@ public final class CertificatePage {
       row(
           "td",
           entry.getKey(),
+          store.path("level").asText("fenced"),
           (CertificateWords.answered(store) && !store.path("count_exact").asBoolean(true)
                   ? "at least "
                   : "")
               + store.path("rows_removed").asText(),
-          time(
-              verified.path("at"),
-              CertificateWords.retains(store) ? "NO: ROWS ARE KEPT" : "NOT CONFIRMED"),
+          time(verified.path("at"), whyUnverified(store)),
           verified.isObject()
               ? verified.path("node").asText() + ", " + verified.path("incarnation")
               : "",
@@ -109,6 +112,16 @@ public final class CertificatePage {
           time(store.path("last_clean_patrol_at"), "none yet"));
     }
     html.append("</tbody></table>\n");
+  }
+
+  private static String whyUnverified(JsonNode store) {
+    return switch (store.path("status").asText()) {
+      case "retained" -> "NO: ROWS ARE KEPT";
+      case "counted" -> "COUNTED, WITH NO FENCE";
+      case "attested" -> "NO: ONLY ATTESTED";
+      case "not_checked" -> "NOT CHECKED";
+      default -> "NOT CONFIRMED";
+    };
   }
 
   /** On two lines, so that three columns of times fit across a page. */

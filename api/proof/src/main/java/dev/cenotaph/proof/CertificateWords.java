@@ -48,6 +48,11 @@ public record CertificateWords(JsonNode certificate) {
               kept.path("until"),
               kept.path("why")));
     }
+    for (JsonNode name : certificate.path("weaker_stores")) {
+      cautions.add(
+          "The erasure is NOT complete: "
+              + weaker(name.asText(), certificate.path("stores").path(name.asText())));
+    }
     if (certificate.path("nothing_found").asBoolean()) {
       cautions.add(
           say(
@@ -112,6 +117,22 @@ public record CertificateWords(JsonNode certificate) {
               reopened.path("by"), reopened.path("at")));
     }
     return cautions;
+  }
+
+  private static String weaker(String name, JsonNode store) {
+    if (store.hasNonNull("counted")) {
+      return say(
+          "%s counted zero rows at %s, but has no fence to keep later writes out.",
+          name, store.at("/counted/at"));
+    }
+    JsonNode word = store.path("attested");
+    return word.isObject()
+        ? say(
+            "nobody counted the rows in %s. %s attested the erasure at %s, with the reference: %s",
+            name, word.path("by").asText("The store"), word.path("at"), word.path("reference"))
+        : say(
+            "%s was NOT checked, because the subject had been reopened or had no identifier to ask by.",
+            name);
   }
 
   /** Takes a written-off disk, in the form that certificates and the HTTP API share. */

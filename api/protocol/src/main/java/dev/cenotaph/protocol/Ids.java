@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules for subject ids and row keys. */
 public final class Ids {
+  public static final String REFERENCE_RULE = "1 to 200 printable characters";
+
   public static final int MAX_LENGTH = 128;
   public static final String ESCAPED = "invalid:";
 
@@ -68,5 +70,10 @@ public final class Ids {
       throw new IllegalArgumentException(what + flaw);
     }
     return id;
+  }
+
+  /** Whether the text can be an attestation's reference, which goes on certificates. */
+  public static boolean isReference(String text) {
+    return !text.isBlank() && text.matches("[^\\p{C}\\p{Zl}\\p{Zp}]{1,200}");
   }
 }

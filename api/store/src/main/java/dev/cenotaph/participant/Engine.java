@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Positions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -30,6 +31,14 @@ public interface Engine {
    */
   default boolean stoppedShort(Target target) {
     return false;
+  }
+
+  /**
+   * How long to leave a target alone after the sweep has {@link #stoppedShort} of it, because the
+   * store is waiting for something. That is no failure, and holds up no other target.
+   */
+  default Duration pauseFor(Target target) {
+    return Duration.ZERO;
   }
 
   /**

@@ -13,4 +13,9 @@ import java.util.List;
 public interface Verifier {
   /** Counts each target's rows. */
   long[] count(List<Target> targets) throws IOException;
+
+  /** Counts for an operator's recheck. A store that cannot count this target afresh throws. */
+  default long recount(Target target) throws IOException {
+    return count(List.of(target))[0];
+  }
 }

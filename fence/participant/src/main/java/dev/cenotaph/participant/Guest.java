@@ -1,10 +1,14 @@
 package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.StoreCalls;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store that has a saga on a {@link Host}, for the length of one incarnation. Its rows are kept
@@ -18,7 +22,24 @@ public interface Guest {
 
   Verifier verifier();
 
-  RowScan scan();
+  /** Null if the store cannot be patrolled. */
+  @Nullable RowScan scan();
+
+  /** Below the level fenced, the store keeps no progress, and the authority's record is used. */
+  default StoreLevel level() {
+    return StoreLevel.FENCED;
+  }
+
+  /** Gives it the way to announce its calls, before the first sweep. */
+  default void announceWith(Announcer announcer) {}
+
+  /**
+   * Commits what a guest says of its calls. It blocks, and fails once the incarnation has ended.
+   */
+  interface Announcer {
+    /** Returns the erasures for which no call may be made. */
+    Set<Long> announce(StoreCalls calls) throws IOException;
+  }
 
   /**
    * Throws unless no other incarnation has taken the store over. It is called on the engine loop.

@@ -7,11 +7,20 @@ import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.participant.saga.SweepPass;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.StoreCalls;
+import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +43,7 @@ public final class GuestSaga {
   private final AuthorityCalls calls;
   private final long bootId;
   private final boolean blind;
+  private final Set<CompletableFuture<?>> announcements = new LinkedHashSet<>();
   private @Nullable CopySaga work;
 
   GuestSaga(Host host, Wiring node, Environment env, Guest guest, boolean blind) {
@@ -53,7 +63,8 @@ public final class GuestSaga {
   }
 
   void start() {
-    if (blind) {
+    guest.announceWith(this::announce);
+    if (!readsProgress()) {
       incarnate(introduction().setBlind(true).build());
     } else {
       tools
@@ -62,6 +73,35 @@ public final class GuestSaga {
               guest.engine()::progress,
               own -> incarnate(introduction().setSealed(true).setProgress(own.toMessage()).build()),
               error -> end());
+    }
+  }
+
+  private boolean readsProgress() {
+    return !blind && guest.level() == StoreLevel.FENCED;
+  }
+
+  /** It is called on the store's own loops. */
+  private Set<Long> announce(StoreCalls said) throws IOException {
+    CompletableFuture<ReceiptReply> reply = new CompletableFuture<>();
+    node.loop.execute(
+        () -> {
+          if (work == null || ended()) {
+            reply.cancel(false);
+            return;
+          }
+          announcements.add(reply);
+          work.receipts()
+              .ask(
+                  Observation.newBuilder().setCalls(said),
+                  answer -> {
+                    announcements.remove(reply);
+                    reply.complete(answer);
+                  });
+        });
+    try {
+      return Set.copyOf(reply.join().getSparedList());
+    } catch (CancellationException e) {
+      throw new IOException("This hub no longer sweeps the store", e);
     }
   }
 
@@ -89,6 +129,7 @@ public final class GuestSaga {
   /** Ends it now. A call to the store that is under way goes on, and its result is dropped. */
   public void end() {
     loop.close();
+    announcements.forEach(waiting -> waiting.cancel(false));
     host.forget(this);
   }
 
@@ -99,6 +140,7 @@ public final class GuestSaga {
         .setNode(identity.node())
         .setShards(identity.store().shards())
         .setShard(identity.shard())
+        .setLevel(guest.level().text())
         .setBootId(bootId);
   }
 
@@ -129,7 +171,7 @@ public final class GuestSaga {
     Positions saved =
         record.getForeignProgress() ? Positions.NONE : Positions.from(request.getProgress());
     Positions confirmed = Positions.from(record.getConfirmed());
-    Positions own = blind ? confirmed : saved;
+    Positions own = readsProgress() ? saved : confirmed;
     if (own.isEmpty() && confirmed.isEmpty()) {
       // Earlier incarnations may all have been blind, so a store with no progress has lost nothing.
       own = ProgressMark.OWNER.with(own, 1);

@@ -98,6 +98,7 @@ public final class AuthorityServer implements AutoCloseable {
             refusals, replication.audit(), own(new ThreadLoop("audit-reads")), logic::checkCurrent);
 
     LevelsService levels = new LevelsService(replica, known);
+    AuthorityApi api = own(new AuthorityApi(config, authority, audit));
     Server rpc =
         Servers.start(
             config,
@@ -113,10 +114,9 @@ public final class AuthorityServer implements AutoCloseable {
                 new ShardsService(config.cluster(), own(new ThreadLoop("shard-map")), replica),
                 new SurvivorService(config, replication, logic.witnesses()::recovered),
                 new ParticipationService(logic, new NodeEvents(audit)::record),
-                new ErasuresService(authority, audit::streamRefusals)));
+                new ErasuresService(authority, api::refuseAddresses, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
     NodeRoutes nodes = new NodeRoutes(authority.controls(), () -> sightings(logic, members));
-    AuthorityApi api = own(new AuthorityApi(config, authority, audit));
     ProofApi proof = own(new ProofApi(config.cluster().id(), authority, audit));
     BackupRoute backups = new BackupRoute(config, replication, audit);
     Archiver archiver =

@@ -26,8 +26,10 @@ record Erased(String subject, long tombstone, long position, long reopenedAt) {
     return position <= store.getJoinedAt();
   }
 
-  /** Rows that the store brought with it may then be from before the erasure, or from after it. */
+  /**
+   * Rows from before the store was fenced may then be from before the erasure, or from after it.
+   */
   boolean reopenedBefore(Hosting store) {
-    return reopenedAt != 0 && reopenedAt <= store.getJoinedAt();
+    return reopenedAt != 0 && reopenedAt <= Math.max(store.getJoinedAt(), store.getRaisedAt());
   }
 }

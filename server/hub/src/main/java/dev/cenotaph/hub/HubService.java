@@ -10,6 +10,8 @@ import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.HostedRead;
 import dev.cenotaph.protocol.v1.HubGrpc;
+import dev.cenotaph.protocol.v1.Identifier;
+import dev.cenotaph.protocol.v1.Resolved;
 import dev.cenotaph.protocol.v1.RowPage;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -30,30 +32,34 @@ final class HubService extends HubGrpc.HubImplBase {
 
   @Override
   public void list(HostedRead request, StreamObserver<RowPage> reply) {
-    answer(request, reply, reads -> reads.list(request.getSubject(), request.getCursor()));
+    String subject = Ids.subject(request.getSubject());
+    answer(request.getStore(), reply, reads -> reads.list(subject, request.getCursor()));
   }
 
   @Override
   public void count(HostedRead request, StreamObserver<CountReply> reply) {
+    String subject = Ids.subject(request.getSubject());
+    answer(request.getStore(), reply, reads -> reads.preview(subject));
+  }
+
+  @Override
+  public void resolve(Identifier request, StreamObserver<Resolved> reply) {
     answer(
-        request,
+        request.getStore(),
         reply,
         reads ->
             reads
-                .count(request.getSubject())
-                .thenApply(found -> CountReply.newBuilder().setRows(found.rows()).build()));
+                .resolve(request.getKind(), request.getValue())
+                .thenApply(found -> Resolved.newBuilder().addAllSubjects(found).build()));
   }
 
   /** The read runs after the gate has let go of it, so a slow store holds none of its memory. */
   private <R> void answer(
-      HostedRead request,
-      StreamObserver<R> reply,
-      Function<StoreReads, CompletableFuture<R>> read) {
+      String store, StreamObserver<R> reply, Function<StoreReads, CompletableFuture<R>> read) {
     Callers.requireAuthority(cluster);
-    Ids.subject(request.getSubject());
     CompletableFuture<R> result =
         gate.read(CompletableFuture::completedFuture)
-            .thenCompose(passed -> tenants.find(request.getStore()))
+            .thenCompose(passed -> tenants.find(store))
             .thenCompose(
                 tenant ->
                     read.apply(

@@ -45,7 +45,7 @@ final class MarkedStore {
 
   /** Shuts out every earlier incarnation, and leaves the progress as it is. */
   synchronized void take() throws StoreFailure {
-    GuardedStore store = opener.open().store();
+    GuardedStore store = opener.open().as(GuardedStore.class);
     GuardedStore.State found = store.state();
     decode(found.progress());
     var call = new GuardedStore.Erase(found.mark(), newMark(), found.progress(), 1, List.of());
@@ -63,7 +63,7 @@ final class MarkedStore {
   /** Throws unless the store is as this incarnation left it. */
   synchronized void check() throws StoreFailure {
     requireHeld();
-    GuardedStore.State found = opener.open().store().state();
+    GuardedStore.State found = opener.open().as(GuardedStore.class).state();
     if (doubtful != null && found.mark().equals(doubtful.mark())) {
       applied(doubtful);
     }
@@ -101,7 +101,8 @@ final class MarkedStore {
         new GuardedStore.Erase(
             mark, newMark(), requireNonNullElse(newProgress, progress), limit, targets);
     doubtful = call;
-    Optional<List<GuardedStore.Removal>> removals = opener.open().store().erase(call);
+    Optional<List<GuardedStore.Removal>> removals =
+        opener.open().as(GuardedStore.class).erase(call);
     held = removals.isPresent();
     requireHeld();
     applied(call);

@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
  * the store count each erased subject again. That finds partial restores, and writes that went
  * around the guard. One row stands for all of a subject's.
  */
-record Recount(Sweeper sweeper, FenceLog fences, LongSupplier horizon) implements RowScan {
+record Recount(StoreWork sweeper, FenceLog fences, LongSupplier horizon) implements RowScan {
   private static final int ROWS_PER_SWEEP = 16_384;
   private static final int LEAST_ROWS_PER_SUBJECT = 128;
   private static final int MOST_FENCES = 512;

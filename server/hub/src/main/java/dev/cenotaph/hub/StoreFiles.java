@@ -3,8 +3,9 @@ package dev.cenotaph.hub;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.Connector;
-import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,10 +25,17 @@ final class StoreFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFiles.class);
   private static final int MAX_FILE_BYTES = 64 << 10;
 
-  record Opened(GuardedStore store, Connector.Capabilities can) {}
+  record Opened(ReadableStore store, Connector.Capabilities can) {
+    <T> T as(Class<T> role) throws StoreFailure {
+      if (!role.isInstance(store)) {
+        throw new StoreFailure("its connector gives no " + role.getSimpleName());
+      }
+      return role.cast(store);
+    }
+  }
 
   /** {@code opened} is null if the connector refused the settings. */
-  private record Known(ByteString settings, @Nullable Opened opened) {}
+  private record Known(ByteString settings, StoreLevel level, @Nullable Opened opened) {}
 
   private final String hub;
   private final Path folder;
@@ -48,8 +56,9 @@ final class StoreFiles implements AutoCloseable {
     }
     ByteString settings = read(store + ".json");
     Known now = known.get(store);
-    if (now == null || !now.settings.equals(settings)) {
-      now = new Known(settings, parse(store, connector, settings));
+    StoreLevel level = StoreLevel.of(hosting);
+    if (now == null || !now.settings.equals(settings) || now.level != level) {
+      now = new Known(settings, level, parse(store, connector, settings, level));
       known.put(store, now);
     }
     if (now.opened == null) {
@@ -66,9 +75,10 @@ final class StoreFiles implements AutoCloseable {
     }
   }
 
-  private static @Nullable Opened parse(String store, Connector connector, ByteString settings) {
+  private static @Nullable Opened parse(
+      String store, Connector connector, ByteString settings, StoreLevel level) {
     try {
-      return new Opened(connector.open(settings.toByteArray()), connector.capabilities());
+      return new Opened(connector.open(settings.toByteArray(), level), connector.capabilities());
     } catch (IllegalArgumentException e) {
       LOG.error("{}.json is invalid: {}", store, e.getMessage());
       return null;

@@ -3,10 +3,14 @@ package dev.cenotaph.hub;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
-import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.Directory;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.SubjectPreview;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +25,7 @@ final class StoreReads {
   /** A store whose pages never end must not hold an export for ever. */
   private static final int MOST_PAGES = 1_000_000;
 
+  private final StoreLevel level;
   private final MarkedStore.Opener opener;
   private final FenceLog fences;
   private final Predicate<String> undecided;
@@ -28,10 +33,12 @@ final class StoreReads {
   private final Semaphore room = new Semaphore(MOST_WAITING);
 
   StoreReads(
+      StoreLevel level,
       MarkedStore.Opener opener,
       FenceLog fences,
       Predicate<String> undecided,
       Function<String, Loop> loops) {
+    this.level = level;
     this.opener = opener;
     this.fences = fences;
     this.undecided = undecided;
@@ -39,8 +46,25 @@ final class StoreReads {
   }
 
   /** The subject's rows of any generation. */
-  CompletableFuture<GuardedStore.Count> count(String subject) {
+  CompletableFuture<ReadableStore.Count> count(String subject) {
     return run("preview", () -> countNow(subject));
+  }
+
+  CompletableFuture<List<String>> resolve(String kind, String value) {
+    return run("preview", () -> opener.open().as(Directory.class).resolve(kind, value));
+  }
+
+  /** Like {@link #count}, with the same person's other subjects that are not erased. */
+  CompletableFuture<CountReply> preview(String subject) {
+    return count(subject)
+        .thenApply(
+            found ->
+                CountReply.newBuilder()
+                    .setRows(found.rows())
+                    .setPreview(
+                        SubjectPreview.newBuilder()
+                            .addAllStoredAs(LinkedSubjects.live(found, fences)))
+                    .build());
   }
 
   /** Call it only once a barrier has passed. */
@@ -48,7 +72,7 @@ final class StoreReads {
     return run("export", () -> page(subject, cursor));
   }
 
-  private GuardedStore.Count countNow(String subject) throws StoreFailure {
+  private ReadableStore.Count countNow(String subject) throws StoreFailure {
     return opener.open().store().count(List.of(subject)).get(0);
   }
 
@@ -58,13 +82,13 @@ final class StoreReads {
     int pages = colon < 0 ? 0 : Integer.parseInt(cursor.substring(0, colon));
     String own = cursor.substring(colon + 1);
     StoreFiles.Opened opened = opener.open();
-    GuardedStore.Page page =
+    ReadableStore.Page page =
         (opened.can().export()
                 ? opened.store().export(subject, own)
-                : Optional.<GuardedStore.Page>empty())
+                : Optional.<ReadableStore.Page>empty())
             .orElse(null);
     if (page == null) {
-      GuardedStore.Count count = countNow(subject);
+      ReadableStore.Count count = countNow(subject);
       if (count.rows() > 0 && shows(subject, count.generation())) {
         throw new StoreFailure("it has rows of the subject, and offers no export");
       }
@@ -77,10 +101,13 @@ final class StoreReads {
       throw new StoreFailure("the pages of its export do not end");
     }
     RowPage.Builder rows = RowPage.newBuilder();
-    for (GuardedStore.Item item : page.items()) {
+    for (ReadableStore.Item item : page.items()) {
       rows.addRowsBuilder()
           .setSubject(subject)
-          .setGeneration(Math.max(Generations.FIRST, page.generation()))
+          .setGeneration(
+              level == StoreLevel.FENCED
+                  ? Math.max(Generations.FIRST, page.generation())
+                  : fences.generation(subject))
           .setKey(item.key())
           .setValue(item.value())
           .setSize(item.value().size());
@@ -93,6 +120,9 @@ final class StoreReads {
     long generation = fences.generation(subject);
     if (Generations.isTombstone(generation)) {
       return false;
+    }
+    if (level != StoreLevel.FENCED) {
+      return true;
     }
     if (guard > generation) {
       throw new StoreFailure(

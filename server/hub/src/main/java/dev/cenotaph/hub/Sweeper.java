@@ -7,13 +7,15 @@ import com.google.common.collect.Lists;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
-import dev.cenotaph.participant.RemoteEngine;
+import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.Target;
-import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.PositionSet;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,7 +33,7 @@ import java.util.stream.Stream;
  * have no such writes. They are counted first, so that the store gets no guard for the millions of
  * subjects that it never knew, and so that no reopened subject loses a row unasked.
  */
-final class Sweeper implements RemoteEngine, Verifier {
+final class Sweeper implements StoreWork {
   /**
    * What outlasts an incarnation. {@code listed} gives the authority's latest word on the store.
    */
@@ -41,15 +43,50 @@ final class Sweeper implements RemoteEngine, Verifier {
       Supplier<HostedStore> listed,
       MarkedStore.Opener opener,
       Breaker erases,
-      Breaker counts) {}
+      Breaker counts) {
+    List<Erased> standing(Stream<String> subjects) {
+      long through = horizon.getAsLong();
+      return subjects.distinct().map(subject -> Erased.of(subject, fences, through)).toList();
+    }
+
+    <T> List<List<T>> batches(List<T> all) throws StoreFailure {
+      return all.isEmpty() ? List.of() : Lists.partition(all, opener.open().can().batch());
+    }
+  }
 
   private final Setting setting;
   private final MarkedStore store;
   private final LongSweeps longSweeps = new LongSweeps();
+  private final DirectoryTurns turns = new DirectoryTurns();
 
   Sweeper(Setting setting, MarkedStore store) {
     this.setting = setting;
     this.store = store;
+  }
+
+  @Override
+  public boolean held() {
+    return store.held();
+  }
+
+  @Override
+  public void check() throws StoreFailure {
+    store.check();
+  }
+
+  @Override
+  public void announceWith(Guest.Announcer announcer) {
+    turns.askWith(announcer);
+  }
+
+  @Override
+  public boolean stoppedShort(Target target) {
+    return !pauseFor(target).isZero();
+  }
+
+  @Override
+  public Duration pauseFor(Target target) {
+    return turns.pauseFor(target.subject());
   }
 
   @Override
@@ -68,26 +105,38 @@ final class Sweeper implements RemoteEngine, Verifier {
   }
 
   @Override
-  public long[] sweep(List<Target> targets, int limit) throws StoreFailure {
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
     HostedStore listed = setting.listed.get();
-    List<Erased> all = standing(targets.stream().map(Target::subject));
-    Map<String, GuardedStore.Count> brought =
-        look(all.stream().filter(one -> one.before(listed.getHosting())).toList());
+    List<Erased> all = setting.standing(targets.stream().map(Target::subject));
+    Hosting hosting = listed.getHosting();
+    if (hosting.getDirectory()) {
+      all = turns.ready(all);
+    }
+    Map<String, ReadableStore.Count> brought =
+        look(
+            all.stream()
+                .filter(one -> one.before(hosting) || one.reopenedBefore(hosting))
+                .toList());
     List<GuardedStore.Target> old = new ArrayList<>();
     List<GuardedStore.Target> kept = new ArrayList<>();
     for (Erased one : all) {
-      GuardedStore.Count count = brought.get(one.subject());
+      ReadableStore.Count count = brought.get(one.subject());
       if (count != null && oldRows(one, count) == 0) {
+        if (!one.before(hosting)) {
+          // A hub may have admitted a write while the store was at a lower level.
+          kept.add(new GuardedStore.Target(one.subject(), one.tombstone()));
+        }
         continue;
       }
-      if (!one.reopenedBefore(listed.getHosting())
-          || names(listed.getDirectives().getOldRows(), one)) {
+      if (!one.reopenedBefore(hosting) || names(listed.getDirectives().getOldRows(), one)) {
         old.add(new GuardedStore.Target(one.subject(), one.tombstone()));
       } else if (names(listed.getDirectives().getNewRows(), one)) {
         kept.add(new GuardedStore.Target(one.subject(), one.tombstone() + 1));
       } else {
         throw new StoreFailure(
-            "the subject was reopened before the store joined, and has "
+            "the subject was reopened before the store "
+                + (hosting.hasRaisedAt() ? "was fenced" : "joined")
+                + ", and has "
                 + requireNonNull(count).rows()
                 + " rows there. Say whether they are old or new, with cenotaph store reopened-rows");
       }
@@ -111,13 +160,14 @@ final class Sweeper implements RemoteEngine, Verifier {
   public long[] count(List<Target> targets) throws StoreFailure {
     Hosting hosting = setting.listed.get().getHosting();
     Map<String, Long> rows = new HashMap<>();
-    for (List<Erased> batch : batches(standing(targets.stream().map(Target::subject)))) {
+    for (List<Erased> batch :
+        setting.batches(setting.standing(targets.stream().map(Target::subject)))) {
       setting.counts.call(
           Lists.transform(batch, Erased::subject),
           () -> {
-            Iterator<GuardedStore.Count> counts = ask(batch).iterator();
+            Iterator<ReadableStore.Count> counts = ask(batch).iterator();
             for (Erased one : batch) {
-              GuardedStore.Count count = counts.next();
+              ReadableStore.Count count = counts.next();
               if (count.rows() == 0
                   && count.generation() < one.tombstone()
                   && !one.before(hosting)) {
@@ -133,10 +183,10 @@ final class Sweeper implements RemoteEngine, Verifier {
     return targets.stream().mapToLong(one -> requireNonNull(rows.get(one.subject()))).toArray();
   }
 
-  /** Those of these erased subjects that have rows which should be gone. */
-  List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
-    List<Erased> all = standing(subjects);
-    Map<String, GuardedStore.Count> counts = look(all);
+  @Override
+  public List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
+    List<Erased> all = setting.standing(subjects);
+    Map<String, ReadableStore.Count> counts = look(all);
     List<Erased> found =
         all.stream()
             .filter(one -> oldRows(one, requireNonNull(counts.get(one.subject()))) > 0)
@@ -152,7 +202,7 @@ final class Sweeper implements RemoteEngine, Verifier {
     }
   }
 
-  private static long oldRows(Erased subject, GuardedStore.Count count) {
+  static long oldRows(Erased subject, ReadableStore.Count count) {
     return count.generation() > subject.tombstone() ? 0 : count.rows();
   }
 
@@ -160,15 +210,10 @@ final class Sweeper implements RemoteEngine, Verifier {
     return Positions.from(erasures).contains(subject.position());
   }
 
-  private List<Erased> standing(Stream<String> subjects) {
-    long horizon = setting.horizon.getAsLong();
-    return subjects.distinct().map(subject -> Erased.of(subject, setting.fences, horizon)).toList();
-  }
-
-  private Map<String, GuardedStore.Count> look(List<Erased> subjects) throws StoreFailure {
-    Map<String, GuardedStore.Count> found = new HashMap<>();
-    for (List<Erased> batch : batches(subjects)) {
-      Iterator<GuardedStore.Count> counts =
+  Map<String, ReadableStore.Count> look(List<Erased> subjects) throws StoreFailure {
+    Map<String, ReadableStore.Count> found = new HashMap<>();
+    for (List<Erased> batch : setting.batches(subjects)) {
+      Iterator<ReadableStore.Count> counts =
           setting.counts.call(Lists.transform(batch, Erased::subject), () -> ask(batch)).iterator();
       batch.forEach(one -> found.put(one.subject(), counts.next()));
     }
@@ -176,8 +221,8 @@ final class Sweeper implements RemoteEngine, Verifier {
   }
 
   /** A higher guard excuses the subject's rows, so it must be one that the subject has had. */
-  private List<GuardedStore.Count> ask(List<Erased> batch) throws StoreFailure {
-    List<GuardedStore.Count> counts =
+  private List<ReadableStore.Count> ask(List<Erased> batch) throws StoreFailure {
+    List<ReadableStore.Count> counts =
         setting.opener.open().store().count(batch.stream().map(Erased::subject).toList());
     for (int i = 0; i < batch.size(); i++) {
       long guard = counts.get(i).generation();
@@ -193,7 +238,7 @@ final class Sweeper implements RemoteEngine, Verifier {
   private Map<String, Long> erase(List<GuardedStore.Target> targets, int limit)
       throws StoreFailure {
     Map<String, Long> removed = new HashMap<>();
-    for (List<GuardedStore.Target> batch : batches(targets)) {
+    for (List<GuardedStore.Target> batch : setting.batches(targets)) {
       setting.erases.call(
           Lists.transform(batch, GuardedStore.Target::subject),
           () -> {
@@ -214,9 +259,5 @@ final class Sweeper implements RemoteEngine, Verifier {
           "the rows that the store says it removed do not fit the limit that it was given");
     }
     return removal.removed();
-  }
-
-  private <T> List<List<T>> batches(List<T> all) throws StoreFailure {
-    return all.isEmpty() ? List.of() : Lists.partition(all, setting.opener.open().can().batch());
   }
 }

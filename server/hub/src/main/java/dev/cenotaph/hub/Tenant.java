@@ -6,6 +6,7 @@ import dev.cenotaph.participant.GuestSaga;
 import dev.cenotaph.participant.Host;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.HostedStore;
@@ -44,6 +45,7 @@ final class Tenant {
   private final Consumer<Writes<?>> gate;
   private final UndatedRows undated;
   private final StoreReads reads;
+  private final MarkedStore.Opener directory;
   private final Map<String, Loop> loops = new ConcurrentHashMap<>();
   private volatile HostedStore listed;
 
@@ -61,7 +63,8 @@ final class Tenant {
   private long nextPollAt;
   private long nextTakeAt;
 
-  Tenant(Commons commons, HostedStore listed) {
+  Tenant(Commons commons, HostedStore listed, MarkedStore.Opener directory) {
+    this.directory = directory;
     this.commons = commons;
     this.listed = listed;
     host = commons.host;
@@ -80,7 +83,13 @@ final class Tenant {
             new Breaker(nanos));
     undated = new UndatedRows(host.fences());
     gate = host.gateFor(identity, undated::holdBack);
-    reads = new StoreReads(opener, host.fences(), undated::holdBack, this::loop);
+    reads =
+        new StoreReads(
+            StoreLevel.of(listed.getHosting()),
+            opener,
+            host.fences(),
+            undated::holdBack,
+            this::loop);
     nextTakeAt = nanos.getAsLong();
     update(listed);
   }
@@ -108,6 +117,11 @@ final class Tenant {
         .lookBefore(writes, reads::count)
         .thenRun(() -> gate.accept(call))
         .thenCompose(asked -> call.judged());
+  }
+
+  /** Opens whichever store is the directory. */
+  MarkedStore.Opener directory() {
+    return directory;
   }
 
   StoreReads reads() {
@@ -139,7 +153,7 @@ final class Tenant {
   /** {@code responsible} says whether this hub is now the one to sweep the store. */
   void tick(boolean responsible) {
     wanted = responsible;
-    if (saga != null && (saga.ended() || (tenure != null && !tenure.store().held()))) {
+    if (saga != null && (saga.ended() || (tenure != null && !tenure.engine().held()))) {
       end();
     }
     long now = host.loop().nanos();
@@ -152,7 +166,7 @@ final class Tenant {
       take();
     } else if (tenure != null && now - nextPollAt >= 0) {
       nextPollAt = now + POLL_NANOS;
-      call(tenure.store()::check, () -> {});
+      call(tenure.engine()::check, () -> {});
     }
   }
 

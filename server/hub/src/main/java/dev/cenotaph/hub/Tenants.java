@@ -2,6 +2,7 @@ package dev.cenotaph.hub;
 
 import com.google.common.collect.Maps;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.protocol.v1.Directives;
@@ -96,7 +97,19 @@ final class Tenants {
     }
     listed.forEach(
         (name, store) ->
-            tenants.computeIfAbsent(name, first -> new Tenant(commons, store)).update(store));
+            tenants
+                .computeIfAbsent(name, first -> new Tenant(commons, store, this::openDirectory))
+                .update(store));
+  }
+
+  private StoreFiles.Opened openDirectory() throws StoreFailure {
+    HostedStore directory =
+        tenants.values().stream()
+            .map(Tenant::listed)
+            .filter(store -> store.getHosting().getDirectory())
+            .findFirst()
+            .orElseThrow(() -> new StoreFailure("no store is the directory"));
+    return commons.files().open(directory.getName(), directory.getHosting());
   }
 
   private void tick() {

@@ -5,18 +5,34 @@ import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a store on this hub, as the saga sees it. */
-record Tenure(Tenant tenant, MarkedStore store, Sweeper engine, RowScan scan) implements Guest {
+record Tenure(
+    Tenant tenant, StoreLevel level, StoreWork engine, Verifier verifier, @Nullable RowScan scan)
+    implements Guest {
   static Tenure of(Tenant tenant, Sweeper.Setting setting) {
-    MarkedStore store = new MarkedStore(setting.opener());
-    Sweeper sweeper = new Sweeper(setting, store);
-    return new Tenure(
-        tenant, store, sweeper, new Recount(sweeper, setting.fences(), setting.horizon()));
+    Hosting hosting = tenant.listed().getHosting();
+    StoreLevel level = StoreLevel.of(hosting);
+    StoreWork work =
+        level == StoreLevel.FENCED
+            ? new Sweeper(setting, new MarkedStore(setting.opener()))
+            : new UnfencedSweeper(setting, tenant.directory(), tenant.engineLoop()::epochMillis);
+    Verifier verifier =
+        hosting.getDirectory() && work instanceof Sweeper sweeper
+            ? new LinkedSubjects(sweeper, setting, () -> faultsOf(tenant))
+            : work;
+    RowScan scan =
+        level == StoreLevel.ATTESTED
+            ? null
+            : new Recount(work, setting.fences(), setting.horizon());
+    return new Tenure(tenant, level, work, verifier, scan);
   }
 
   @Override
@@ -25,17 +41,21 @@ record Tenure(Tenant tenant, MarkedStore store, Sweeper engine, RowScan scan) im
   }
 
   @Override
-  public Verifier verifier() {
-    return engine;
+  public void announceWith(Announcer announcer) {
+    engine.announceWith(announcer);
   }
 
   @Override
   public void checkHeld() throws IOException {
-    store.check();
+    engine.check();
   }
 
   @Override
   public List<StoreFault> faults() {
+    return faultsOf(tenant);
+  }
+
+  private static List<StoreFault> faultsOf(Tenant tenant) {
     return tenant
         .trouble()
         .map(

@@ -2,9 +2,10 @@ package dev.cenotaph.hub;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.HostedStore;
 import java.util.List;
 import java.util.Set;
@@ -20,13 +21,15 @@ import java.util.stream.LongStream;
  * <p>That is so until the store has confirmed the subject's erasures. It is so again if rows that
  * an operator called new are restored with their old guard. Only the sweeping hub sees the mark, so
  * for those few subjects every hub asks the store before each write.
+ *
+ * <p>In a counted store, any reopened subject may have new rows from a writer that raises no guard.
  */
 final class UndatedRows {
-  private record Orders(Positions joining, Positions calledNew) {}
+  private record Orders(Positions joining, Positions calledNew, boolean counted) {}
 
   private final FenceLog fences;
   private final Set<String> unguarded = ConcurrentHashMap.newKeySet();
-  private volatile Orders orders = new Orders(Positions.NONE, Positions.NONE);
+  private volatile Orders orders = new Orders(Positions.NONE, Positions.NONE, false);
 
   UndatedRows(FenceLog fences) {
     this.fences = fences;
@@ -36,7 +39,8 @@ final class UndatedRows {
     orders =
         new Orders(
             Positions.from(listed.getJoining()),
-            Positions.from(listed.getDirectives().getNewRows()));
+            Positions.from(listed.getDirectives().getNewRows()),
+            StoreLevel.of(listed.getHosting()) == StoreLevel.COUNTED);
   }
 
   boolean holdBack(String subject) {
@@ -45,13 +49,18 @@ final class UndatedRows {
 
   /** Completes, and never fails, once {@link #holdBack} is right for these writes. */
   CompletableFuture<?> lookBefore(
-      List<? extends Claim> writes, Function<String, CompletableFuture<GuardedStore.Count>> count) {
+      List<? extends Claim> writes,
+      Function<String, CompletableFuture<ReadableStore.Count>> count) {
     Positions calledNew = orders.calledNew;
     return CompletableFuture.allOf(
         writes.stream()
             .filter(write -> write.generation() > Generations.FIRST)
             .map(Claim::subject)
-            .filter(subject -> anyFenceIn(calledNew, subject))
+            .filter(
+                subject ->
+                    orders.counted
+                        ? fences.generation(subject) > Generations.FIRST
+                        : anyFenceIn(calledNew, subject))
             .distinct()
             .map(
                 subject ->
@@ -63,11 +72,12 @@ final class UndatedRows {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private boolean isSafe(String subject, GuardedStore.Count found) {
+  private boolean isSafe(String subject, ReadableStore.Count found) {
     Erased latest = Erased.of(subject, fences, Long.MAX_VALUE);
     return found.rows() == 0
         || found.generation() > latest.tombstone()
-        || !orders.calledNew.contains(latest.position());
+        || found.generation() == ReadableStore.NO_GUARD
+        || !(orders.counted || orders.calledNew.contains(latest.position()));
   }
 
   private boolean note(String subject, boolean safe) {

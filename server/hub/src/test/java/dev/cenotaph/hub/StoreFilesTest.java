@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.hub.connector.Connector;
 import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ class StoreFilesTest {
     }
 
     @Override
-    public GuardedStore open(byte[] settings) {
+    public GuardedStore open(byte[] settings, StoreLevel level) {
       checkArgument(settings.length > 0, "the secret is missing");
       return new FakeStore();
     }

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.HostedStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ class SweeperTest {
   private Sweeper sweeper;
 
   @BeforeEach
-  void take(@TempDir Path folder) throws StoreFailure {
+  void take(@TempDir Path folder) throws IOException {
     fences = new FenceLog(new FolderDisk(folder), "test");
     var setting =
         new Sweeper.Setting(
@@ -62,12 +62,27 @@ class SweeperTest {
     listed.getHostingBuilder().setJoinedAt(fences.position());
   }
 
+  @Test
+  void aStoreWhoseLevelWasRaisedGetsEveryGuardAndLosesNoReopenedRow() throws IOException {
+    join();
+    fence("gone", "empty", "empty", "back", "back");
+    listed.getHostingBuilder().setRaisedAt(fences.position());
+    store.rows.put("back", 2L);
+
+    sweeper.sweep(targets("gone", "empty"), 10);
+    assertThat(store.guards).containsEntry("gone", 2L).containsEntry("empty", 2L);
+
+    assertThatThrownBy(() -> sweeper.sweep(targets("back"), 10))
+        .hasMessageContaining("reopened before the store was fenced");
+    assertThat(store.rows).containsEntry("back", 2L);
+  }
+
   private static List<Target> targets(String... subjects) {
     return Stream.of(subjects).map(subject -> new Target(subject, Long.MAX_VALUE)).toList();
   }
 
   @Test
-  void aLateSweepSparesAReopenedSubjectsNewRows() throws StoreFailure {
+  void aLateSweepSparesAReopenedSubjectsNewRows() throws IOException {
     fence("ann", "ann");
     store.guards.put("ann", 3L);
     store.rows.put("ann", 4L);
@@ -78,7 +93,7 @@ class SweeperTest {
   }
 
   @Test
-  void aTombstoneBeyondTheHorizonIsNotUsed() throws StoreFailure {
+  void aTombstoneBeyondTheHorizonIsNotUsed() throws IOException {
     fence("ann", "ann", "ann");
     horizon = 2;
     sweeper.sweep(targets("ann"), 10);
@@ -86,7 +101,7 @@ class SweeperTest {
   }
 
   @Test
-  void zeroRowsUnderNoGuardProveNothing() throws StoreFailure {
+  void zeroRowsUnderNoGuardProveNothing() throws IOException {
     fence("ann");
     store.setsNoGuard = true;
     sweeper.sweep(targets("ann"), 10);
@@ -102,7 +117,7 @@ class SweeperTest {
   }
 
   @Test
-  void joiningLeavesNoGuardForSubjectsThatTheStoreNeverKnew() throws StoreFailure {
+  void joiningLeavesNoGuardForSubjectsThatTheStoreNeverKnew() throws IOException {
     fence("ann", "bo", "cy");
     join();
     store.rows.put("cy", 3L);
@@ -113,7 +128,7 @@ class SweeperTest {
   }
 
   @Test
-  void joiningDeletesAReopenedSubjectsRowsOnlyOnceTheyAreCalledOld() throws StoreFailure {
+  void joiningDeletesAReopenedSubjectsRowsOnlyOnceTheyAreCalledOld() throws IOException {
     fence("ann", "ann", "bo", "bo");
     join();
     store.rows.putAll(Map.of("ann", 2L, "bo", 2L));
@@ -131,7 +146,7 @@ class SweeperTest {
   }
 
   @Test
-  void aHugeSubjectIsSweptToItsEndUnlessItsCountStopsFalling() throws StoreFailure {
+  void aHugeSubjectIsSweptToItsEndUnlessItsCountStopsFalling() throws IOException {
     fence("whale", "stuck");
     store.rows.put("whale", 100L);
     for (int chunk = 0; chunk < 100; chunk++) {

@@ -96,15 +96,18 @@ class OpenApiTest {
             "POST /v1/accept-loss",
             "POST /v1/authority/members",
             "POST /v1/authority/members/{node}/remove",
+    "POST /v1/erasures/{id}/attest",
             "POST /v1/erasures/{id}/delete-newer-rows",
             "POST /v1/erasures/{id}/other-subjects",
             "POST /v1/erasures/{id}/reopened-rows",
             "POST /v1/nodes/{node}/drain",
             "POST /v1/nodes/{node}/write-off",
+            "POST /v1/resolve",
             "POST /v1/stores",
             "POST /v1/stores/{store}/copies",
             "POST /v1/stores/{store}/gate",
             "POST /v1/stores/{store}/host",
+            "POST /v1/stores/{store}/level",
             "POST /v1/stores/{store}/move",
             "POST /v1/stores/{store}/nodes");
   }

@@ -30,6 +30,12 @@ final class ServiceServer implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, MemoryService> services = new ConcurrentHashMap<>();
 
+  private final Map<String, Routes> offered = new ConcurrentHashMap<>();
+
+  interface Routes {
+    MemoryService.Reply answer(String path, JsonNode body);
+  }
+
   ServiceServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 4096);
     server.setExecutor(threads);
@@ -38,7 +44,13 @@ final class ServiceServer implements AutoCloseable {
   }
 
   MemoryService service(String name) {
-    return services.computeIfAbsent(name, first -> new MemoryService());
+    MemoryService service = services.computeIfAbsent(name, first -> new MemoryService());
+    offered.putIfAbsent(name, service::answer);
+    return service;
+  }
+
+  void offer(String name, Routes routes) {
+    offered.put(name, routes);
   }
 
   String url(String name) {
@@ -49,7 +61,7 @@ final class ServiceServer implements AutoCloseable {
     try (exchange) {
       List<String> path =
           Splitter.on("/cenotaph/v1").splitToList(exchange.getRequestURI().getPath());
-      MemoryService service = services.get(path.get(0).substring(1));
+      Routes service = offered.get(path.get(0).substring(1));
       JsonNode body = Json.MAPPER.readTree(exchange.getRequestBody().readAllBytes());
       boolean allowed =
           ("Bearer " + TOKEN).equals(exchange.getRequestHeaders().getFirst("Authorization"));

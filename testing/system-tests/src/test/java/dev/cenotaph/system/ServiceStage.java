@@ -25,8 +25,13 @@ final class ServiceStage implements AutoCloseable {
   final List<String> hubs;
   private final ServiceServer server = new ServiceServer();
 
-  ServiceStage(Path dir, int hubCount) throws IOException {
-    cluster = TestCluster.up(dir, topology(hubCount));
+  /** It runs {@code firstCommand}, if there is one, before the cluster starts. */
+  ServiceStage(Path dir, int hubCount, String... firstCommand) throws IOException {
+    cluster = new TestCluster(dir, topology(hubCount));
+    if (firstCommand.length > 0) {
+      command(0, firstCommand);
+    }
+    cluster.processes.up();
     hubs = cluster.layout.cluster().map().hubs().stream().map(NodeSpec::name).toList();
   }
 
@@ -38,6 +43,12 @@ final class ServiceStage implements AutoCloseable {
   /** A service that runs, and has not joined. */
   MemoryService service(String name) {
     return server.service(name);
+  }
+
+  /** Runs a service that is not fenced, or that adds calls of its own, and adds it as a store. */
+  void offer(String name, ServiceServer.Routes routes, String... options) throws IOException {
+    server.offer(name, routes);
+    add(0, name, url(name), options);
   }
 
   String url(String name) {
@@ -66,13 +77,14 @@ final class ServiceStage implements AutoCloseable {
             name,
             "--kind",
             "service",
-            "--level",
-            "fenced",
             "--url",
             url,
             "--token-file",
             token.toString());
     arguments.addAll(List.of(more));
+    if (!arguments.contains("--level")) {
+      arguments.addAll(List.of("--level", "fenced"));
+    }
     return command(exitCode, arguments.toArray(String[]::new));
   }
 

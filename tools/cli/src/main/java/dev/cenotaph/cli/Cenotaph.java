@@ -15,6 +15,7 @@ import dev.cenotaph.cli.cluster.StopCommand;
 import dev.cenotaph.cli.cluster.UpCommand;
 import dev.cenotaph.cli.cluster.UpgradeCommand;
 import dev.cenotaph.cli.controls.AlertsCommand;
+import dev.cenotaph.cli.controls.AttestCommand;
 import dev.cenotaph.cli.controls.CancelCommand;
 import dev.cenotaph.cli.controls.DeleteNewerRowsCommand;
 import dev.cenotaph.cli.controls.ErasuresCommand;
@@ -69,7 +70,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "5:The cluster did not answer; the outcome is unknown",
       "6:A request is saved but not erased, because of a legal hold",
       "7:An erasure has done all that it may for now, and a store keeps some rows until they fall due",
-      "8:A document is rightly signed by a replaced key, and may be true or forged"
+      "8:A document is rightly signed by a replaced key, and may be true or forged",
+      "9:An erasure is settled: every store has answered, but not every store is fenced"
     },
     footer = {
       "%nExamples:",
@@ -104,6 +106,7 @@ public final class Cenotaph {
           ErasuresCommand.class,
           CancelCommand.class,
           RetryCommand.class,
+          AttestCommand.class,
           OtherSubjectCommand.class,
           DeleteNewerRowsCommand.class,
           AlertsCommand.class,

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.hub.check.ServiceCheck;
 import dev.cenotaph.hub.service.ServiceAddress;
-import dev.cenotaph.hub.service.ServiceConnector;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.StoreLevel;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -78,7 +78,7 @@ final class CheckServiceCommand implements Callable<Integer> {
                         : "FAILED  " + result.check() + ": " + result.failure());
               }
             });
-    String level = earned ? ServiceConnector.FENCED : null;
+    String level = earned ? StoreLevel.FENCED.text() : null;
     out.println(
         json
             ? Json.MAPPER.writeValueAsString(new Report(level, results))

@@ -85,7 +85,7 @@ final class Rechecks {
     String subject = fences.get(position).getSubject();
     long generation = fences.generation(subject);
 
-    long rows = context.tools().verifier().count(List.of(Sweep.targetAt(fences, position)))[0];
+    long rows = context.tools().verifier().recount(Sweep.targetAt(fences, position));
     context.tools().surveyor().requireSound();
     return new Count(rows, subject, generation);
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ final class Exceptions {
 
   private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
   private static final int MAX_DOUBLINGS = 8;
+  private static final Comparator<Sweep> DUE_FIRST =
+      Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
+          .thenComparingLong(sweep -> sweep.position);
 
   private final Loop loop;
   private final Receipts receipts;
@@ -53,11 +57,10 @@ final class Exceptions {
   private final Quarantine quarantine;
   private final Consumer<Positions> withdrawn;
   private final Line gettingOn = new Line(new ArrayDeque<>());
-  private final Line failing =
-      new Line(
-          new PriorityQueue<>(
-              Comparator.<Sweep>comparingLong(sweep -> sweep.dueAt)
-                  .thenComparingLong(sweep -> sweep.position)));
+  private final Line failing = new Line(new PriorityQueue<>(DUE_FIRST));
+
+  /** Those that the store has asked to be left alone for a time. They then join the first line. */
+  private final Queue<Sweep> paused = new PriorityQueue<>(DUE_FIRST);
 
   /**
    * The one that has failed most does not wait its turn. Among thousands, none would otherwise fail
@@ -94,12 +97,12 @@ final class Exceptions {
 
   Positions positions() {
     List<Sweep> waiting =
-        Stream.concat(gettingOn.sweeps.stream(), failing.sweeps.stream()).toList();
+        Stream.of(gettingOn.sweeps, failing.sweeps, paused).flatMap(Queue::stream).toList();
     return Sweep.positionsOf(waiting).plus(parked).plus(round);
   }
 
   private int waiting() {
-    return gettingOn.sweeps.size() + failing.sweeps.size();
+    return gettingOn.sweeps.size() + failing.sweeps.size() + paused.size();
   }
 
   /** Whether the authority has yet to commit the withdrawal of a stuck erasure. */
@@ -109,6 +112,8 @@ final class Exceptions {
 
   /** Ends every back-off. */
   void hurry() {
+    gettingOn.sweeps.addAll(paused);
+    paused.clear();
     List<Sweep> all = new ArrayList<>(failing.sweeps);
     failing.sweeps.clear();
     all.forEach(sweep -> sweep.dueAt = loop.nanos());
@@ -117,7 +122,7 @@ final class Exceptions {
   }
 
   boolean anyDue() {
-    return !gettingOn.sweeps.isEmpty() || anyFailingDue();
+    return !gettingOn.sweeps.isEmpty() || isDue(paused.peek()) || anyFailingDue();
   }
 
   private boolean anyFailingDue() {
@@ -152,6 +157,9 @@ final class Exceptions {
 
   /** Removes one pass's worth of those that are due. */
   List<Sweep> takeDue() {
+    while (isDue(paused.peek())) {
+      gettingOn.sweeps.add(paused.remove());
+    }
     List<Sweep> due = new ArrayList<>();
     gettingOnWentLast = !gettingOn.sweeps.isEmpty() && !(gettingOnWentLast && anyFailingDue());
     if (gettingOnWentLast) {
@@ -178,8 +186,13 @@ final class Exceptions {
     List<Sweep> stuck = new ArrayList<>();
     List<Sweep> others = new ArrayList<>();
     for (Sweep sweep : sweeps) {
-      lineOf(sweep).cameBack();
-      sweep.dueAt = loop.nanos();
+      if (sweep.pause.isZero()) {
+        lineOf(sweep).cameBack();
+      } else {
+        // The wait may take days, and a store in quarantine is not patrolled.
+        quarantine.excuse(Positions.of(sweep.position).minus(receipts.confirmed()));
+      }
+      sweep.dueAt = loop.nanos() + sweep.pause.toNanos();
       if (sweep.error != null) {
         Duration backoff = backoff(hasRoom(sweep) ? sweep.failures : MAX_DOUBLINGS);
         sweep.dueAt += backoff.toNanos();
@@ -224,7 +237,7 @@ final class Exceptions {
         overflow.add(sweep);
         continue;
       }
-      lineOf(sweep).sweeps.add(sweep);
+      (sweep.pause.isZero() ? lineOf(sweep).sweeps : paused).add(sweep);
       if (sweep.error != null && (mostFailed == null || sweep.failures > mostFailed.failures)) {
         mostFailed = sweep;
       }

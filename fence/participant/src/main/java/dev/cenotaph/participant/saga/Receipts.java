@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.time.Duration;
@@ -45,7 +46,7 @@ public final class Receipts {
    */
   private final List<Observation> observations = new ArrayList<>();
 
-  private final Queue<Runnable> observers = new ArrayDeque<>();
+  private final Queue<Consumer<ReceiptReply>> observers = new ArrayDeque<>();
   private Positions confirmed;
   private Positions verified = Positions.NONE;
   private Map<Long, Long> erasedAtMs = Map.of();
@@ -161,6 +162,11 @@ public final class Receipts {
 
   /** Sends an observation in order with the receipts, and runs {@code then} at its commit. */
   public void observe(Observation.Builder observation, Runnable then) {
+    ask(observation, reply -> then.run());
+  }
+
+  /** Like {@link #observe}, for an observation that the authority answers. */
+  public void ask(Observation.Builder observation, Consumer<ReceiptReply> then) {
     loop.checkOnLoop();
     observations.add(observation.setAtMs(loop.epochMillis()).build());
     observers.add(then);
@@ -225,7 +231,7 @@ public final class Receipts {
                 confirmed.plus(Positions.from(receipt.getVerified())).minus(withdrawn(receipt));
             erasedAtMs = reply.getErasedAtMsMap();
             for (int i = 0; i < receipt.getObservationsCount(); i++) {
-              observers.remove().run();
+              observers.remove().accept(reply);
             }
           }
           answered.accept(reply.getStanding());

@@ -8,6 +8,7 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ public final class Sweep {
   boolean claimsDone;
 
   @Nullable String error;
+
+  /** How long the present pass was told to leave it alone. */
+  Duration pause = Duration.ZERO;
 
   /** The {@link NewerRows} that the present pass found, if the error is only about them. */
   long newerRows;

@@ -150,7 +150,9 @@ public final class SweepCounts {
   /** Counts the rows that the unfinished sweeps have left, once for each. */
   void countRest(List<Sweep> part, Function<List<Sweep>, List<Target>> targets, Receipts receipts) {
     List<Sweep> sweeps =
-        part.stream().filter(s -> !s.claimsDone && !s.countAsked && s.counts()).toList();
+        part.stream()
+            .filter(s -> !s.claimsDone && s.pause.isZero() && !s.countAsked && s.counts())
+            .toList();
     if (sweeps.isEmpty()) {
       return;
     }

@@ -53,7 +53,8 @@ public final class SweepPass {
   }
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
-  private record Swept(long[] removed, BitSet stoppedShort, long nanos, long atMs) {}
+  private record Swept(
+      long[] removed, BitSet stoppedShort, List<Duration> pauses, long nanos, long atMs) {}
 
   /** Rows that the verifier found after a sweep. */
   private record Left(Sweep sweep, long rows, boolean onlyNewer) {}
@@ -97,6 +98,7 @@ public final class SweepPass {
       sweep.claimsDone = false;
       sweep.error = null;
       sweep.newerRows = 0;
+      sweep.pause = Duration.ZERO;
       newest = Math.max(newest, sweep.position);
     }
     parts.addAll(Lists.partition(sweeps, SUBJECTS_PER_SWEEP));
@@ -135,7 +137,8 @@ public final class SweepPass {
           for (int i = 0; i < removed.length; i++) {
             stoppedShort.set(i, tools.engine.stoppedShort(targets.get(i)));
           }
-          return new Swept(removed, stoppedShort, loop.nanos() - began, atMs);
+          List<Duration> pauses = targets.stream().map(tools.engine::pauseFor).toList();
+          return new Swept(removed, stoppedShort, pauses, loop.nanos() - began, atMs);
         },
         swept -> {
           long[] removed = swept.removed;
@@ -143,6 +146,7 @@ public final class SweepPass {
           for (int i = 0; i < removed.length; i++) {
             part.get(i).claimsDone = removed[i] < limit && !swept.stoppedShort.get(i);
             part.get(i).sweptAtMs = swept.atMs;
+            part.get(i).pause = swept.pauses.get(i);
           }
           tools.counts.swept(part, removed, receipts);
           if (tools.budget.idle()) {

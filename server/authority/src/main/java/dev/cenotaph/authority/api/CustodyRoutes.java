@@ -31,6 +31,7 @@ final class CustodyRoutes {
   private static final int LONGEST_WAIT_S = 60;
 
   private final Custodian custodian;
+  private final AddressGuard addresses;
   private final AuditLog audit;
 
   /** {@code through} is the last erasure id that the purge covers. */
@@ -71,7 +72,8 @@ final class CustodyRoutes {
     }
   }
 
-  CustodyRoutes(Custodian custodian, AuditLog audit) {
+  CustodyRoutes(Custodian custodian, AddressGuard addresses, AuditLog audit) {
+    this.addresses = addresses;
     this.custodian = custodian;
     this.audit = audit;
   }
@@ -112,6 +114,7 @@ final class CustodyRoutes {
         LONGEST_WAIT_S);
     String subject = Calls.subject(context);
     Requester caller = Calls.caller(context);
+    Calls.await(addresses.check(List.of(subject)));
     Calls.await(audit.record(Action.of("recheck_requested", caller.name()).subject(subject)));
     Custodian.Rechecked answers =
         Calls.await(custodian.recheck(subject, Duration.ofSeconds(waitS), caller));

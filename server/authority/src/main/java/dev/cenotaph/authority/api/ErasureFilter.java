@@ -49,7 +49,8 @@ record ErasureFilter(
         "newer_than_s",
         "cursor",
         "limit");
-    String state = parameter(context, "state", "partial|complete|held|cancelled|any", "a state");
+    String state =
+        parameter(context, "state", "partial|settled|complete|held|cancelled|any", "a state");
     String ticket = parameter(context, "ticket", "\\P{Cntrl}+", "a ticket, percent-encoded");
     String retained = parameter(context, "retained", "true|false", "a truth value");
     boolean any = state.equals("any");
@@ -86,14 +87,17 @@ record ErasureFilter(
    * highest {@code most} and the one after them are sure to be there.
    */
   Positions positions(Catalog catalog, long through, int most) {
-    if (!allows(State.PARTIAL) && !allows(State.COMPLETE)) {
+    if (!allows(State.PARTIAL) && !allows(State.SETTLED) && !allows(State.COMPLETE)) {
       return Positions.NONE;
     }
     Positions positions = catalog.mayDateFrom(Positions.range(1, through), sinceMs, untilMs);
     positions = subject.isEmpty() ? positions : positions.intersect(catalog.of(subject));
     positions = ids == null ? positions : positions.intersect(catalog.ids().positionsOf(ids));
     if (state == State.COMPLETE) {
-      return positions.minus(catalog.unconfirmed().byStores());
+      return positions.minus(catalog.unconfirmed().byStores()).minus(catalog.weakened());
+    }
+    if (state == State.SETTLED) {
+      return positions.minus(catalog.unconfirmed().byStores()).intersect(catalog.weakened());
     }
     if (atRisk || (state == State.PARTIAL && Boolean.FALSE.equals(retained))) {
       return positions.intersect(catalog.unsettled());

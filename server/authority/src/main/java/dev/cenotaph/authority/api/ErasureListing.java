@@ -12,6 +12,7 @@ import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.testimony.SettledCensus;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
@@ -35,6 +36,7 @@ final class ErasureListing {
 
   private final Controls controls;
   private final PartialCensus census = new PartialCensus();
+  private final SettledCensus settledCensus = new SettledCensus();
 
   record Item(
       String id,
@@ -42,6 +44,7 @@ final class ErasureListing {
       @Nullable Long generation,
       State state,
       List<String> pendingStores,
+      List<String> weakerStores,
       String requestedBy,
       @Nullable String requestedAt,
       @Nullable String ticket,
@@ -57,7 +60,13 @@ final class ErasureListing {
 
   /** {@code retained} are those of the partial ones that wait only for kept rows. */
   record Counts(
-      long partial, long complete, long held, long cancelled, long atRisk, long retained) {}
+      long partial,
+      long settled,
+      long complete,
+      long held,
+      long cancelled,
+      long atRisk,
+      long retained) {}
 
   /** What is left to list, and what has been found. */
   private record Search(long request, long position, List<Item> items) {
@@ -101,12 +110,18 @@ final class ErasureListing {
     PartialCensus.Tally partial = census.count(this::readState, nowMs);
     long erasures = read(view -> view.catalog().count());
     long retained = Math.max(0, read(view -> view.catalog().retainedCount()) - partial.retained());
+    long finished = erasures - partial.partial() - retained;
+    long settled =
+        read(view -> view.catalog().allFenced())
+            ? Math.min(finished, settledCensus.count(this::readState))
+            : finished;
     HoldBook.Numbers requests = read(view -> view.controls().holds().numbers());
     Bodies.write(
         context,
         new Counts(
             partial.partial() + retained,
-            erasures - partial.partial() - retained,
+            settled,
+            finished - settled,
             requests.waiting().size(),
             requests.cancelled().size(),
             partial.atRisk() + requestsAtRisk(requests.waiting(), nowMs),
@@ -157,7 +172,8 @@ final class ErasureListing {
     for (Entry entry : Lists.reverse(catalog.entries(stretch.intersect(left)))) {
       boolean pending = !catalog.isComplete(entry);
       boolean retained = !pending && catalog.isRetained(entry.id());
-      State state = pending || retained ? State.PARTIAL : State.COMPLETE;
+      State finished = catalog.hasWeakerStore(entry.id()) ? State.SETTLED : State.COMPLETE;
+      State state = pending || retained ? State.PARTIAL : finished;
       if (filter.matches(
           state, retained, catalog.requestedAtMs(entry), RequestTerms.dueAtMs(entry.intent()))) {
         if (items.size() == wanted) {
@@ -179,6 +195,7 @@ final class ErasureListing {
         entry.generation(),
         State.of(erasure),
         erasure.getPendingStoresList(),
+        erasure.getWeakerStoresList(),
         entry.intent().getBy(),
         Calls.time(erasure.getRequestedAtMs()),
         Strings.emptyToNull(entry.intent().getTicket()),
@@ -200,6 +217,7 @@ final class ErasureListing {
         request.getSubject(),
         null,
         state,
+        List.of(),
         List.of(),
         request.getBy(),
         Calls.time(request.getAtMs()),

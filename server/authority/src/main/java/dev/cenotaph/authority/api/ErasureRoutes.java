@@ -38,19 +38,22 @@ final class ErasureRoutes {
 
   private final Authority authority;
   private final Controls controls;
+  private final AddressGuard addresses;
 
   record Request(
       @Nullable String subject,
       @Nullable Long expectedGeneration,
       @Nullable String ticket,
-      @Nullable String dueAt) {}
+      @Nullable String dueAt,
+      @Nullable Boolean literalIds) {}
 
   record BatchRequest(
       @Nullable List<String> subjects,
       @Nullable String ticket,
       @Nullable String dueAt,
       @Nullable Map<String, Long> expectedGenerations,
-      @Nullable Boolean skipReopened) {}
+      @Nullable Boolean skipReopened,
+      @Nullable Boolean literalIds) {}
 
   record Result(@Nullable String id, String subject, @Nullable Long generation, String result) {
     static Result of(String subject, EraseResult result) {
@@ -67,7 +70,8 @@ final class ErasureRoutes {
     }
   }
 
-  ErasureRoutes(Authority authority) {
+  ErasureRoutes(Authority authority, AddressGuard addresses) {
+    this.addresses = addresses;
     this.authority = authority;
     controls = authority.controls();
   }
@@ -90,6 +94,7 @@ final class ErasureRoutes {
     String subject = Fields.subject("\"subject\"", request.subject());
     Long expected = request.expectedGeneration();
     RequestTerms terms = terms(request.ticket(), request.dueAt());
+    refuseAddresses(List.of(subject), request.literalIds());
     EraseResult result = erase(context, List.of(Calls.change(subject, expected)), terms).get(0);
     String id = Result.of(subject, result).id();
     if (id == null) {
@@ -133,6 +138,7 @@ final class ErasureRoutes {
     checkArgument(
         Set.copyOf(subjects).containsAll(expected.keySet()),
         "\"expected_generations\" names a subject that is not in \"subjects\"");
+    refuseAddresses(subjects, request.literalIds());
     List<EraseResult> results =
         erase(
             context,
@@ -170,6 +176,12 @@ final class ErasureRoutes {
       Calls.await(controls.change(Control.newBuilder().setSweeps(retry), Calls.caller(context)));
     }
     Bodies.write(context.status(202), Map.of("stores", erasure.pendingStores()));
+  }
+
+  private void refuseAddresses(List<String> subjects, @Nullable Boolean literalIds) {
+    if (!Boolean.TRUE.equals(literalIds)) {
+      Calls.await(addresses.check(subjects));
+    }
   }
 
   private static RequestTerms terms(@Nullable String ticket, @Nullable String dueAt) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * An erasure, or a request that a hold has kept from becoming one, as the HTTP API shows it.
  *
  * @param generation null unless there is a tombstone
+ * @param weakerStores those that have confirmed with less than a fenced count
  * @param firstCompletedAt it stays when a lapse or a new store makes the erasure partial again
  * @param unconfirmedStores retired without confirming, and so never checked
  * @param nothingFound no store that was checked held a row
@@ -35,6 +36,7 @@ record ErasureView(
     State state,
     List<String> pendingStores,
     List<String> pendingNodes,
+    List<String> weakerStores,
     Map<String, Progress> stores,
     String requestedBy,
     @Nullable String requestedAt,
@@ -57,6 +59,8 @@ record ErasureView(
   enum State {
     @JsonProperty("partial")
     PARTIAL,
+    @JsonProperty("settled")
+    SETTLED,
     @JsonProperty("complete")
     COMPLETE,
     @JsonProperty("held")
@@ -65,7 +69,10 @@ record ErasureView(
     CANCELLED;
 
     static State of(Erasure erasure) {
-      return erasure.getPendingStoresCount() + erasure.getRetainedCount() == 0 ? COMPLETE : PARTIAL;
+      if (erasure.getPendingStoresCount() + erasure.getRetainedCount() > 0) {
+        return PARTIAL;
+      }
+      return erasure.getWeakerStoresCount() == 0 ? COMPLETE : SETTLED;
     }
 
     static State of(HeldRequest request) {
@@ -90,7 +97,12 @@ record ErasureView(
       int lapses,
       boolean retired,
       long rowsKept,
-      List<String> storedAs) {}
+      List<String> storedAs,
+      String level,
+      boolean waiting,
+      boolean notChecked,
+      @Nullable String reference,
+      @Nullable String attestedBy) {}
 
   /** Takes either kind of id. That of a held request leads to its erasure once it has started. */
   static Optional<ErasureView> find(View view, String id) {
@@ -142,6 +154,7 @@ record ErasureView(
         state,
         erasure.getPendingStoresList(),
         erasure.getPendingNodesList(),
+        erasure.getWeakerStoresList(),
         stores,
         erasure.getRequestedBy(),
         Calls.time(erasure.getRequestedAtMs()),
@@ -170,6 +183,7 @@ record ErasureView(
         request.getSubject(),
         null,
         state,
+        List.of(),
         List.of(),
         List.of(),
         Map.of(),
@@ -206,6 +220,11 @@ record ErasureView(
         store.getLapses(),
         store.getRetired(),
         store.getRowsKept(),
-        store.getStoredAsList());
+        store.getStoredAsList(),
+        store.getLevel(),
+        store.getTestimony().getWaitingUntilMs() != 0,
+        store.getTestimony().getNotChecked(),
+        Strings.emptyToNull(store.getTestimony().getReference()),
+        Strings.emptyToNull(store.getTestimony().getAttestedBy()));
   }
 }

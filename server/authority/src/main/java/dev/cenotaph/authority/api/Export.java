@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
@@ -18,6 +20,7 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,10 +39,12 @@ final class Export implements Handler {
 
   private final Authority authority;
   private final RegisteredStores stores;
+  private final AddressGuard addresses;
   private final AuditLog audit;
   private final RouteLimit running = new RouteLimit("place for an export", AT_ONCE_PER_TOKEN);
 
-  Export(Authority authority, RegisteredStores stores, AuditLog audit) {
+  Export(Authority authority, RegisteredStores stores, AddressGuard addresses, AuditLog audit) {
+    this.addresses = addresses;
     this.audit = audit;
     this.authority = authority;
     this.stores = stores;
@@ -53,6 +58,11 @@ final class Export implements Handler {
 
   private void export(Context context) throws IOException, InterruptedException {
     String subject = Calls.subject(context);
+    Calls.await(addresses.check(List.of(subject)));
+    List<String> without = context.queryParams("without");
+    List<String> names = new ArrayList<>(stores.names());
+    checkArgument(names.containsAll(without), "\"without\" must name a store in service");
+    names.removeAll(without);
     SubjectState before = Calls.await(authority.subject(subject));
     // The export is audited before the first row is sent, so one that cannot be audited does not
     // happen.
@@ -60,14 +70,13 @@ final class Export implements Handler {
     Calls.await(audit.record(Action.of("subject_exported", by).subject(subject)));
     context.contentType("application/x-ndjson");
     if (!before.getErased()) {
-      copyAll(before, Download.to(context));
+      copyAll(before, names, Download.to(context));
     }
   }
 
-  private void copyAll(SubjectState before, OutputStream out)
+  private void copyAll(SubjectState before, List<String> names, OutputStream out)
       throws IOException, InterruptedException {
     String subject = before.getSubject();
-    List<String> names = stores.names();
     // A store that is down is found now, while the answer can still be a status that names it.
     List<CompletableFuture<RowPage>> probes =
         names.stream().map(name -> stores.ask(name, store -> store.list(subject, "", 1))).toList();

@@ -2,23 +2,35 @@ package dev.cenotaph.authority.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Hosting;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Registers the stores that the hubs serve, and takes operators' orders for them. */
 record HostingRoutes(Authority authority, RegisteredStores stores) {
-  private static final String FENCED = "fenced";
+  private static final int MOST_NEEDS = 8;
 
-  record Join(@Nullable String kind, @Nullable String level) {}
+  record Join(
+      @Nullable String kind,
+      @Nullable String level,
+      @Nullable Boolean directory,
+      @Nullable List<@Nullable String> needs) {}
+
+  record Raise(@Nullable String level) {}
+
+  record Attestation(@Nullable String store, @Nullable String reference) {}
 
   record Move(@Nullable String hub) {}
 
@@ -27,18 +39,54 @@ record HostingRoutes(Authority authority, RegisteredStores stores) {
   void addTo(Routes routes) {
     routes.post("/v1/stores/{store}/host", this::register, Role.OPERATOR);
     routes.post("/v1/stores/{store}/move", this::move, Role.OPERATOR);
+    routes.post("/v1/stores/{store}/level", this::raise, Role.OPERATOR);
+    routes.post("/v1/erasures/{id}/attest", this::attest, Role.OPERATOR);
     routes.post("/v1/erasures/{id}/reopened-rows", this::date, Role.OPERATOR);
   }
 
   private void register(Context context) throws IOException {
     String store = name(context.pathParam("store"), "A store's name");
     Join join = Bodies.read(context, Join.class);
+    StoreLevel level = StoreLevel.parse(join.level);
+    boolean directory = Boolean.TRUE.equals(join.directory);
+    List<String> needs =
+        join.needs == null
+            ? List.of()
+            : join.needs.stream().map(kind -> name(kind, "Each of \"needs\"")).distinct().toList();
+    checkArgument(!directory || level == StoreLevel.FENCED, "The directory must be fenced");
+    checkArgument(needs.size() <= MOST_NEEDS, "A store needs at most %s identifiers", MOST_NEEDS);
     checkArgument(
-        FENCED.equals(join.level), "\"level\" must be fenced, which is the only level so far");
+        needs.isEmpty() || level == StoreLevel.ATTESTED,
+        "A store that needs identifiers cannot be checked once they are gone, so it must be attested");
     Hosting hosting =
-        Hosting.newBuilder().setKind(name(join.kind, "\"kind\"")).setLevel(FENCED).build();
+        Hosting.newBuilder()
+            .setKind(name(join.kind, "\"kind\""))
+            .setLevel(level.text())
+            .setDirectory(directory)
+            .addAllNeeds(needs)
+            .build();
     Calls.await(authority.controls().host(store, hosting, Calls.caller(context)));
     Bodies.write(context.status(201), stores.find(store));
+  }
+
+  private void raise(Context context) throws IOException {
+    String store = stores.find(context.pathParam("store")).name();
+    StoreLevel level = StoreLevel.parse(Bodies.read(context, Raise.class).level);
+    give(HostingOrder.newBuilder().setStore(store).setLevel(level.text()), context);
+    Bodies.write(context, stores.find(store));
+  }
+
+  private void attest(Context context) throws IOException {
+    Attestation word = Bodies.read(context, Attestation.class);
+    String reference = Strings.nullToEmpty(word.reference);
+    checkArgument(Ids.isReference(reference), "\"reference\" must be %s", Ids.REFERENCE_RULE);
+    give(
+        HostingOrder.newBuilder()
+            .setStore(name(word.store, "\"store\""))
+            .setReason(reference)
+            .setAttest(Calls.position(authority, context)),
+        context);
+    Bodies.write(context, word);
   }
 
   private void move(Context context) throws IOException {

@@ -8,6 +8,8 @@ import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.HostedRead;
 import dev.cenotaph.protocol.v1.HubGrpc;
+import dev.cenotaph.protocol.v1.Identifier;
+import dev.cenotaph.protocol.v1.Resolved;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
 import io.grpc.ManagedChannel;
@@ -29,6 +31,8 @@ final class HubReads implements AutoCloseable {
   private static final Set<Status.Code> FINAL =
       Set.of(Status.Code.FAILED_PRECONDITION, Status.Code.INVALID_ARGUMENT);
 
+  private static final String NO_HUBS = "This authority node's configuration has no hubs";
+
   private final List<ManagedChannel> hubs;
   private volatile int lastAnswered;
 
@@ -37,7 +41,7 @@ final class HubReads implements AutoCloseable {
   }
 
   StoreReader open(String store) {
-    checkArgument(!hubs.isEmpty(), "This authority node's configuration has no hubs");
+    checkArgument(!hubs.isEmpty(), NO_HUBS);
     return new StoreReader() {
       @Override
       public String name() {
@@ -70,12 +74,13 @@ final class HubReads implements AutoCloseable {
     };
   }
 
-  private <R> CompletableFuture<R> call(
-      MethodDescriptor<HostedRead, R> method,
-      HostedRead read,
-      Duration patience,
-      int hub,
-      int attempt) {
+  CompletableFuture<Resolved> resolve(Identifier asked) {
+    checkArgument(!hubs.isEmpty(), NO_HUBS);
+    return call(HubGrpc.getResolveMethod(), asked, DEADLINE, lastAnswered, 1);
+  }
+
+  private <Q, R> CompletableFuture<R> call(
+      MethodDescriptor<Q, R> method, Q read, Duration patience, int hub, int attempt) {
     hubs.get(hub).resetConnectBackoff();
     return UnaryCalls.call(hubs.get(hub), method, read, patience)
         .thenApply(

@@ -31,6 +31,8 @@ final class RegisteredStores {
       String name,
       @Nullable String kind,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String level,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean directory,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> needs,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String hub,
       String state,
       boolean paused,
@@ -144,6 +146,8 @@ final class RegisteredStores {
                         .map(spec -> Json.MAPPER.convertValue(spec.kind(), String.class)))
             .orElse(null),
         hosting.map(Hosting::getLevel).orElse(null),
+        hosting.map(Hosting::getDirectory).orElse(false),
+        hosting.<List<String>>map(Hosting::getNeedsList).orElse(List.of()),
         directives.getHub(),
         retired != null ? "retired" : faulty ? "faulty" : backlog > 0 ? "behind" : "current",
         directives.getPaused(),

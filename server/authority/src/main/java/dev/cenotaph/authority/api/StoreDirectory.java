@@ -41,6 +41,10 @@ final class StoreDirectory implements AutoCloseable {
     return hosted ? hubs.open(store) : new StoreReader.Direct(client(store));
   }
 
+  HubReads hubs() {
+    return hubs;
+  }
+
   private StoreClient client(String store) {
     return clients
         .computeIfAbsent(

@@ -29,7 +29,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
    *
    * @param unconfirmedStores stores that were retired without confirming, before or after the
    *     request, of whose data nothing is known
-   * @param state partial while any rows are retained, and otherwise complete
+   * @param state partial while any rows are retained, settled if there are weaker stores, and
+   *     otherwise complete
    * @param writtenOffDisks those that had not purged the erasure, of whose data nothing is known
    * @param longestLeasesMs of the stores that have ever trusted a clock
    * @param storesWithUnlistedDisks those of which a recovery may have forgotten a written-off disk
@@ -52,6 +53,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       @Nullable Reopened reopened,
       String backupsNote,
       String state,
+      List<String> weakerStores,
       List<RetainedView> retained,
       List<WrittenOffView> writtenOffDisks,
       Map<String, Integer> longestLeasesMs,
@@ -101,6 +103,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         unconfirmed.add(store.name());
       }
     }
+    String finished = erasure.getWeakerStoresCount() == 0 ? "complete" : "settled";
     return new Statement(
         clusterId,
         Long.toString(erasure.getId()),
@@ -119,7 +122,8 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         refusedWrites(erasure),
         reopening(erasure),
         BACKUPS_NOTE,
-        retained.isEmpty() ? "complete" : "partial",
+        retained.isEmpty() ? finished : "partial",
+        erasure.getWeakerStoresList(),
         retained,
         writtenOff,
         Calls.await(authority.controls().read(StoreLeases::longestMs)),

@@ -1,8 +1,10 @@
 package dev.cenotaph.authority.proof;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Account;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.HeldBackup;
@@ -11,6 +13,7 @@ import dev.cenotaph.protocol.v1.Leftovers;
 import dev.cenotaph.protocol.v1.Recheck;
 import dev.cenotaph.protocol.v1.RestoreRecord;
 import dev.cenotaph.protocol.v1.StoreProgress;
+import dev.cenotaph.protocol.v1.Testimony;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +22,19 @@ import org.jspecify.annotations.Nullable;
  * What a certificate says of one store.
  *
  * @param countExact false if {@code rowsRemoved} is only a lower bound
- * @param verified null unless the store has confirmed zero, and has not withdrawn that
+ * @param verified null unless the store has confirmed zero behind its fence, and has not withdrawn
+ *     that
  * @param purgedAt when the last of its copies in service had purged
  * @param coverage null if the store names no tables
  */
 record StoreEvidence(
     String status,
+    String level,
     long rowsRemoved,
     boolean countExact,
     @Nullable Verified verified,
+    @Nullable Counted counted,
+    @Nullable Attested attested,
     @Nullable Retired retired,
     @Nullable String purgedAt,
     @Nullable String lastCleanPatrolAt,
@@ -66,6 +73,12 @@ record StoreEvidence(
       @Nullable String lastCleanPatrolAt,
       @Nullable String writtenOffAt) {}
 
+  /** A count that no fence stands behind. It is not {@link Verified}, which older readers trust. */
+  record Counted(@Nullable String at, long rows) {}
+
+  /** {@code by} is null if the store gave the reference itself. */
+  record Attested(@Nullable String at, String reference, @Nullable String by) {}
+
   record Retired(@Nullable String at, String by) {}
 
   record Rechecked(@Nullable String at, long rows, long incarnation) {}
@@ -97,11 +110,24 @@ record StoreEvidence(
     Leftovers left = account.getLeftovers();
     StoreStatus.Decision retired = store.retired();
     Recheck recheck = since.getRecheck();
+    boolean fenced = progress.getLevel().equals(StoreLevel.FENCED.text());
+    Testimony said = progress.getTestimony();
+    String status = status(since);
+    if (!fenced && status.equals(CONFIRMED)) {
+      status = said.getNotChecked() ? "not_checked" : progress.getLevel();
+    }
+    String confirmedAt = Calls.time(progress.getVerifiedAtMs());
     return new StoreEvidence(
-        status(since),
+        status,
+        progress.getLevel(),
         progress.getRowsRemoved(),
         progress.getCountExact() && since.getLapsesCount() == 0,
-        verified(since),
+        fenced ? verified(since) : null,
+        status.equals(StoreLevel.COUNTED.text()) ? new Counted(confirmedAt, 0) : null,
+        status.equals(StoreLevel.ATTESTED.text())
+            ? new Attested(
+                confirmedAt, said.getReference(), Strings.emptyToNull(said.getAttestedBy()))
+            : null,
         retired == null ? null : new Retired(Calls.time(retired.atMs()), retired.by()),
         Calls.time(since.getPurgedAtMs()),
         Calls.time(since.getCleanPatrol().getEndedAtMs()),
@@ -125,7 +151,7 @@ record StoreEvidence(
         Calls.time(left.getRetentionEndedAtMs()),
         InspectionEvidence.otherSubjects(account),
         InspectionEvidence.withdrawals(account),
-        Lists.transform(since.getCopiesList(), StoreEvidence::copy));
+        fenced ? Lists.transform(since.getCopiesList(), StoreEvidence::copy) : List.of());
   }
 
   private static String status(Aftermath since) {

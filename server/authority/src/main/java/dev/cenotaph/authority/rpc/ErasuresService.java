@@ -2,6 +2,7 @@ package dev.cenotaph.authority.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Requester;
@@ -35,16 +36,24 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** What operators, auditors and apps call. */
 public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
   private final Authority authority;
+  private final Function<List<String>, CompletableFuture<Void>> screen;
   private final BiConsumer<RefusalsRequest, StreamObserver<RefusalBatch>> refusals;
 
-  /** {@code refusals} streams them from the audit log. */
+  /**
+   * @param screen fails for ids that are probably no subjects
+   * @param refusals streams them from the audit log
+   */
   public ErasuresService(
-      Authority authority, BiConsumer<RefusalsRequest, StreamObserver<RefusalBatch>> refusals) {
+      Authority authority,
+      Function<List<String>, CompletableFuture<Void>> screen,
+      BiConsumer<RefusalsRequest, StreamObserver<RefusalBatch>> refusals) {
     this.authority = authority;
+    this.screen = screen;
     this.refusals = refusals;
   }
 
@@ -59,8 +68,13 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
         request.hasSeenRevision()
             || asked.stream().allMatch(one -> one.getExpectedGeneration() <= Generations.FIRST),
         "Erasing a reopened subject needs a seen_revision. Upgrade the client");
+    List<String> screened =
+        request.getLiteralIds() ? List.of() : Lists.transform(asked, SubjectChange::getSubject);
     Replies.send(
-        authority.erase(asked, caller, terms).thenApply(results -> unlessReopened(asked, results)),
+        screen
+            .apply(screened)
+            .thenCompose(passed -> authority.erase(asked, caller, terms))
+            .thenApply(results -> unlessReopened(asked, results)),
         reply);
   }
 
@@ -126,7 +140,10 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
     Replies.send(
         authority
             .erasure(request.getId())
-            .thenApply(found -> found.orElseThrow(unknown::asRuntimeException)),
+            .thenApply(found -> found.orElseThrow(unknown::asRuntimeException))
+            .thenApply(
+                found ->
+                    found.toBuilder().addAllPendingStores(found.getWeakerStoresList()).build()),
         reply);
   }
 

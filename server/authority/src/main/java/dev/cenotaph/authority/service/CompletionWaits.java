@@ -31,7 +31,7 @@ final class CompletionWaits {
 
   private record Wait(
       List<Tombstone> tombstones,
-      boolean orRetained,
+      boolean orSettled,
       long endsAtNanos,
       CompletableFuture<List<Long>> complete) {}
 
@@ -52,7 +52,7 @@ final class CompletionWaits {
   }
 
   /** Any thread may call. */
-  CompletableFuture<List<Long>> await(Positions ids, boolean orRetained, Duration patience) {
+  CompletableFuture<List<Long>> await(Positions ids, boolean orSettled, Duration patience) {
     long endsAtNanos = loop.nanos() + patience.toNanos();
     return budget.spend(
         (int) ids.size() + OVERHEAD_IDS,
@@ -62,7 +62,7 @@ final class CompletionWaits {
                 .thenCompose(
                     tombstones -> {
                       Wait wait =
-                          new Wait(tombstones, orRetained, endsAtNanos, new CompletableFuture<>());
+                          new Wait(tombstones, orSettled, endsAtNanos, new CompletableFuture<>());
                       loop.execute(() -> begin(wait));
                       return wait.complete;
                     }));
@@ -113,7 +113,8 @@ final class CompletionWaits {
   private static List<Long> complete(View view, Wait wait) {
     return wait.tombstones.stream()
         .filter(tombstone -> view.isComplete(tombstone.position, tombstone.subject))
-        .filter(tombstone -> wait.orRetained || !view.catalog().isRetained(tombstone.position))
+        .filter(tombstone -> wait.orSettled || !view.catalog().isRetained(tombstone.position))
+        .filter(tombstone -> wait.orSettled || !view.catalog().hasWeakerStore(tombstone.position))
         .map(Tombstone::position)
         .toList();
   }

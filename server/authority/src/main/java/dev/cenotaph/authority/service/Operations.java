@@ -161,7 +161,7 @@ final class Operations implements Authority {
     return await(ids, true, wait);
   }
 
-  private CompletableFuture<List<Long>> await(List<Long> ids, boolean orRetained, Duration wait) {
+  private CompletableFuture<List<Long>> await(List<Long> ids, boolean orSettled, Duration wait) {
     checkCount(ids, "ids");
     checkArgument(
         ids.stream().allMatch(id -> id > 0 && id < Long.MAX_VALUE),
@@ -173,8 +173,7 @@ final class Operations implements Authority {
         .thenCompose(
             known ->
                 waits
-                    .await(
-                        known.positionsOf(asked), orRetained, Comparators.min(wait, LONGEST_WAIT))
+                    .await(known.positionsOf(asked), orSettled, Comparators.min(wait, LONGEST_WAIT))
                     .thenApply(complete -> complete.stream().map(known::idAt).toList()));
   }
 

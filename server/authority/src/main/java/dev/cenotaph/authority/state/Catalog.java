@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
@@ -129,6 +130,24 @@ public final class Catalog {
     return completion.isComplete(entry.id, entry.subject);
   }
 
+  /** Whether an erasure that waits for nothing is only settled. */
+  public boolean hasWeakerStore(long position) {
+    return completion.hasWeakerStore(position);
+  }
+
+  /** The positions of the erasures that {@link #hasWeakerStore}, and of some reopenings. */
+  public Positions weakened() {
+    return completion.weakened();
+  }
+
+  /** Whether every store in service is fenced. Otherwise no erasure is complete. */
+  public boolean allFenced() {
+    return completion
+        .registry()
+        .active()
+        .allMatch(store -> StoreLevel.of(store.getHosting()) == StoreLevel.FENCED);
+  }
+
   /** An erasure's status, without each store's progress or the date of its completion. */
   public Erasure summary(Entry entry) {
     return summary(entry, completion.duties(entry.id, entry.subject)).build();
@@ -208,6 +227,7 @@ public final class Catalog {
                     .toList())
             .addAllUnconfirmedStores(
                 duties.stream().filter(Duty::unconfirmed).map(Duty::name).toList())
+            .addAllWeakerStores(duties.stream().filter(Duty::weaker).map(Duty::name).toList())
             .setNothingFound(!sweptTogether(history, duties) && completion.nothingFound(duties));
     history.stream()
         .filter(position -> position > entry.id)
@@ -224,7 +244,7 @@ public final class Catalog {
     return completion.records().inspections().isRetained(id);
   }
 
-  Map<Long, Long> retainedChanges() {
+  public Map<Long, Long> retainedChanges() {
     return completion.records().inspections().retainedChanges();
   }
 

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.SweepTotals;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.StoreProgress;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ final class Completion {
 
   /** For each store, in order, the confirmations that any copy has taken back. */
   private final Supplier<List<Positions>> withheld = Suppliers.memoize(this::findWithheld);
+
+  private final Supplier<Positions> weakened = Suppliers.memoize(this::findWeakened);
 
   Completion(Registry registry, List<NodeState> nodes, ProgressTable records) {
     this.registry = registry;
@@ -73,6 +76,15 @@ final class Completion {
       return copies.records().totals(member.number(), position()).getNewerRows() > 0;
     }
 
+    StoreLevel level() {
+      return StoreLevel.of(store().getHosting());
+    }
+
+    /** Whether the store has confirmed with less than a fenced count. */
+    boolean weaker() {
+      return confirmed && level() != StoreLevel.FENCED;
+    }
+
     String name() {
       return store().getStore();
     }
@@ -99,6 +111,23 @@ final class Completion {
       }
     }
     return true;
+  }
+
+  /** Whether an erasure that waits for no store has a {@link Duty#weaker} one. */
+  boolean hasWeakerStore(long position) {
+    return weakened.get().contains(position);
+  }
+
+  /** The positions that some store has confirmed below the level fenced. */
+  Positions weakened() {
+    return weakened.get();
+  }
+
+  private Positions findWeakened() {
+    return registry.copies().stream()
+        .filter(copies -> StoreLevel.of(copies.store().getHosting()) != StoreLevel.FENCED)
+        .map(copies -> nodes.get(copies.present().get(0).number()).confirmed())
+        .reduce(Positions.NONE, Positions::plus);
   }
 
   /** One duty for every store, whenever it was registered or retired. */
@@ -167,6 +196,7 @@ final class Completion {
         .setLapses(lapses.size())
         .setRetryAtMs(duty.pending() ? totals.getRetryAtMs() : 0)
         .setRetired(duty.store().hasRetired())
+        .setLevel(duty.level().text())
         .build();
   }
 

@@ -5,6 +5,7 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Electors;
 import dev.cenotaph.authority.state.v1.Enrolment;
+import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Recover;
@@ -50,6 +51,7 @@ final class ControlLedger {
       BiConsumer<List<Fence>, Intent> append,
       LongSupplier revise,
       BiFunction<WriteOff, Intent, Outcome.Builder> writeOff,
+      BiFunction<HostingOrder, Intent, Outcome.Builder> hosting,
       Supplier<View> before) {}
 
   /** These are no operator's decisions, and leave the revision as it is. */
@@ -297,9 +299,7 @@ final class ControlLedger {
       case SWEEPS ->
           new SweepOrders(host.orders, events, host.log)
               .apply(control.getSweeps(), registry, intent);
-      case HOSTING ->
-          new HostingOrders(host.orders, events, host.log)
-              .apply(control.getHosting(), registry, intent);
+      case HOSTING -> host.hosting.apply(control.getHosting(), intent);
       case WRITE_OFF -> host.writeOff.apply(control.getWriteOff(), intent);
       case RAISE_LEVEL ->
           levels.raise(

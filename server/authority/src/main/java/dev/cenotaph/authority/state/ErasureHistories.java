@@ -136,6 +136,10 @@ final class ErasureHistories {
     if (responsible.everConfirmed(member)) {
       Verification first = responsible.verification(member);
       out.setFirstVerifiedAtMs(first.getAtMs()).setFirstVerifiedIncarnation(first.getIncarnation());
+      if (position <= member.store().getHosting().getRaisedAt()) {
+        // A confirmation from before the level was raised had no fence behind it.
+        out.setFirstVerifiedAtMs(Math.max(first.getAtMs(), out.getAccount().getVerifiedAtMs()));
+      }
     }
     Recheck recheck = custody.recheck(member.number(), position);
     if (recheck.hasResult()) {

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Place;
@@ -24,6 +25,7 @@ import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.levels.LevelledFields;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -101,7 +103,15 @@ public final class FenceState {
     registry = new Registry(summary.getStoresList());
     revision = summary.getRevision();
     epoch = new RecoveryEpoch(summary.getRecovered());
-    var host = new Host(log, orders, this::append, () -> ++revision, this::writeOff, this::view);
+    var host =
+        new Host(
+            log,
+            orders,
+            this::append,
+            () -> ++revision,
+            this::writeOff,
+            this::orderHosted,
+            this::view);
     controls = new ControlLedger(summary.getControls(), table, host);
     calls = new CallLedger(log, controls, () -> ++revision);
     inspections = new InspectionLedger(records, log, orders, controls);
@@ -177,10 +187,7 @@ public final class FenceState {
       case REOPEN -> reopen(change.getReopen(), change.getAwaitsLateStores(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent, format));
       case RECEIPT ->
-          Outcome.newBuilder()
-              .setConfirmed(
-                  ReceiptReply.newBuilder()
-                      .setStanding(confirm(change.getReceipt(), intent.getAtMs())));
+          Outcome.newBuilder().setConfirmed(confirm(change.getReceipt(), intent.getAtMs()));
       case CHANGE_SHARD ->
           Outcome.newBuilder().setShard(changeShard(change.getChangeShard(), intent));
       case REGISTER ->
@@ -237,6 +244,13 @@ public final class FenceState {
       if (!pending.isEmpty()) {
         return conflict("The erasure is not complete; it waits for " + String.join(", ", pending));
       }
+      List<String> called = hostedCalls().underWay(now.getErasureId());
+      if (!called.isEmpty()) {
+        return conflict(
+            "A call to erase the subject may still be under way in "
+                + String.join(", ", called)
+                + ", and would delete new rows. Once the store's owner says that it has ended, record that with cenotaph attest");
+      }
       append(List.of(fence(subject, expected + 1)), intent);
     } else if (!repeat) {
       return conflict(
@@ -261,6 +275,11 @@ public final class FenceState {
     Member member = registry.member(CopyId.of(request));
     if (member == null || member.store().hasRetired()) {
       return StartReply.newBuilder().setHead(log.head()).setStanding(Standing.UNREGISTERED);
+    }
+    if (StoreLevel.find(request.getLevel()).orElse(StoreLevel.FENCED)
+        != StoreLevel.of(member.store().getHosting())) {
+      // The hub has yet to hear that the level was raised.
+      return StartReply.newBuilder().setStanding(Standing.MISCONFIGURED);
     }
     if (Registry.disagrees(member.store(), request.getShards())) {
       return StartReply.newBuilder()
@@ -306,15 +325,35 @@ public final class FenceState {
     return newest == 0 || from.getNumber() != newest ? Standing.SUPERSEDED : Standing.CURRENT;
   }
 
-  private Standing confirm(Receipt receipt, long atMs) {
+  private ReceiptReply.Builder confirm(Receipt receipt, long atMs) {
     Standing standing = standing(receipt.getFrom());
+    ReceiptReply.Builder reply = ReceiptReply.newBuilder().setStanding(standing);
     if (standing == Standing.CURRENT) {
       Member member = Objects.requireNonNull(registry.member(CopyId.of(receipt.getFrom())));
       List<Member> shard = registry.copiesOf(member.store()).counted(member.shard());
+      reply.addAllSpared(hostedCalls().judge(member, receipt));
       nodes.confirm(member, shard, receipt, atMs, revision);
       orders.endDeletions(member.store().getStore(), position -> isConfirmed(member, position));
     }
-    return standing;
+    return reply;
+  }
+
+  private HostedCalls hostedCalls() {
+    return new HostedCalls(log, registry, nodes, records.testimonies());
+  }
+
+  private HostingOrders hostingOrders() {
+    return new HostingOrders(
+        orders,
+        controls.events(),
+        log,
+        nodes,
+        records.testimonies(),
+        store -> registry = registry.with(store));
+  }
+
+  private Outcome.Builder orderHosted(HostingOrder order, Intent intent) {
+    return hostingOrders().apply(order, registry, stamp(intent));
   }
 
   private boolean isConfirmed(Member of, long position) {
@@ -359,6 +398,10 @@ public final class FenceState {
     if (request.getHubs() && registry.hubs().isPresent()) {
       registry = registry.with(copies.add(registry.hubs().get(), request.getPlacesList(), intent));
       return Outcome.newBuilder();
+    }
+    Optional<String> obstacle = hostingOrders().amend(request, registry, intent);
+    if (obstacle.isPresent()) {
+      return conflict(obstacle.get());
     }
     Registration known = registry.store(request.getStore());
     if (known == null) {

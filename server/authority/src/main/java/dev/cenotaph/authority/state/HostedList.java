@@ -3,9 +3,11 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.HostedStore;
+import dev.cenotaph.protocol.v1.Hosting;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +56,19 @@ final class HostedList {
 
   private HostedStore describe(StoreCopies copies, NodeLedger nodes) {
     Registration store = copies.store();
-    Positions confirmed = nodes.get(copies.present().get(0)).progress();
+    Hosting hosting = store.getHosting();
+    NodeState node = nodes.get(copies.present().get(0));
+    Positions joining =
+        hosting.hasRaisedAt()
+            ? Positions.range(1, hosting.getRaisedAt()).minus(node.confirmed())
+            : Positions.range(1, hosting.getJoinedAt()).minus(node.progress());
     return HostedStore.newBuilder()
         .setName(store.getStore())
         .setHosting(store.getHosting())
         .setDirectives(
             orders.byStore().getOrDefault(store.getStore(), Directives.getDefaultInstance()))
         .setJoining(
-            Positions.range(1, store.getHosting().getJoinedAt()).minus(confirmed).toMessage())
+            (StoreLevel.of(hosting) == StoreLevel.FENCED ? joining : Positions.NONE).toMessage())
         .build();
   }
 }

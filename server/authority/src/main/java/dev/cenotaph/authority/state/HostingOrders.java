@@ -1,26 +1,138 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.authority.testimony.Testimonies;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Hosting;
+import java.util.Optional;
+import java.util.function.Consumer;
 
-/** Moves a hosted store to a hub, and dates the rows that it had when it joined. */
-record HostingOrders(DirectiveLedger orders, Events events, FenceLog log) {
-  Outcome.Builder apply(HostingOrder order, Registry registry, Intent intent) {
+/** Applies an operator's order for a store that the hubs serve. */
+record HostingOrders(
+    DirectiveLedger orders,
+    Events events,
+    FenceLog log,
+    NodeLedger nodes,
+    Testimonies testimonies,
+    Consumer<Registration> register) {
+  Outcome.Builder apply(HostingOrder order, Registry registry, Stamp stamp) {
+    Intent intent = stamp.getIntent();
     Registration store = registry.store(order.getStore());
-    if (store == null || store.hasRetired() || !store.hasHosting()) {
+    if (store == null || (store.hasRetired() && !order.hasAttest()) || !store.hasHosting()) {
       return FenceState.conflict("The hubs serve no store named " + order.getStore());
     }
+    Member copy = registry.copiesOf(store).present().get(0);
     return switch (order.getKindCase()) {
+      case LEVEL -> raise(copy, StoreLevel.parse(order.getLevel()), intent);
+      case ATTEST -> attest(copy, order.getAttest(), order.getReason(), stamp);
       case HUB -> move(order, registry, intent);
       case OLD_ROWS -> date(order, order.getOldRows(), store.getHosting(), intent);
       case NEW_ROWS -> date(order, order.getNewRows(), store.getHosting(), intent);
       case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
     };
+  }
+
+  /** Every confirmation is withdrawn, so each one that stands was made at the present level. */
+  private Outcome.Builder raise(Member copy, StoreLevel level, Intent intent) {
+    Registration.Builder store = copy.store().toBuilder();
+    StoreLevel before = StoreLevel.of(store.getHosting());
+    if (level.isBelow(before)) {
+      return FenceState.conflict(
+          "%s is %s, and a level is only ever raised".formatted(store.getStore(), before.text()));
+    }
+    if (level != before) {
+      store.getHostingBuilder().setLevel(level.text()).setRaisedAt(log.position()).clearNeeds();
+      register.accept(store.build());
+      noteLevel(store.getStore(), level, intent);
+      nodes.startOver(copy, "The store's level was raised from " + before.text(), intent.getAtMs());
+    }
+    return Outcome.newBuilder();
+  }
+
+  private void noteLevel(String store, StoreLevel level, Intent intent) {
+    events.add(
+        Events.of("store_level_set", intent).setStore(store).putDetails("level", level.text()));
+  }
+
+  /** It ends the erasure's calls at any level, and is evidence only in an attested store. */
+  private Outcome.Builder attest(Member copy, long position, String reference, Stamp stamp) {
+    if (position < 1
+        || position > log.position()
+        || !Generations.isTombstone(log.get(position).getGeneration())) {
+      return FenceState.conflict("No erasure has this id");
+    }
+    Registration store = copy.store();
+    boolean evidence =
+        StoreLevel.of(store.getHosting()) == StoreLevel.ATTESTED && !store.hasRetired();
+    if (!evidence && !testimonies.callUnderWay(copy.number(), position)) {
+      return FenceState.conflict(
+          store.getStore()
+              + " is no attested store in service, and has no call under way for this erasure");
+    }
+    testimonies.endCalls(copy.number(), position);
+    if (evidence) {
+      if (testimonies.get(copy.number(), position).getReference().isEmpty()) {
+        testimonies.attest(copy.number(), position, reference, stamp.getIntent().getBy());
+      }
+      nodes.attested(copy, position, stamp);
+    }
+    events.add(
+        Events.of("erasure_attested", stamp.getIntent())
+            .setStore(store.getStore())
+            .setSubject(log.get(position).getSubject())
+            .putDetails("erasure_id", events.erasureId(position))
+            .putDetails("reference", reference));
+    return Outcome.newBuilder();
+  }
+
+  /** Registering a hosted store again may make it the directory, or add to what it needs. */
+  Optional<String> amend(Register request, Registry registry, Intent intent) {
+    Hosting asked = request.getHosting();
+    if (!request.hasHosting() || asked.hasJoinedAt()) {
+      return Optional.empty();
+    }
+    for (Registration other : registry.active().toList()) {
+      if (asked.getDirectory()
+          && other.getHosting().getDirectory()
+          && !other.getStore().equals(request.getStore())) {
+        return Optional.of(other.getStore() + " is the directory already");
+      }
+    }
+    Registration known = registry.store(request.getStore());
+    if (known == null && StoreLevel.of(asked) != StoreLevel.FENCED) {
+      noteLevel(request.getStore(), StoreLevel.of(asked), intent);
+    }
+    if (known == null || known.hasRetired() || !known.hasHosting()) {
+      return Optional.empty();
+    }
+    Hosting before = known.getHosting();
+
+    Hosting after =
+        before.toBuilder()
+            .setDirectory(before.getDirectory() || asked.getDirectory())
+            .addAllNeeds(
+                asked.getNeedsList().stream()
+                    .filter(kind -> !before.getNeedsList().contains(kind))
+                    .toList())
+            .build();
+    if (!after.equals(before)) {
+      register.accept(known.toBuilder().setHosting(after).build());
+      events.add(
+          Events.of("store_amended", intent)
+              .setStore(known.getStore())
+              .putDetails("directory", Boolean.toString(after.getDirectory()))
+              .putDetails("needs", String.join(",", after.getNeedsList())));
+    }
+    return Optional.empty();
   }
 
   private Outcome.Builder move(HostingOrder order, Registry registry, Intent intent) {
@@ -42,7 +154,8 @@ record HostingOrders(DirectiveLedger orders, Events events, FenceLog log) {
     }
     String subject = log.get(position).getSubject();
     long[] history = log.history(subject);
-    if (history.length % 2 == 1 || history[history.length - 1] > hosting.getJoinedAt()) {
+    if (history.length % 2 == 1
+        || history[history.length - 1] > Math.max(hosting.getJoinedAt(), hosting.getRaisedAt())) {
       return FenceState.conflict(
           "Only a subject that was reopened before %s joined has rows of unknown age there"
               .formatted(order.getStore()));

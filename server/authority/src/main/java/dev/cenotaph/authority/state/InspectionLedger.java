@@ -262,6 +262,19 @@ final class InspectionLedger {
           report.getFaultsCount() == 0
               ? "The store took in rows that earlier sweeps may not have covered"
               : StoreFaults.sentence(report.getFaultsList());
+      noteWithdrawal(member, fresh, why, atMs);
+    }
+    return node.keeping(next);
+  }
+
+  NodeState withdrawAll(Member member, NodeState node, String why, long atMs) {
+    NodeCustody.Builder next = node.kept().record().toBuilder();
+    noteWithdrawal(member, withdraw(node, node.progress(), atMs, next), why, atMs);
+    return node.keeping(next);
+  }
+
+  private void noteWithdrawal(Member member, Positions fresh, String why, long atMs) {
+    if (!fresh.isEmpty()) {
       long number =
           events.add(
               Events.of("confirmations_withdrawn", by(member, atMs))
@@ -276,7 +289,6 @@ final class InspectionLedger {
               .setPositions(fresh.toMessage())
               .build());
     }
-    return node.keeping(next);
   }
 
   private NodeState stuck(Member member, NodeState node, Positions positions, long atMs) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Summary;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.core.FenceLog;
@@ -146,7 +147,6 @@ final class NodeLedger {
                       report,
                       countedFrom != 0 && countedFrom <= report.getPosition()));
       Positions verified = Positions.from(receipt.getVerified()).intersect(logged);
-      Positions fresh = verified.minus(node.progress());
       Verification.Builder verification =
           Verification.newBuilder()
               .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
@@ -154,18 +154,41 @@ final class NodeLedger {
               .setCountedFrom(countedFrom)
               .setReceivedAtMs(atMs)
               .setRevision(revision);
-      fresh.forEachRange(
-          (first, last) ->
-              records.putVerification(member.number(), last, verification.setFirst(first).build()));
-      node = node.confirmed(receipt.getSequence(), atMs, fresh);
-      node = custody.verified(member, node, verified, verification.getAtMs());
-      node = inspections.verified(member, node, verified, verification.getAtMs());
+      node = verify(member, verified, verification, receipt.getSequence());
       for (Observation seen : receipt.getObservationsList()) {
         node = inspections.observed(member, custody.observed(member, shard, node, seen), seen);
       }
       alerts.reported(member, node, receipt.getReportsList(), atMs);
       nodes.set(member.number(), node);
     }
+  }
+
+  private NodeState verify(
+      Member member, Positions verified, Verification.Builder verification, long sequence) {
+    Positions fresh = verified.minus(get(member).progress());
+    fresh.forEachRange(
+        (first, last) ->
+            records.putVerification(member.number(), last, verification.setFirst(first).build()));
+    NodeState node = get(member).confirmed(sequence, verification.getReceivedAtMs(), fresh);
+    node = custody.verified(member, node, verified, verification.getAtMs());
+    return inspections.verified(member, node, verified, verification.getAtMs());
+  }
+
+  /** Confirms an erasure on an operator's word. */
+  void attested(Member member, long position, Stamp stamp) {
+    long atMs = stamp.getIntent().getAtMs();
+    Verification.Builder word =
+        Verification.newBuilder()
+            .setAtMs(atMs)
+            .setReceivedAtMs(atMs)
+            .setRevision(stamp.getRevision());
+    set(member, verify(member, Positions.of(position), word, get(member).sequence()));
+    alerts.reported(member, get(member), List.of(), atMs);
+  }
+
+  /** Ends the copy's incarnation, and withdraws all that it has confirmed. */
+  void startOver(Member member, String why, long atMs) {
+    set(member, inspections.withdrawAll(member, get(member).started(0), why, atMs));
   }
 
   /** A recovery may have lost the reports of every erasure that it has put in doubt. */

@@ -88,7 +88,7 @@ public final class PartialCensus {
     return (position - 1) / STRETCH * STRETCH + 1;
   }
 
-  private static Positions stretchFrom(long first) {
+  public static Positions stretchFrom(long first) {
     return Positions.range(first, first + STRETCH - 1);
   }
 

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Requester;
 import dev.cenotaph.authority.state.v1.SweepTotals;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.authority.storage.Table;
+import dev.cenotaph.authority.testimony.Testimonies;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.SweepReport;
@@ -147,6 +148,10 @@ final class ProgressTable {
 
   IntentTimes times() {
     return times;
+  }
+
+  Testimonies testimonies() {
+    return new Testimonies(table);
   }
 
   InspectionRecords inspections() {

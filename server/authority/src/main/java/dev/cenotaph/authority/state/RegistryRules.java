@@ -40,7 +40,9 @@ record RegistryRules(Registry registry) {
     if (known != null
         && !(known.getHosting().getKind().equals(request.getHosting().getKind())
             && known.getHosting().getLevel().equals(request.getHosting().getLevel()))) {
-      return Optional.of(request.getStore() + " exists, with another kind or level");
+      return Optional.of(
+          request.getStore()
+              + " exists, with another kind or level. Raise a level with cenotaph store level");
     }
     String primary = request.getPrimary();
     return primary.isEmpty() || inService(primary)

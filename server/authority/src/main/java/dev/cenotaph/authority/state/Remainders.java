@@ -2,11 +2,13 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.protocol.StoreFaults;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Leftovers;
 import dev.cenotaph.protocol.v1.Retained;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.StoreProgress;
+import dev.cenotaph.protocol.v1.Testimony;
 import java.util.List;
 
 /** Corrects the picture of an erasure that confirmations alone give, by what its stores hold. */
@@ -49,9 +51,50 @@ record Remainders(Completion completion) {
       if (duty.pending() && !faults.isEmpty()) {
         progress.setLastError(StoreFaults.sentence(faults)).clearRetryAtMs();
       }
+      describeLevel(duty, progress);
       erasure.putStores(duty.name(), progress.build());
     }
+    for (Duty duty : completion.withoutLateStores(duties)) {
+      if (duty.weaker()) {
+        erasure.clearFirstCompletedAtMs();
+      } else if (raisedSince(duty) && !duty.unconfirmed()) {
+        long fencedAtMs = erasure.getStoresOrThrow(duty.name()).getVerifiedAtMs();
+        erasure.setFirstCompletedAtMs(
+            fencedAtMs == 0 ? 0 : noSooner(erasure.getFirstCompletedAtMs(), fencedAtMs));
+      }
+    }
     return erasure.getRetainedCount() > 0 ? erasure.clearFirstCompletedAtMs() : erasure;
+  }
+
+  /** Shows only the evidence that was given at the store's present level. */
+  private void describeLevel(Duty duty, StoreProgress.Builder progress) {
+    int copy = duty.copies().decisive().number();
+    if (raisedSince(duty)) {
+      long againAtMs =
+          completion.records().inspections().account(copy, duty.position()).getVerifiedAtMs();
+      progress
+          .setVerifiedAtMs(noSooner(progress.getVerifiedAtMs(), againAtMs))
+          .setCountExact(false);
+    }
+    if (duty.level() == StoreLevel.FENCED) {
+      return;
+    }
+    Testimony.Builder said =
+        completion.records().testimonies().get(copy, duty.position()).toBuilder();
+    if (duty.level() == StoreLevel.ATTESTED) {
+      said.setNotChecked(said.getReference().isEmpty());
+      progress.setCountExact(false);
+    } else {
+      said.clearReference().clearAttestedBy();
+    }
+    if (duty.pending() && said.getWaitingUntilMs() > progress.getRetryAtMs()) {
+      progress.setRetryAtMs(said.getWaitingUntilMs()).clearLastError();
+    }
+    progress.setTestimony(said.setNotChecked(said.getNotChecked() && duty.confirmed()));
+  }
+
+  private static boolean raisedSince(Duty duty) {
+    return duty.position() <= duty.store().getHosting().getRaisedAt();
   }
 
   private static long noSooner(long atMs, long leastMs) {

@@ -45,7 +45,7 @@ public record Unconfirmed(Positions byStores, Map<Integer, Positions> byNode) {
     return byNode.values().stream().reduce(byStores, Positions::plus);
   }
 
-  Unconfirmed within(Positions stretch) {
+  public Unconfirmed within(Positions stretch) {
     Positions undecided = stretch.minus(byStores);
     Map<Integer, Positions> rest = new HashMap<>();
     if (!undecided.isEmpty()) {

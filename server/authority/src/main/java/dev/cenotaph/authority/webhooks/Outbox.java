@@ -2,6 +2,7 @@ package dev.cenotaph.authority.webhooks;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.RetainedView;
 import dev.cenotaph.authority.api.WrittenOffView;
 import dev.cenotaph.authority.state.Catalog;
@@ -33,11 +34,18 @@ final class Outbox {
 
   private static final Map<String, String> EVENT_TYPES =
       Map.of(
-          "erasure_held", "erasure.held",
-          "erasure_cancelled", "erasure.cancelled",
-          "alert_raised", "alert.raised",
-          "alert_cleared", "alert.cleared",
-          "disk_written_off", "disk.written_off");
+          "erasure_held",
+          "erasure.held",
+          "erasure_cancelled",
+          "erasure.cancelled",
+          "store_level_set",
+          "store.level_set",
+          "alert_raised",
+          "alert.raised",
+          "alert_cleared",
+          "alert.cleared",
+          "disk_written_off",
+          "disk.written_off");
 
   /**
    * The work of one round.
@@ -190,7 +198,9 @@ final class Outbox {
     // A hold's reason may be legally privileged, so it is left out. Those who may see it can use
     // the API.
     data.remove("reason");
-    data.put("subject", event.getSubject());
+    if (!event.getType().equals("store_level_set")) {
+      data.put("subject", event.getSubject());
+    }
     if (!event.getStore().isEmpty()) {
       data.put("store", event.getStore());
     }
@@ -258,14 +268,20 @@ final class Outbox {
     }
     data.put("unconfirmed_stores", new TreeSet<>(erasure.getUnconfirmedStoresList()));
     data.put("written_off_disks", WrittenOffView.of(erasure.getWrittenOffDisksList()));
+    data.put("weaker_stores", new TreeSet<>(erasure.getWeakerStoresList()));
+    data.put(
+        "levels",
+        Maps.toMap(
+            erasure.getWeakerStoresList(), store -> erasure.getStoresOrThrow(store).getLevel()));
     data.put("nothing_found", erasure.getNothingFound());
+    String finished = erasure.getWeakerStoresCount() == 0 ? "erasure.completed" : "erasure.settled";
     long atMs =
         erasure.getStoresMap().values().stream()
             .mapToLong(StoreProgress::getVerifiedAtMs)
             .reduce(Math.max(entry.intent().getAtMs(), erasure.getFirstCompletedAtMs()), Math::max);
     return new Message(
         new Message.Key(Feed.COMPLETED, entry.id()),
-        erasure.getRetainedCount() > 0 ? "erasure.retained" : "erasure.completed",
+        erasure.getRetainedCount() > 0 ? "erasure.retained" : finished,
         atMs,
         data);
   }

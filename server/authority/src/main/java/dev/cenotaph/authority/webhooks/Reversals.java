@@ -29,9 +29,10 @@ final class Reversals {
   private volatile long after;
 
   static Message message(Reversal reversal, ErasureIds ids) {
+    String back = reversal.getToSettled() ? "erasures.settled_again" : "erasures.complete_again";
     return new Message(
         new Message.Key(Feed.REVERSALS, reversal.getNumber()),
-        reversal.getToPartial() ? "erasures.partial_again" : "erasures.complete_again",
+        reversal.getToPartial() ? "erasures.partial_again" : back,
         reversal.getAtMs(),
         Map.of(
             "sequence",
@@ -59,6 +60,8 @@ final class Reversals {
       return Optional.empty();
     }
     boolean toPartial = !turned.isEmpty();
+    Positions weaker = back.intersect(catalog.weakened());
+    back = weaker.isEmpty() ? back : weaker;
     return Optional.of(
         Reversal.newBuilder()
             .setNumber(done.getReversal().getNumber() + 1)
@@ -67,6 +70,7 @@ final class Reversals {
                     System.currentTimeMillis(), done.getReversal().getAtMs() + SEQUENCE_TICK_MS))
             .setEra(view.controls().saved().getRecoveredIn())
             .setToPartial(toPartial)
+            .setToSettled(!toPartial && !weaker.isEmpty())
             .setErasures((toPartial ? turned : back).toMessage())
             .setPartial((toPartial ? partial.plus(turned) : partial.minus(back)).toMessage())
             .build());

@@ -194,7 +194,7 @@ abstract class CopiesFixture {
     return look(reader).orElseThrow();
   }
 
-  private <T> Optional<T> look(Function<View, T> reader) {
+  <T> Optional<T> look(Function<View, T> reader) {
     return machine.read(reader);
   }
 

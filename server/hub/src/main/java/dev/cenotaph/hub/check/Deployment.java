@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.service.ServiceAddress;
 import dev.cenotaph.hub.service.ServiceCalls;
@@ -114,7 +115,7 @@ final class Deployment implements AutoCloseable {
     return rows.longValue();
   }
 
-  GuardedStore.Count count(PlayedGate.Subject subject) throws StoreFailure {
+  ReadableStore.Count count(PlayedGate.Subject subject) throws StoreFailure {
     return service.count(List.of(subject.id)).get(0);
   }
 
@@ -159,7 +160,7 @@ final class Deployment implements AutoCloseable {
   }
 
   void requireErased(PlayedGate.Subject subject, String when) throws StoreFailure {
-    GuardedStore.Count count = count(subject);
+    ReadableStore.Count count = count(subject);
     require(count.rows() == 0, "an erased subject has " + count.rows() + " rows " + when);
     require(
         count.generation() == TOMBSTONE,

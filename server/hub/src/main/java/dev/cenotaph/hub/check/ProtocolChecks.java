@@ -4,6 +4,7 @@ import static dev.cenotaph.hub.check.Deployment.TOMBSTONE;
 import static dev.cenotaph.hub.check.Deployment.require;
 
 import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.service.ServiceAddress;
 import dev.cenotaph.hub.service.ServiceCalls;
@@ -79,7 +80,7 @@ record ProtocolChecks(Deployment target) {
     GuardedStore.Removal none = target.send(target.nextCall(0, TOMBSTONE, subject)).get(0);
     require(
         none.removed() == 0
-            && target.count(subject).equals(new GuardedStore.Count(rows, TOMBSTONE)),
+            && target.count(subject).equals(new ReadableStore.Count(rows, TOMBSTONE)),
         "a limit of 0 must set the guard, and delete nothing");
     for (long calls = 0; calls <= rows; calls++) {
       GuardedStore.Removal one = target.send(target.nextCall(1, TOMBSTONE, subject)).get(0);
@@ -101,7 +102,7 @@ record ProtocolChecks(Deployment target) {
             .toList();
     int known = 100;
     target.store(all.get(known), 1);
-    List<GuardedStore.Count> counts =
+    List<ReadableStore.Count> counts =
         target.service.count(all.stream().map(one -> one.id).toList());
     List<GuardedStore.Removal> removals =
         target.send(target.nextCall(1000, TOMBSTONE, all.toArray(PlayedGate.Subject[]::new)));
@@ -159,7 +160,7 @@ record ProtocolChecks(Deployment target) {
     require(
         target.write(subject, 1, 0) == 409, "a write of the old generation was not answered 409");
     target.store(subject, TOMBSTONE + 1);
-    var renewed = new GuardedStore.Count(rows, TOMBSTONE + 1);
+    var renewed = new ReadableStore.Count(rows, TOMBSTONE + 1);
     require(
         target.count(subject).equals(renewed),
         "a reopened subject's first write must delete its old rows, and raise its guard");
@@ -173,7 +174,7 @@ record ProtocolChecks(Deployment target) {
   void restoring() throws StoreFailure {
     PlayedGate.Subject subject = target.knownSubject();
     GuardedStore.State state = target.service.state();
-    GuardedStore.Count count = target.count(subject);
+    ReadableStore.Count count = target.count(subject);
     require(target.test("backup", Map.of()).status() == 200, "/test/backup failed");
     target.erase(subject);
     require(target.test("restore", Map.of()).status() == 200, "/test/restore failed");
@@ -188,7 +189,7 @@ record ProtocolChecks(Deployment target) {
 
   void export() throws StoreFailure {
     PlayedGate.Subject subject = target.knownSubject();
-    Optional<GuardedStore.Page> page = target.service.export(subject.id, "");
+    Optional<ReadableStore.Page> page = target.service.export(subject.id, "");
     if (page.isPresent()) {
       require(
           page.get().generation() == 1 && !page.get().items().isEmpty(),

@@ -2,6 +2,7 @@ package dev.cenotaph.hub.connector;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.protocol.StoreLevel;
 import java.util.Set;
 
 /** One kind of store. A hub makes one instance, and calls it from many threads. */
@@ -10,7 +11,7 @@ public interface Connector extends AutoCloseable {
    * What the connector's stores can do.
    *
    * @param levels the levels at which they may join, such as {@code fenced}
-   * @param export whether {@link GuardedStore#export} may be called
+   * @param export whether {@link ReadableStore#export} may be called
    * @param batch the most subjects in one call
    */
   record Capabilities(Set<String> levels, boolean export, int batch) {
@@ -27,11 +28,12 @@ public interface Connector extends AutoCloseable {
 
   /**
    * Gives the store that a hub's {@code NAME.json} describes. It must not reach the store, and the
-   * result is never closed.
+   * result is never closed. It is a {@link GuardedStore} at the level fenced, and otherwise an
+   * {@link UnfencedStore}.
    *
    * @throws IllegalArgumentException if the settings are wrong. The message goes in the hub's log.
    */
-  GuardedStore open(byte[] settings);
+  ReadableStore open(byte[] settings, StoreLevel level);
 
   @Override
   default void close() {}

@@ -1,16 +1,13 @@
 package dev.cenotaph.hub.connector;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * A store with a guard for each subject, and one mark. All of a subject's rows belong to the
  * generation in its guard, which is 1 if it has none.
- *
- * <p>Calls come from several threads. Each may block, and must give up within ten seconds.
  */
-public interface GuardedStore {
+public interface GuardedStore extends ReadableStore {
   /** Both strings are opaque, and are empty in a new store. */
   record State(String mark, String progress) {}
 
@@ -20,14 +17,6 @@ public interface GuardedStore {
   record Erase(String expect, String mark, String progress, int limit, List<Target> targets) {}
 
   record Removal(boolean done, long removed) {}
-
-  /** A subject's rows and its guard, from one snapshot. */
-  record Count(long rows, long generation) {}
-
-  record Item(String key, ByteString value) {}
-
-  /** {@code next} is empty on the last page. */
-  record Page(long generation, List<Item> items, String next) {}
 
   State state() throws StoreFailure;
 
@@ -40,10 +29,4 @@ public interface GuardedStore {
    *     case nothing has changed
    */
   Optional<List<Removal>> erase(Erase call) throws StoreFailure;
-
-  /** One count for each subject. */
-  List<Count> count(List<String> subjects) throws StoreFailure;
-
-  /** Empty if this store offers no export. The cursor is empty for the first page. */
-  Optional<Page> export(String subject, String cursor) throws StoreFailure;
 }

@@ -10,14 +10,35 @@ public final class StoreFailure extends IOException {
   private static final long serialVersionUID = 1;
 
   private final boolean timedOut;
+  private final boolean mayStillRun;
 
   public StoreFailure(String message) {
     this(message, /* timedOut= */ false);
   }
 
   public StoreFailure(String message, boolean timedOut) {
+    this(message, timedOut, /* mayStillRun= */ timedOut);
+  }
+
+  private StoreFailure(String message, boolean timedOut, boolean mayStillRun) {
     super(message);
     this.timedOut = timedOut;
+    this.mayStillRun = mayStillRun;
+  }
+
+  /** For a call that may have reached the store, and whose end was not seen. */
+  public static StoreFailure unanswered(String message) {
+    return new StoreFailure(message, /* timedOut= */ false, /* mayStillRun= */ true);
+  }
+
+  /** This failure of an earlier step, as that of a call which was therefore never sent. */
+  public StoreFailure beforeTheCall() {
+    return new StoreFailure(toString(), timedOut, /* mayStillRun= */ false);
+  }
+
+  /** Whether the store may yet act on the call. */
+  public boolean mayStillRun() {
+    return mayStillRun;
   }
 
   public boolean timedOut() {

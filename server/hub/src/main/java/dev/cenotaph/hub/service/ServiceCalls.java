@@ -12,10 +12,12 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.CompletableResponseListener;
 import org.eclipse.jetty.client.ContentResponse;
@@ -41,11 +43,17 @@ public final class ServiceCalls implements AutoCloseable {
   /** Many stores may share one address, and a slow one must not use up the others' connections. */
   private static final int CONNECTIONS_PER_ADDRESS = 8192;
 
+  /** With these, a service or a proxy before it answers while the work may go on. */
+  private static final Set<Integer> GAVE_UP_WAITING = Set.of(202, 408, 502, 504, 524);
+
   /** An answer, and the call that it belongs to, such as {@code POST /erase}. */
   public record Answer(String call, int status, ByteString body) {
     public JsonNode json() throws StoreFailure {
       if (status != 200) {
-        throw new StoreFailure(call + " answered " + status + hint());
+        String what = call + " answered " + status + hint();
+        throw GAVE_UP_WAITING.contains(status)
+            ? StoreFailure.unanswered(what)
+            : new StoreFailure(what);
       }
       try {
         JsonNode json = Json.MAPPER.readTree(body.newInput());
@@ -114,21 +122,26 @@ public final class ServiceCalls implements AutoCloseable {
         throw new StoreFailure(
             call + " got no answer within " + timeout.toSeconds() + " s", /* timedOut= */ true);
       }
-      throw new StoreFailure(call + " " + describe(e));
+      throw whyNeverSent(e)
+          .map(why -> new StoreFailure(call + " " + why))
+          .orElseGet(
+              () ->
+                  StoreFailure.unanswered(
+                      call + " got an answer that was cut short, malformed or over 8 MiB"));
     }
   }
 
-  private static String describe(Throwable failure) {
+  private static Optional<String> whyNeverSent(Throwable failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof ConnectException || cause instanceof SocketTimeoutException) {
-        return "could not connect";
+        return Optional.of("could not connect");
       } else if (cause instanceof UnknownHostException) {
-        return "could not find the service's host";
-      } else if (cause instanceof SSLException) {
-        return "failed in TLS; check the service's certificate";
+        return Optional.of("could not find the service's host");
+      } else if (cause instanceof SSLHandshakeException) {
+        return Optional.of("failed in TLS; check the service's certificate");
       }
     }
-    return "got an answer that was cut short, malformed or over 8 MiB";
+    return Optional.empty();
   }
 
   @Override

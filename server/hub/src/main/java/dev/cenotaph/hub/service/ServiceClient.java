@@ -1,11 +1,14 @@
 package dev.cenotaph.hub.service;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Streams;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.hub.connector.Directory;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.StoreLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,56 +17,63 @@ import java.util.Optional;
 import java.util.Set;
 
 /** The calls that a hub makes to a service. An answer counts only if every field is in order. */
-public record ServiceClient(ServiceCalls calls, ServiceAddress address) implements GuardedStore {
+public record ServiceClient(ServiceCalls calls, ServiceAddress address)
+    implements GuardedStore, Directory {
   private static final int PROTOCOL = 1;
+  private static final int MOST_RESOLVED = 1000;
   private static final Duration STATE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Set<Integer> NO_SUCH_CALL = Set.of(404, 405, 501);
 
-  /** One object of an answer. Fields that it is not asked for are ignored. */
-  private record Fields(String call, JsonNode json) {
-    static Fields of(ServiceCalls.Answer answer) throws StoreFailure {
-      return new Fields(answer.call(), answer.json());
-    }
+  @Override
+  public State state() throws StoreFailure {
+    AnswerFields state = state(StoreLevel.FENCED);
+    return new State(state.text("mark"), state.text("progress"));
+  }
 
-    String text(String name) throws StoreFailure {
-      require(json.path(name).isTextual(), name, "a string");
-      return json.path(name).textValue();
-    }
+  AnswerFields state(StoreLevel least) throws StoreFailure {
+    AnswerFields state = AnswerFields.of(calls.send(address, "/state", null, STATE_TIMEOUT));
+    state.require(state.number("protocol") == PROTOCOL, "protocol", "1");
+    state.require(
+        StoreLevel.find(state.text("level")).filter(level -> !level.isBelow(least)).isPresent(),
+        "level",
+        least.text());
+    return state;
+  }
 
-    long number(String name) throws StoreFailure {
-      JsonNode value = json.path(name);
-      require(
-          value.isIntegralNumber() && value.canConvertToLong() && value.longValue() >= 0,
-          name,
-          "a whole number");
-      return value.longValue();
-    }
-
-    List<Fields> list(String name) throws StoreFailure {
-      require(json.path(name).isArray(), name, "a list");
-      return Streams.stream(json.path(name)).map(item -> new Fields(call, item)).toList();
-    }
-
-    List<Fields> results(int asked) throws StoreFailure {
-      List<Fields> results = list("results");
-      require(results.size() == asked, "results", "as long as the request");
-      return results;
-    }
-
-    void require(boolean holds, String name, String what) throws StoreFailure {
-      if (!holds) {
-        throw new StoreFailure(call + " answered, but \"" + name + "\" is not " + what);
-      }
-    }
+  AnswerFields post(String path, Object body) throws StoreFailure {
+    return AnswerFields.of(calls.send(address, path, body, TIMEOUT));
   }
 
   @Override
-  public State state() throws StoreFailure {
-    Fields state = Fields.of(calls.send(address, "/state", null, STATE_TIMEOUT));
-    state.require(state.number("protocol") == PROTOCOL, "protocol", "1");
-    state.require(state.text("level").equals(ServiceConnector.FENCED), "level", "fenced");
-    return new State(state.text("mark"), state.text("progress"));
+  public List<String> resolve(String kind, String value) throws StoreFailure {
+    AnswerFields answer = post("/resolve", Map.of("kind", kind, "value", value));
+    answer.require(
+        answer.list("subjects").size() <= MOST_RESOLVED,
+        "subjects",
+        "a list of at most " + MOST_RESOLVED);
+    return subjects(answer, "subjects");
+  }
+
+  @Override
+  public Map<String, JsonNode> identifiers(String subject) throws StoreFailure {
+    AnswerFields answer = post("/identifiers", Map.of("subject", subject));
+    JsonNode found = answer.json().path("identifiers");
+    answer.require(found.isObject(), "identifiers", "an object");
+    return found
+        .propertyStream()
+        .filter(one -> !one.getValue().isNull())
+        .collect(toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private static List<String> subjects(AnswerFields answer, String name) throws StoreFailure {
+    return answer.texts(name, id -> id.matches("[!-~]{1,128}"), "a list of subjects' ids");
+  }
+
+  private static long guard(AnswerFields answer, boolean required) throws StoreFailure {
+    return required || answer.json().hasNonNull("generation")
+        ? answer.number("generation")
+        : NO_GUARD;
   }
 
   @Override
@@ -73,7 +83,7 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address) implemen
       return Optional.empty();
     }
     List<Removal> removals = new ArrayList<>();
-    for (Fields result : Fields.of(answer).results(call.targets().size())) {
+    for (AnswerFields result : AnswerFields.of(answer).results(call.targets().size())) {
       String status = result.text("status");
       result.require(status.equals("done") || status.equals("more"), "status", "done or more");
       removals.add(new Removal(status.equals("done"), result.number("removed")));
@@ -83,30 +93,39 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address) implemen
 
   @Override
   public List<Count> count(List<String> subjects) throws StoreFailure {
-    Fields answer = Fields.of(calls.send(address, "/count", Map.of("subjects", subjects), TIMEOUT));
+    return count(subjects, /* guarded= */ true);
+  }
+
+  List<Count> count(List<String> subjects, boolean guarded) throws StoreFailure {
+    AnswerFields answer = post("/count", Map.of("subjects", subjects));
     List<Count> counts = new ArrayList<>();
-    for (Fields result : answer.results(subjects.size())) {
-      counts.add(new Count(result.number("rows"), result.number("generation")));
+    for (AnswerFields result : answer.results(subjects.size())) {
+      counts.add(
+          new Count(result.number("rows"), guard(result, guarded), subjects(result, "stored_as")));
     }
     return counts;
   }
 
   @Override
   public Optional<Page> export(String subject, String cursor) throws StoreFailure {
+    return export(subject, cursor, /* guarded= */ true);
+  }
+
+  Optional<Page> export(String subject, String cursor, boolean guarded) throws StoreFailure {
     ServiceCalls.Answer answer =
         calls.send(address, "/export", Map.of("subject", subject, "cursor", cursor), TIMEOUT);
     if (cursor.isEmpty() && NO_SUCH_CALL.contains(answer.status())) {
       return Optional.empty();
     }
-    Fields page = Fields.of(answer);
+    AnswerFields page = AnswerFields.of(answer);
     List<Item> items = new ArrayList<>();
-    for (Fields item : page.list("items")) {
+    for (AnswerFields item : page.list("items")) {
       String value = item.text("value");
       item.require(BaseEncoding.base64().canDecode(value), "value", "base64");
       items.add(
           new Item(item.text("key"), ByteString.copyFrom(BaseEncoding.base64().decode(value))));
     }
-    String next = page.json.hasNonNull("next") ? page.text("next") : "";
-    return Optional.of(new Page(page.number("generation"), items, next));
+    String next = page.json().hasNonNull("next") ? page.text("next") : "";
+    return Optional.of(new Page(guard(page, guarded), items, next));
   }
 }

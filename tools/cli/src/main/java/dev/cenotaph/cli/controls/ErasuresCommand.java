@@ -39,13 +39,14 @@ public final class ErasuresCommand extends ListCommand {
           "unconfirmed_stores",
           "nothing_found",
           "reopened_at",
-          WRITTEN_OFF_NODES);
+          WRITTEN_OFF_NODES,
+          "weaker_stores");
 
   @Option(
       names = "--state",
       paramLabel = "S",
       description =
-          "partial, complete, held, cancelled or any. Default: all but cancelled, unless --subject is given.")
+          "partial, settled, complete, held, cancelled or any. Default: all but cancelled, unless --subject is given.")
   @Nullable String state;
 
   @Option(names = "--subject", paramLabel = "ID", description = "Only this subject's.")
@@ -100,9 +101,10 @@ public final class ErasuresCommand extends ListCommand {
       JsonNode all = httpApi().get("/v1/erasures/counts");
       print(
           all,
-          "%s partial, %s complete, %s held, %s cancelled; %s at risk.%s"
+          "%s partial, %s%s complete, %s held, %s cancelled; %s at risk.%s"
               .formatted(
                   all.get("partial"),
+                  all.path("settled").asLong() == 0 ? "" : all.get("settled") + " settled, ",
                   all.get("complete"),
                   all.get("held"),
                   all.get("cancelled"),

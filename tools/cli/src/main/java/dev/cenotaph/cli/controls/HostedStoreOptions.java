@@ -10,6 +10,7 @@ import dev.cenotaph.hub.service.ServiceConnector;
 import dev.cenotaph.launcher.HubFiles;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -24,7 +25,10 @@ import picocli.CommandLine.Option;
 
 /** The part of {@code store add} that registers a store which the hubs serve. */
 final class HostedStoreOptions {
-  @Option(names = "--level", paramLabel = "LEVEL", description = "For a service: fenced.")
+  @Option(
+      names = "--level",
+      paramLabel = "LEVEL",
+      description = "For a service: fenced, counted or attested.")
   @Nullable String level;
 
   @Option(
@@ -45,12 +49,27 @@ final class HostedStoreOptions {
       description = "For a service: the hub that sweeps it while that is up. Default: any.")
   @Nullable String hub;
 
+  @Option(
+      names = "--directory",
+      description = "For a fenced service: it tells which subjects have an e-mail address.")
+  boolean directory;
+
+  @Option(
+      names = "--needs",
+      paramLabel = "KIND",
+      split = ",",
+      description =
+          "For an attested service: an identifier, such as email, that it is given from the directory.")
+  List<String> needs = new ArrayList<>();
+
   /** A plug-in's kind is known only to the hubs, so a level is what marks such a store. */
   boolean applyTo(@Nullable String kind) {
     return ServiceConnector.KIND.equals(kind)
         || level != null
         || url != null
         || tokenFile != null
+        || directory
+        || !needs.isEmpty()
         || hub != null;
   }
 
@@ -67,8 +86,8 @@ final class HostedStoreOptions {
         kind != null && !AddStoreCommand.hasOwnNodes(kind),
         "--level, --url, --token-file and --hub are for --kind service");
     checkArgument(
-        ServiceConnector.FENCED.equals(level),
-        "--level must be fenced, which is the only level so far");
+        level != null && StoreLevel.find(level).isPresent(),
+        "--level must be fenced, counted or attested");
     checkArgument(
         (url == null) == (tokenFile == null), "Give both --url and --token-file, or neither");
     List<String> hosted = new ArrayList<>();
@@ -99,7 +118,10 @@ final class HostedStoreOptions {
       checkArgument(Files.exists(file), "Give --url and --token-file, since there is no %s", file);
     }
     String path = "/v1/stores/" + store;
-    JsonNode added = api.post(path + "/host", Map.of("kind", kind, "level", level));
+    JsonNode added =
+        api.post(
+            path + "/host",
+            Map.of("kind", kind, "level", level, "directory", directory, "needs", needs));
     return hub == null ? added : api.post(path + "/move", Map.of("hub", hub));
   }
 

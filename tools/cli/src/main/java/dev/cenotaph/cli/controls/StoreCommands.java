@@ -46,6 +46,7 @@ import picocli.CommandLine.Parameters;
       RebuildAfterCommand.class,
       MoveStoreCommand.class,
       ReopenedRowsCommand.class,
+      StoreLevelCommand.class,
       StoreCommands.Retire.class
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.

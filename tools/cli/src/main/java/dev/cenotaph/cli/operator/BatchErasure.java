@@ -42,12 +42,14 @@ final class BatchErasure {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final AuthorityClient authority;
+  private final boolean literalIds;
   private final Batch batch;
   private final List<String> subjects;
   private final PrintWriter progress;
   private final List<EraseResult> answers = new ArrayList<>();
 
-  BatchErasure(AuthorityClient authority, Batch batch, PrintWriter progress) {
+  BatchErasure(AuthorityClient authority, boolean literalIds, Batch batch, PrintWriter progress) {
+    this.literalIds = literalIds;
     this.authority = authority;
     this.batch = batch;
     this.progress = progress;
@@ -88,7 +90,7 @@ final class BatchErasure {
     List<EraseResult> results = new ArrayList<>();
     for (List<String> part : Lists.partition(some, Limits.SUBJECTS_PER_CALL)) {
       try {
-        results.addAll(authority.eraseAllAt(part, expected, ticket, due).get());
+        results.addAll(authority.eraseAllAt(part, expected, ticket, due, literalIds).get());
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof HeldException held)) {
           if (!results.isEmpty() || !answers.isEmpty()) {

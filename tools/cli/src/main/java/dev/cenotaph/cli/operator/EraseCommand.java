@@ -33,6 +33,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ import picocli.CommandLine.Parameters;
     },
     footer = {
       "  cenotaph erase cus-1042 --ticket DSR-311 --due 2027-03-01 --dir run",
+      "  cenotaph erase --by email --dir run",
       "  cenotaph erase --file requests.csv --dry-run --dir run",
       "  cenotaph erase --file requests.csv --yes --wait --report results.csv --dir run",
       "  cenotaph erase --dir run -- -id-that-starts-with-a-hyphen"
@@ -85,6 +87,19 @@ public final class EraseCommand extends ClusterCommand {
           "Also erase subjects that were erased once and then reopened. With --file or --yes they are left alone by default, because the request may be older than their return.")
   boolean includeReopened;
 
+  @Option(
+      names = "--by",
+      paramLabel = "KIND",
+      description =
+          "Read an identifier of this kind, such as email, from standard input, and erase the subjects that the directory has for it.")
+  @Nullable String by;
+
+  @Option(
+      names = "--literal-ids",
+      description =
+          "Erase ids that look like e-mail addresses, even if no store has a row of them.")
+  boolean literalIds;
+
   @Option(names = "--ticket", paramLabel = "TEXT", description = "A reference to keep with them.")
   String ticket = "";
 
@@ -105,7 +120,7 @@ public final class EraseCommand extends ClusterCommand {
   @Option(
       names = "--wait",
       description =
-          "Return once every store has confirmed. Exits with 7 if one keeps rows by rule.")
+          "Return once every store has confirmed. Exits with 7 if one keeps rows by rule, and with 9 if one is not fenced.")
   boolean waitUntilComplete;
 
   @Option(names = "--timeout-s", paramLabel = "N", description = "Wait, but for N seconds at most.")
@@ -134,7 +149,7 @@ public final class EraseCommand extends ClusterCommand {
                     new OutputStreamWriter(
                         PrivateFiles.newOutputStream(report), StandardCharsets.UTF_8));
         CenotaphClient client = client()) {
-      BatchErasure erasure = new BatchErasure(client.authority(), batch, progress());
+      BatchErasure erasure = new BatchErasure(client.authority(), literalIds, batch, progress());
       erasure.send(ticket, dueAt, subject -> expectedGeneration(previewed.get(subject)));
       if (includeReopened) {
         erasure.sendReopened(ticket, dueAt, subject -> !previewed.containsKey(subject));
@@ -154,6 +169,21 @@ public final class EraseCommand extends ClusterCommand {
   }
 
   private Batch batch() throws IOException {
+    if (by != null) {
+      checkArgument(
+          named.isEmpty() && file == null,
+          "--by reads standard input, and takes no subject or --file");
+      DirectoryLookup person = DirectoryLookup.read(by, System.in, progress());
+      if (yes || dryRun) {
+        person.requireNoOther(System.in);
+      }
+      List<String> subjects = person.subjects(httpApi(), ticket, literalIds);
+      if (ticket.isEmpty() && !dryRun) {
+        ticket = "request-" + UUID.randomUUID();
+        progress().println("The ticket is " + ticket + ".");
+      }
+      return new Batch(subjects);
+    }
     Batch batch = new Batch(named);
     if (file != null) {
       batch.add(file, new SubjectFile.Hints(column, multilineCells), progress());
@@ -235,11 +265,13 @@ public final class EraseCommand extends ClusterCommand {
         });
     int held = states.count("held");
     int partial = states.count("partial");
+    int settled = states.count("settled");
     String tally =
         String.format(
             Locale.ROOT,
-            "%,d complete, %,d partial, %,d held.",
+            "%,d complete, %s%,d partial, %,d held.",
             states.count("complete"),
+            settled == 0 ? "" : String.format(Locale.ROOT, "%,d settled, ", settled),
             partial,
             held);
     if (foundNowhere.get() > 0) {
@@ -268,6 +300,11 @@ public final class EraseCommand extends ClusterCommand {
     if (waits() && partial > 0) {
       throw new Failure(
           Failure.Kind.RETAINED, tally + " The kept rows go by themselves when they fall due.");
+    }
+    if (waits() && settled > 0) {
+      throw new Failure(
+          Failure.Kind.SETTLED,
+          tally + " Every store has answered, but not every store is fenced.");
     }
     if (states.size() > 1 || (json && foundNowhere.get() > 0)) {
       progress().println(tally);

@@ -13,13 +13,22 @@ final class ErasureText {
 
   private ErasureText() {}
 
-  static String headline(String id, String subject, List<String> pendingStores, JsonNode retained) {
+  static String headline(
+      String id,
+      String subject,
+      List<String> pendingStores,
+      List<String> weakerStores,
+      JsonNode retained) {
+    String finished =
+        weakerStores.isEmpty()
+            ? "complete"
+            : "settled, with weaker evidence from " + String.join(", ", weakerStores);
     return "Erasure %s of %s is %s."
         .formatted(
             id,
             subject,
             pendingStores.isEmpty()
-                ? (retained.isEmpty() ? "complete" : "partial until its kept rows fall due")
+                ? (retained.isEmpty() ? finished : "partial until its kept rows fall due")
                 : "partial, waiting for " + String.join(", ", pendingStores));
   }
 
@@ -35,6 +44,7 @@ final class ErasureText {
             erasure.path("id").asText(),
             erasure.path("subject").asText(),
             pending,
+            names(erasure.path("weaker_stores")),
             erasure.path("retained")));
     if (!pending.isEmpty()) {
       lines.add(
@@ -122,15 +132,36 @@ final class ErasureText {
         .collect(Collectors.joining("", head, ""));
   }
 
+  private static String evidence(JsonNode progress) {
+    String at = progress.get("verified_at").asText();
+    if (progress.path("not_checked").asBoolean()) {
+      return "no: NOT checked";
+    }
+    return switch (progress.path("level").asText()) {
+      case "counted" -> at + ", counted with no fence";
+      case "attested" ->
+          "no: attested by %s at %s, reference %s"
+              .formatted(
+                  progress.path("attested_by").asText("the store"),
+                  at,
+                  progress.path("reference").asText());
+      default -> at;
+    };
+  }
+
   private static String verified(JsonNode progress, boolean pending) {
     if (progress.hasNonNull("verified_at")) {
-      return progress.get("verified_at").asText();
+      return evidence(progress);
     }
     if (progress.path("retired").asBoolean()) {
       return "never: the store is retired";
     }
     if (progress.path("rows_kept").asLong() > 0 && !pending) {
       return "no: " + progress.get("rows_kept") + " kept";
+    }
+    if (progress.path("waiting").asBoolean() && !progress.hasNonNull("last_error")) {
+      return "not yet: the store is at work, and is asked again at "
+          + progress.path("retry_at").asText();
     }
     return progress.hasNonNull("last_error")
         ? "not yet: " + progress.get("last_error").asText()

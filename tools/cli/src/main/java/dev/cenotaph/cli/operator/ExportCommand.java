@@ -2,7 +2,10 @@ package dev.cenotaph.cli.operator;
 
 import dev.cenotaph.cli.DocumentCommand;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -20,8 +23,15 @@ public final class ExportCommand extends DocumentCommand {
   @Parameters(paramLabel = "SUBJECT", description = "The subject's id.")
   String subject;
 
+  @Option(
+      names = "--without",
+      paramLabel = "STORE",
+      split = ",",
+      description = "Leave out a store, such as one that offers no export.")
+  List<String> without = new ArrayList<>();
+
   @Override
   protected void run() throws IOException {
-    deliver("the rows of " + subject, out -> httpApi().export(subject, out));
+    deliver("the rows of " + subject, out -> httpApi().export(subject, without, out));
   }
 }

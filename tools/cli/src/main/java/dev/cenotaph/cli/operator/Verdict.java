@@ -33,7 +33,8 @@ record Verdict(
     List<String> unconfirmedStores,
     boolean nothingFound,
     JsonNode retained,
-    JsonNode writtenOffDisks) {
+    JsonNode writtenOffDisks,
+    List<String> weakerStores) {
   private static final JsonNode NONE = Json.MAPPER.createArrayNode();
 
   static final List<String> COLUMNS =
@@ -47,7 +48,8 @@ record Verdict(
           "unconfirmed_stores",
           "nothing_found",
           "rows_kept",
-          "written_off_nodes");
+          "written_off_nodes",
+          "weaker_stores");
 
   /** {@code erasure} is the list's item, and null if the answer names no erasure. */
   static Verdict of(
@@ -55,7 +57,8 @@ record Verdict(
     if (answer.getHeldRequest() != 0) {
       String id = HoldBook.requestId(answer.getHeldRequest());
       return new Verdict(
-          id, subject, null, "held", List.of(), "held", lines, List.of(), false, NONE, NONE);
+          id, subject, null, "held", List.of(), "held", lines, List.of(), false, NONE, NONE,
+          List.of());
     }
     if (answer.getErasureId() == 0) {
       return new Verdict(
@@ -69,7 +72,8 @@ record Verdict(
           List.of(),
           false,
           NONE,
-          NONE);
+          NONE,
+          List.of());
     }
     List<String> pending = ErasureText.names(requireNonNull(erasure).path("pending_stores"));
     return new Verdict(
@@ -83,7 +87,8 @@ record Verdict(
         ErasureText.names(erasure.path("unconfirmed_stores")),
         erasure.path("nothing_found").asBoolean(),
         erasure.path("retained"),
-        erasure.path("written_off_disks"));
+        erasure.path("written_off_disks"),
+        ErasureText.names(erasure.path("weaker_stores")));
   }
 
   boolean waitsOnlyForKeptRows() {
@@ -105,7 +110,10 @@ record Verdict(
     return ErasureText.cautions(nothingFound, unconfirmedStores, retained, writtenOffDisks).stream()
         .map(caution -> " " + caution)
         .collect(
-            joining("", where + ErasureText.headline(id, subject, pendingStores, retained), ""));
+            joining(
+                "",
+                where + ErasureText.headline(id, subject, pendingStores, weakerStores, retained),
+                ""));
   }
 
   /** Writes a row for each line that names the subject. */
@@ -124,7 +132,8 @@ record Verdict(
               String.join(" ", unconfirmedStores),
               Boolean.toString(nothingFound),
               Long.toString(InspectionText.rowsKept(retained)),
-              InspectionText.writtenOffNodes(writtenOffDisks)));
+              InspectionText.writtenOffNodes(writtenOffDisks),
+              String.join(" ", weakerStores)));
     }
   }
 }

@@ -22,7 +22,8 @@ public final class Failure extends RuntimeException {
     UNAVAILABLE(5),
     HELD(6),
     RETAINED(7),
-    UNCONFIRMED(8);
+    UNCONFIRMED(8),
+    SETTLED(9);
 
     public final int exitCode;
 

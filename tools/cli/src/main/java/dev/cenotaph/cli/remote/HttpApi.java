@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +129,15 @@ public final class HttpApi {
 
   /** Copies a subject's rows as JSON Lines. If this throws, what was copied is incomplete. */
   public void export(String subject, OutputStream to) throws IOException {
-    download("/v1/subjects/" + encode(subject) + "/export", to);
+    export(subject, List.of(), to);
+  }
+
+  /** The same, without the rows of some stores. */
+  public void export(String subject, List<String> without, OutputStream to) throws IOException {
+    String query =
+        without.stream().map(store -> "without=" + encode(store)).collect(Collectors.joining("&"));
+    download(
+        "/v1/subjects/" + encode(subject) + "/export" + (query.isEmpty() ? "" : "?" + query), to);
   }
 
   void download(String path, OutputStream to) {

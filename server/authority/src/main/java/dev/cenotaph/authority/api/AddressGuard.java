@@ -1,0 +1,112 @@
+package dev.cenotaph.authority.api;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.authority.service.ConflictException;
+import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/**
+ * Refuses an e-mail address that is given as a subject's id. Erasing it would be complete at once
+ * while the person's data lived on, and would keep the address in the logs for good. An address
+ * passes if it really is an id: it has been erased or held, or some store has a row of it.
+ */
+record AddressGuard(Controls controls, RegisteredStores stores) {
+  private static final Pattern ADDRESS = Pattern.compile("[^@]@[A-Za-z0-9.-]+[.][A-Za-z]{2}");
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final int MOST_LOOKED_UP = 500;
+  private static final int AT_ONCE = 32;
+
+  private record Doubts(List<String> addresses, List<String> stores) {}
+
+  /** Fails with a conflict, whose message never quotes the address. It does not block. */
+  CompletableFuture<Void> check(List<String> subjects) {
+    List<String> addresses =
+        subjects.stream().filter(id -> ADDRESS.matcher(Ids.subject(id)).find()).toList();
+    if (addresses.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return controls
+        .read(
+            view ->
+                new Doubts(
+                    addresses.stream()
+                        .limit(Limits.SUBJECTS_PER_CALL)
+                        .filter(id -> !isOnRecord(view, id))
+                        .toList(),
+                    view.storesInService()))
+        .thenCompose(this::requireRows);
+  }
+
+  private static boolean isOnRecord(View view, String id) {
+    return view.subject(id).getGeneration() > Generations.FIRST
+        || !view.controls().holds().activeOn(id).isEmpty();
+  }
+
+  private CompletableFuture<Void> requireRows(Doubts doubts) {
+    if (doubts.addresses.size() > MOST_LOOKED_UP) {
+      throw refusal("Over " + MOST_LOOKED_UP + " ids look like e-mail addresses");
+    }
+    CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
+    for (List<String> some : Lists.partition(doubts.addresses, AT_ONCE)) {
+      all =
+          all.thenCompose(
+              passed ->
+                  CompletableFuture.allOf(
+                      some.stream()
+                          .map(id -> requireRow(id, doubts.stores))
+                          .toArray(CompletableFuture<?>[]::new)));
+    }
+    return all;
+  }
+
+  private CompletableFuture<Void> requireRow(String id, List<String> names) {
+    CompletableFuture<Void> found = new CompletableFuture<>();
+    Set<String> silent = new ConcurrentSkipListSet<>(names);
+    CompletableFuture<?>[] looked =
+        names.stream()
+            .map(
+                name ->
+                    stores
+                        .ask(name, store -> store.preview(id, PATIENCE))
+                        .thenApply(
+                            count ->
+                                silent.remove(name) && count.getRows() > 0 && found.complete(null))
+                        .exceptionally(failure -> false)
+                        .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.anyOf(found, CompletableFuture.allOf(looked))
+        .thenCompose(ended -> found.isDone() ? found : refuseUnlessOnRecord(id, silent));
+  }
+
+  /** Another sending of the same request may have erased the rows while they were counted. */
+  private CompletableFuture<Void> refuseUnlessOnRecord(String id, Set<String> silent) {
+    return controls
+        .read(view -> isOnRecord(view, id))
+        .thenAccept(
+            onRecord -> {
+              if (!onRecord) {
+                throw refusal(
+                    "An id looks like an e-mail address, and no store showed a row of it"
+                        + (silent.isEmpty()
+                            ? ""
+                            : " (no count from " + String.join(", ", silent) + ")"));
+              }
+            });
+  }
+
+  private static ConflictException refusal(String why) {
+    return new ConflictException(
+        why
+            + ", so nothing was done. Find a person's subjects with cenotaph erase --by email, or POST /v1/resolve. To erase an id that really is an address, add --literal-ids, or \"literal_ids\": true");
+  }
+}

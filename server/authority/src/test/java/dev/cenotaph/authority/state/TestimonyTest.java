@@ -1,0 +1,199 @@
+package dev.cenotaph.authority.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.HostingOrder;
+import dev.cenotaph.authority.testimony.SettledCensus;
+import dev.cenotaph.protocol.v1.Hosting;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptReply;
+import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.StartReply;
+import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.StoreCalls;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import dev.cenotaph.protocol.v1.Testimony;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A store with no fence, "vendor", for which the tests speak as its hub would. */
+class TestimonyTest extends CopiesFixture {
+  private long incarnation;
+
+  private void join(String level, String... needs) {
+    register(1, 1);
+    apply(Change.newBuilder().setRegister(Placement.ofHubs(1)));
+    Hosting hosting =
+        Hosting.newBuilder().setKind("service").setLevel(level).addAllNeeds(List.of(needs)).build();
+    apply(Change.newBuilder().setRegister(Placement.ofHosted("vendor", hosting)));
+    takeOver(level);
+  }
+
+  private Standing takeOver(String level) {
+    StartReply reply =
+        apply(
+                Change.newBuilder()
+                    .setStart(
+                        StartRequest.newBuilder()
+                            .setNode("vendor-0")
+                            .setBootId(now + 1)
+                            .setBlind(true)
+                            .setLevel(level)
+                            .setReplaces(incarnation)))
+            .getStarted();
+    incarnation = Math.max(incarnation, reply.getIncarnation());
+    return reply.getStanding() == Standing.SUPERSEDED ? takeOver(level) : reply.getStanding();
+  }
+
+  private Receipt.Builder fromHub() {
+    return Receipt.newBuilder()
+        .setFrom(Incarnation.newBuilder().setNode("vendor-0").setNumber(incarnation))
+        .setSequence(now);
+  }
+
+  private ReceiptReply send(Receipt.Builder receipt) {
+    return apply(Change.newBuilder().setReceipt(receipt)).getConfirmed();
+  }
+
+  /** Sends it twice, as after a lost answer, and gives the erasures to spare. */
+  private List<Long> announce(StoreCalls.Builder calls) {
+    Receipt.Builder receipt = fromHub().addObservations(Observation.newBuilder().setCalls(calls));
+    ReceiptReply reply = send(receipt);
+    assertThat(send(receipt)).isEqualTo(reply);
+    return reply.getSparedList();
+  }
+
+  private void confirmBoth() {
+    confirm(0);
+    send(fromHub().setVerified(all().toMessage()));
+  }
+
+  /** Gives the conflict, or nothing if there was none. */
+  private String reopen() {
+    return apply(
+            Change.newBuilder()
+                .setAwaitsLateStores(true)
+                .setReopen(
+                    SubjectChange.newBuilder().setSubject(subject()).setExpectedGeneration(2)))
+        .getConflict();
+  }
+
+  private String order(HostingOrder.Builder order) {
+    return apply(
+            Change.newBuilder()
+                .setBy("olga")
+                .setControl(Control.newBuilder().setHosting(order.setStore("vendor"))))
+        .getConflict();
+  }
+
+  private String attest(long id) {
+    return order(HostingOrder.newBuilder().setAttest(id).setReason("Ticket 7"));
+  }
+
+  @Test
+  void reopeningWaitsUntilACallHasEnded() {
+    join("counted");
+    long id = erase();
+    confirmBoth();
+
+    assertThat(announce(StoreCalls.newBuilder().addOpening(id))).isEmpty();
+    assertThat(reopen()).contains("may still be under way in vendor");
+
+    announce(StoreCalls.newBuilder().addEnded(id));
+    assertThat(reopen()).isEmpty();
+  }
+
+  @Test
+  void aHubThatHasNotHeardOfAReopeningIsToldToMakeNoCall() {
+    join("counted");
+    long id = erase();
+    confirmBoth();
+    assertThat(reopen()).isEmpty();
+
+    assertThat(announce(StoreCalls.newBuilder().addOpening(id))).containsExactly(id);
+  }
+
+  @Test
+  void onlyAnOperatorEndsTheCallOfAHubThatWasReplaced() {
+    join("counted");
+    long id = erase();
+    announce(StoreCalls.newBuilder().addOpening(id));
+    takeOver("counted");
+    announce(StoreCalls.newBuilder().addOpening(id));
+    announce(StoreCalls.newBuilder().addEnded(id));
+    confirmBoth();
+
+    assertThat(erasure(id).getWeakerStoresList()).containsExactly("vendor");
+    assertThat(reopen()).contains("under way");
+    assertThat(attest(id)).isEmpty();
+    assertThat(reopen()).isEmpty();
+  }
+
+  @Test
+  void anOperatorsWordIsNoEvidenceForACountedStore() {
+    join("counted");
+    long id = erase();
+    confirm(0);
+    assertThat(attest(id)).contains("no attested store");
+
+    announce(StoreCalls.newBuilder().addOpening(id));
+    assertThat(attest(id)).isEmpty();
+    assertThat(waitsFor(id)).containsExactly("vendor-0");
+  }
+
+  @Test
+  void anOperatorsWordConfirmsAnAttestedStoreAndGivesTheDirectoryItsTurn() {
+    join("attested", "email");
+    long id = erase();
+    confirm(0);
+    assertThat(announce(StoreCalls.newBuilder().addAsksTurn(id))).containsExactly(id);
+
+    assertThat(attest(id)).isEmpty();
+
+    assertThat(waitsFor(id)).isEmpty();
+    assertThat(erasure(id).getFirstCompletedAtMs()).isZero();
+    assertThat(erasure(id).getStoresOrThrow("vendor").getTestimony())
+        .isEqualTo(Testimony.newBuilder().setReference("Ticket 7").setAttestedBy("olga").build());
+    assertThat(announce(StoreCalls.newBuilder().addOpening(id))).containsExactly(id);
+    assertThat(announce(StoreCalls.newBuilder().addAsksTurn(id))).isEmpty();
+  }
+
+  @Test
+  void noWeakerEvidenceCountsOnceTheLevelIsRaised() {
+    join("counted");
+    long id = erase();
+    confirmBoth();
+    assertThat(order(HostingOrder.newBuilder().setLevel("attested"))).contains("only ever raised");
+
+    assertThat(order(HostingOrder.newBuilder().setLevel("fenced"))).isEmpty();
+    confirmBoth();
+    assertThat(waitsFor(id)).containsExactly("vendor-0");
+    assertThat(takeOver("counted")).isEqualTo(Standing.MISCONFIGURED);
+
+    assertThat(takeOver("fenced")).isEqualTo(Standing.CURRENT);
+    confirmBoth();
+    assertThat(waitsFor(id)).isEmpty();
+    assertThat(erasure(id).getWeakerStoresList()).isEmpty();
+    assertThat(erasure(id).getFirstCompletedAtMs()).isEqualTo(now);
+  }
+
+  @Test
+  void retiringTheStoreDoesNotMakeItsErasuresComplete() {
+    join("counted");
+    long before = erase();
+    confirmBoth();
+    assertThat(reopen()).isEmpty();
+    confirmBoth();
+    apply(Change.newBuilder().setRetire("vendor"));
+    long after = erase();
+    confirm(0);
+
+    assertThat(erasure(before).getWeakerStoresList()).containsExactly("vendor");
+    assertThat(erasure(after).getWeakerStoresList()).isEmpty();
+    assertThat(new SettledCensus().count(this::look)).isEqualTo(1);
+  }
+}

@@ -1,0 +1,308 @@
+package dev.cenotaph.hub;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.hub.connector.Directory;
+import dev.cenotaph.hub.connector.ReadableStore;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.hub.connector.UnfencedStore;
+import dev.cenotaph.participant.Guest;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.v1.Hosting;
+import dev.cenotaph.protocol.v1.StoreCalls;
+import dev.cenotaph.protocol.v1.Testimony;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A counted or attested store as the saga's engine and verifier.
+ *
+ * <p>Such a store deletes whatever rows a subject has when a call arrives. So each call is
+ * announced to the authority first, which refuses it for a reopened subject, and otherwise reopens
+ * nobody until it hears that the call has ended. Only the authority keeps the store's progress.
+ */
+final class UnfencedSweeper implements StoreWork {
+  private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_PAUSE = Duration.ofDays(1);
+
+  private final Sweeper.Setting setting;
+  private final MarkedStore.Opener directory;
+  private final LongSupplier epochMillis;
+  private final Hosting hosting;
+  private final boolean counts;
+  private volatile Guest.@Nullable Announcer announcer;
+
+  // These three are for the engine loop only.
+  private final LongSweeps longSweeps = new LongSweeps();
+
+  /** The subjects that the store has begun and not finished, with the pause that it asked for. */
+  private final Map<String, Duration> unfinished = new HashMap<>();
+
+  /** Erasures that were done with so many rows that the saga will ask once more. */
+  private final Set<Long> doneAtTheLimit = new HashSet<>();
+
+  UnfencedSweeper(Sweeper.Setting setting, MarkedStore.Opener directory, LongSupplier epochMillis) {
+    this.setting = setting;
+    this.directory = directory;
+    this.epochMillis = epochMillis;
+    hosting = setting.listed().get().getHosting();
+    counts = StoreLevel.of(hosting) == StoreLevel.COUNTED;
+  }
+
+  @Override
+  public void announceWith(Guest.Announcer authority) {
+    announcer = authority;
+  }
+
+  /** The authority shuts them out, by refusing their announcements. */
+  @Override
+  public void shutOutEarlierWriters() throws StoreFailure {
+    check();
+  }
+
+  @Override
+  public boolean held() {
+    return true;
+  }
+
+  /** A store is given only the identifiers that an operator has allowed it. */
+  @Override
+  public void check() throws StoreFailure {
+    if (!hosting.getNeedsList().containsAll(store().needs())) {
+      throw new StoreFailure(
+          "it needs identifiers that it was not added with; see store add --needs");
+    }
+  }
+
+  @Override
+  public void commit(Positions progress) {}
+
+  @Override
+  public Positions progress() {
+    return Positions.NONE;
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
+    Map<String, Long> removed = new HashMap<>();
+    for (List<Erased> batch :
+        setting.batches(setting.standing(targets.stream().map(Target::subject)))) {
+      setting
+          .erases()
+          .call(
+              Lists.transform(batch, Erased::subject),
+              () -> {
+                sweepBatch(batch, limit, removed);
+                return true;
+              });
+    }
+    return targets.stream()
+        .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
+        .toArray();
+  }
+
+  @Override
+  public boolean stoppedShort(Target target) {
+    return unfinished.containsKey(target.subject());
+  }
+
+  @Override
+  public Duration pauseFor(Target target) {
+    return unfinished.getOrDefault(target.subject(), Duration.ZERO);
+  }
+
+  private void sweepBatch(List<Erased> batch, int limit, Map<String, Long> removed)
+      throws StoreFailure {
+    StoreCalls.Builder opening = StoreCalls.newBuilder();
+    Map<Long, UnfencedStore.Request> requests = new LinkedHashMap<>();
+    batch.forEach(one -> opening.addAllNotChecked(reopenedErasures(one.subject())));
+    for (Erased one : worthACall(batch)) {
+      Map<String, JsonNode> identifiers = identifiers(one.subject());
+      if (identifiers.isEmpty() && hosting.getNeedsCount() > 0) {
+        opening.addNotChecked(one.position());
+      } else {
+        requests.put(
+            one.position(), new UnfencedStore.Request(one.subject(), one.tombstone(), identifiers));
+      }
+    }
+    requests.keySet().removeAll(announce(opening.addAllOpening(requests.keySet())));
+    Iterator<UnfencedStore.Answer> answers = call(requests, limit).iterator();
+    batch.forEach(one -> unfinished.remove(one.subject()));
+    for (var request : requests.entrySet()) {
+      UnfencedStore.Answer answer = answers.next();
+      String subject = request.getValue().subject();
+      removed.put(subject, answer.removed());
+      if (answer.status() == UnfencedStore.Status.DONE) {
+        longSweeps.finished(subject);
+        if (answer.removed() >= limit && counts) {
+          doneAtTheLimit.add(request.getKey());
+        }
+      } else {
+        unfinished.put(subject, pauseAfter(answer));
+        if (pauseAfter(answer).isZero()) {
+          longSweeps.removedChunk(subject, huge -> store().count(List.of(huge)).get(0).rows());
+        }
+      }
+    }
+  }
+
+  /** A counted store is not asked to delete the millions of earlier subjects that it never knew. */
+  private List<Erased> worthACall(List<Erased> batch) throws StoreFailure {
+    Predicate<Erased> countFirst =
+        one ->
+            counts
+                && !unfinished.containsKey(one.subject())
+                && (one.before(hosting) || doneAtTheLimit.contains(one.position()));
+    Map<String, Long> rows = rows(batch.stream().filter(countFirst).toList());
+    batch.forEach(one -> doneAtTheLimit.remove(one.position()));
+    return batch.stream()
+        .filter(one -> stands(one) && rows.getOrDefault(one.subject(), 1L) > 0)
+        .toList();
+  }
+
+  /** Makes a call that has been announced, and reports its end if that is seen. */
+  private List<UnfencedStore.Answer> call(Map<Long, UnfencedStore.Request> requests, int limit)
+      throws StoreFailure {
+    if (requests.isEmpty()) {
+      return List.of();
+    }
+    StoreCalls.Builder ended = StoreCalls.newBuilder().addAllEnded(requests.keySet());
+    List<UnfencedStore.Answer> answers;
+    try {
+      answers = store().erase(List.copyOf(requests.values()), limit);
+    } catch (StoreFailure e) {
+      if (!e.mayStillRun()) {
+        announce(ended);
+      }
+      throw e;
+    }
+    Iterator<UnfencedStore.Answer> each = answers.iterator();
+    requests.forEach(
+        (position, request) -> ended.putAnswers(position, testimony(request, each.next())));
+    announce(ended);
+    return answers;
+  }
+
+  /** A reference is kept for good, so an identifier that the store repeats in it is left out. */
+  private Testimony testimony(UnfencedStore.Request request, UnfencedStore.Answer answer) {
+    String reference = answer.reference();
+    for (JsonNode given : request.identifiers().values()) {
+      for (JsonNode value : given.isContainerNode() ? given : List.of(given)) {
+        if (!value.asText().isEmpty()) {
+          reference = reference.replaceAll("(?iu)" + Pattern.quote(value.asText()), "*");
+        }
+      }
+    }
+    boolean waits = answer.status() == UnfencedStore.Status.WAITING;
+    return Testimony.newBuilder()
+        .setReference(reference)
+        .setWaitingUntilMs(waits ? epochMillis.getAsLong() + pauseAfter(answer).toMillis() : 0)
+        .build();
+  }
+
+  /** Nothing shows whether an attested store that has more is getting on, so it is not hurried. */
+  private Duration pauseAfter(UnfencedStore.Answer answer) {
+    return counts && answer.status() == UnfencedStore.Status.MORE
+        ? Duration.ZERO
+        : Comparators.min(LONGEST_PAUSE, Comparators.max(SHORTEST_PAUSE, answer.retryAfter()));
+  }
+
+  private Map<String, JsonNode> identifiers(String subject) throws StoreFailure {
+    if (hosting.getNeedsCount() == 0) {
+      return Map.of();
+    }
+    try {
+      return Maps.filterKeys(
+          directory.open().as(Directory.class).identifiers(subject),
+          hosting.getNeedsList()::contains);
+    } catch (StoreFailure e) {
+      throw new StoreFailure("the directory gave no identifiers: " + e, e.timedOut());
+    }
+  }
+
+  private List<Long> reopenedErasures(String subject) {
+    long[] history = setting.fences().history(subject);
+    return IntStream.range(0, history.length / 2).mapToObj(i -> history[2 * i]).toList();
+  }
+
+  /** An attested store, and a reopened subject, have no row that could hold an erasure up. */
+  @Override
+  public long[] count(List<Target> targets) throws StoreFailure {
+    Map<String, Long> rows =
+        counts ? rows(setting.standing(targets.stream().map(Target::subject))) : Map.of();
+    StoreCalls.Builder uncounted = StoreCalls.newBuilder();
+    targets.stream()
+        .filter(one -> counts && !rows.containsKey(one.subject()))
+        .forEach(one -> uncounted.addAllNotChecked(reopenedErasures(one.subject())));
+    announce(uncounted);
+    return targets.stream().mapToLong(one -> rows.getOrDefault(one.subject(), 0L)).toArray();
+  }
+
+  @Override
+  public long recount(Target target) throws StoreFailure {
+    if (!Generations.isTombstone(setting.fences().generation(target.subject()))) {
+      throw new StoreFailure(
+          "it has no fence, and cannot tell a reopened subject's old rows from new ones");
+    }
+    return store().count(List.of(target.subject())).get(0).rows();
+  }
+
+  @Override
+  public List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
+    List<Erased> all = setting.standing(subjects);
+    Map<String, Long> rows = rows(all);
+    return all.stream()
+        .filter(one -> rows.getOrDefault(one.subject(), 0L) > 0 && stands(one))
+        .toList();
+  }
+
+  /** Leaves out the subjects that have been reopened. */
+  private Map<String, Long> rows(List<Erased> subjects) throws StoreFailure {
+    Map<String, Long> rows = new HashMap<>();
+    for (List<String> batch :
+        setting.batches(subjects.stream().filter(this::stands).map(Erased::subject).toList())) {
+      Iterator<ReadableStore.Count> found =
+          setting.counts().call(batch, () -> store().count(batch)).iterator();
+      batch.forEach(subject -> rows.put(subject, found.next().rows()));
+    }
+    return rows;
+  }
+
+  private boolean stands(Erased erasure) {
+    return Generations.isTombstone(setting.fences().generation(erasure.subject()));
+  }
+
+  private Set<Long> announce(StoreCalls.Builder calls) throws StoreFailure {
+    StoreCalls said = calls.build();
+    try {
+      return said.getSerializedSize() == 0 ? Set.of() : requireNonNull(announcer).announce(said);
+    } catch (IOException ended) {
+      throw new StoreFailure(String.valueOf(ended.getMessage()));
+    }
+  }
+
+  private UnfencedStore store() throws StoreFailure {
+    return setting.opener().open().as(UnfencedStore.class);
+  }
+}

@@ -1,0 +1,37 @@
+package dev.cenotaph.hub.connector;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a hub reads of a store at any level.
+ *
+ * <p>Calls come from several threads. Each may block, and must give up within ten seconds.
+ */
+public interface ReadableStore {
+  /** The generation that a store with no guards gives. */
+  long NO_GUARD = -1;
+
+  /**
+   * A subject's rows and its guard, from one snapshot.
+   *
+   * @param storedAs in the directory, the same person's other subjects
+   */
+  record Count(long rows, long generation, List<String> storedAs) {
+    public Count(long rows, long generation) {
+      this(rows, generation, List.of());
+    }
+  }
+
+  record Item(String key, ByteString value) {}
+
+  /** {@code next} is empty on the last page. */
+  record Page(long generation, List<Item> items, String next) {}
+
+  /** One count for each subject. An attested store throws. */
+  List<Count> count(List<String> subjects) throws StoreFailure;
+
+  /** Empty if this store offers no export. The cursor is empty for the first page. */
+  Optional<Page> export(String subject, String cursor) throws StoreFailure;
+}

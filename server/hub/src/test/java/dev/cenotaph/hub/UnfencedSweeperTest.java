@@ -1,0 +1,139 @@
+package dev.cenotaph.hub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.hub.connector.Connector;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.hub.connector.UnfencedStore;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.HostedStore;
+import dev.cenotaph.protocol.v1.Hosting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnfencedSweeperTest {
+  private static final List<Target> ANN = List.of(new Target("ann", 2));
+
+  /** It deletes whatever rows it has, and notes each call beside the announcements. */
+  private final class Vendor implements UnfencedStore {
+    @Override
+    public List<String> needs() {
+      return List.of();
+    }
+
+    @Override
+    public List<UnfencedStore.Answer> erase(List<UnfencedStore.Request> requests, int limit)
+        throws StoreFailure {
+      steps.add("call");
+      if (failure != null) {
+        throw failure;
+      }
+      long removed = rows;
+      rows = 0;
+      return List.of(
+          new UnfencedStore.Answer(UnfencedStore.Status.DONE, removed, Duration.ZERO, ""));
+    }
+
+    @Override
+    public List<Count> count(List<String> subjects) {
+      return List.of(new Count(rows, NO_GUARD));
+    }
+
+    @Override
+    public Optional<Page> export(String subject, String cursor) {
+      return Optional.empty();
+    }
+  }
+
+  private final List<String> steps = new ArrayList<>();
+  private Set<Long> spared = Set.of();
+  private long rows = 3;
+  private StoreFailure failure;
+  private FenceLog fences;
+  private UnfencedSweeper sweeper;
+
+  @BeforeEach
+  void eraseAnn(@TempDir Path folder) {
+    fences = new FenceLog(new FolderDisk(folder), "test");
+    HostedStore listed =
+        HostedStore.newBuilder().setHosting(Hosting.newBuilder().setLevel("counted")).build();
+    MarkedStore.Opener opener =
+        () ->
+            new StoreFiles.Opened(
+                new Vendor(), new Connector.Capabilities(Set.of("counted"), false, 2));
+    var setting =
+        new Sweeper.Setting(
+            fences, () -> 1, () -> listed, opener, new Breaker(() -> 0), new Breaker(() -> 0));
+    sweeper = new UnfencedSweeper(setting, opener, () -> 1);
+    sweeper.announceWith(
+        calls -> {
+          calls.getOpeningList().forEach(position -> steps.add("opening"));
+          calls.getEndedList().forEach(position -> steps.add("ended"));
+          calls.getNotCheckedList().forEach(position -> steps.add("not checked"));
+          return spared;
+        });
+    fence(2);
+  }
+
+  @AfterEach
+  void close() {
+    fences.close();
+  }
+
+  private void fence(long generation) {
+    fences.append(List.of(Fence.newBuilder().setSubject("ann").setGeneration(generation).build()));
+  }
+
+  @Test
+  void aCallIsAnnouncedBeforeItIsMade() throws IOException {
+    assertThat(sweeper.count(ANN)).containsExactly(3);
+    assertThat(sweeper.sweep(ANN, 10)).containsExactly(3);
+    assertThat(steps).containsExactly("opening", "call", "ended");
+  }
+
+  @Test
+  void aCallThatTheAuthorityRefusesIsNotMade() throws IOException {
+    spared = Set.of(1L);
+    sweeper.sweep(ANN, 10);
+    assertThat(steps).containsExactly("opening");
+    assertThat(sweeper.count(ANN)).containsExactly(3);
+  }
+
+  @Test
+  void aCallWithNoAnswerIsNeverSaidToHaveEnded() {
+    failure = StoreFailure.unanswered("cut short");
+    assertThatThrownBy(() -> sweeper.sweep(ANN, 10)).isSameAs(failure);
+    assertThat(steps).containsExactly("opening", "call");
+
+    steps.clear();
+    failure = new StoreFailure("answered 500");
+    assertThatThrownBy(() -> sweeper.sweep(ANN, 10)).isSameAs(failure);
+    assertThat(steps).containsExactly("opening", "call", "ended");
+  }
+
+  @Test
+  void aReopenedSubjectIsNeitherSweptNorPatrolledNorSaidToBeCounted() throws IOException {
+    fence(3);
+    sweeper.sweep(ANN, 10);
+
+    assertThat(sweeper.count(ANN)).containsExactly(0);
+    assertThat(sweeper.withRows(Stream.of("ann"))).isEmpty();
+    assertThatThrownBy(() -> sweeper.recount(ANN.get(0))).hasMessageContaining("no fence");
+    assertThat(steps).containsOnly("not checked");
+    assertThat(rows).isEqualTo(3);
+  }
+}
