@@ -113,6 +113,5 @@ Nothing paces a hub's backlogs against each other yet. So the latencies with 10 
 
 ## Not done
 
-- The levels `counted` and `attested`, and so raising a live service's level.
 - A hub that can reach the authority but not one service keeps that service.
 - A cluster from `cenotaph up` cannot gain hubs.

@@ -1,0 +1,33 @@
+# Requests by e-mail address
+
+## The problem
+
+An address is a valid id. `cenotaph erase ann@example.com` therefore made a tombstone for it, found no row, and gave a `complete` certificate. Ann's data lived on under `cus-1042`, and her address was in the fence log for good.
+
+A directory service gives the right way to ask. It does nothing about the wrong way, which needed a rule of its own.
+
+## Refusing an address
+
+| Option | Verdict |
+|---|---|
+| Warn in the preview | `--yes` and the API have no preview, and the warning about typos was already there. |
+| Refuse only in a cluster that has a directory | The wrong answer stays in every other cluster. |
+| Refuse every id that looks like an address | Every program of a cluster whose ids are addresses would stop erasing. |
+| **Refuse it unless some store has a row of it, or the caller insists** | Chosen |
+
+The check runs before the proposal, because a refused command is in the Raft log too. For the same reason it runs before an export or a recheck is audited. A hold is never refused.
+
+A client sends one request to several authority nodes. One sending can erase the rows while another is counting them, so the check reads the fences again before it refuses.
+
+A hash of an address cannot be recognized, and neither can a phone number. Those still end in `nothing_found`.
+
+## Vendors that need the address
+
+The design let a vendor declare what it needs. Then any service could collect the addresses of erased people by changing its own answer, so an operator grants it.
+
+The directory must outlast those vendors. Their progress could travel in the hubs' directives, but each erasure would then send every hub the whole list of stores again. So the directory's saga asks the authority for
+its turn, by the same receipts that announce calls to weaker stores. That costs one commit for each pass.
+
+A vendor's reference such as "Removed ann@example.com" would put the address on the certificate, so the hub removes what it passed.
+
+`WeakerServicesTest` makes the wrong requests and the right one, and then searches every file of the cluster for the address.
