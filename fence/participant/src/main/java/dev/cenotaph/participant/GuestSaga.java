@@ -16,7 +16,7 @@ import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.StoreCalls;
 import java.io.IOException;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -43,7 +43,7 @@ public final class GuestSaga {
   private final AuthorityCalls calls;
   private final long bootId;
   private final boolean blind;
-  private final Set<CompletableFuture<?>> announcements = new LinkedHashSet<>();
+  private final List<CompletableFuture<?>> announcements = new ArrayList<>();
   private @Nullable CopySaga work;
 
   GuestSaga(Host host, Wiring node, Environment env, Guest guest, boolean blind) {
@@ -94,8 +94,8 @@ public final class GuestSaga {
               .ask(
                   Observation.newBuilder().setCalls(said),
                   answer -> {
-                    announcements.remove(reply);
                     reply.complete(answer);
+                    announcements.removeIf(CompletableFuture::isDone);
                   });
         });
     try {

@@ -96,7 +96,7 @@ class OpenApiTest {
             "POST /v1/accept-loss",
             "POST /v1/authority/members",
             "POST /v1/authority/members/{node}/remove",
-    "POST /v1/erasures/{id}/attest",
+            "POST /v1/erasures/{id}/attest",
             "POST /v1/erasures/{id}/delete-newer-rows",
             "POST /v1/erasures/{id}/other-subjects",
             "POST /v1/erasures/{id}/reopened-rows",

@@ -138,7 +138,7 @@ final class CustodyLedger {
       case PATROLLING -> next.setPass(seen.getPatrolling());
       case PATROLLED ->
           next.clearPass().setLastPass(seen.getPatrolled()).setPasses(next.getPasses() + 1);
-      case INSPECTED, FAULTS, STUCK -> {
+      case CALLS, INSPECTED, FAULTS, STUCK -> {
         // The InspectionLedger applies these.
       }
       case BACKUPS -> next.setBackups(seen.getBackups());

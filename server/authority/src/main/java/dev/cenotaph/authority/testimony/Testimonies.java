@@ -29,6 +29,8 @@ public record Testimonies(Table table) {
   }
 
   /**
+   * Applies what a hub has said, once.
+   *
    * @param spared the erasures for which the hub is told to make no call
    * @param confirmed those whose evidence stands already
    */

@@ -88,7 +88,10 @@ class ErasureRoutesTest extends ApiTest {
 
   @Test
   void anIdThatAnExternalStoreMayHoldCanBeErased() throws Exception {
-    assertThat(api.post("/v1/erasures", "{'subject': 'zoe@example.test'}").status()).isEqualTo(202);
+    assertThat(
+            api.post("/v1/erasures", "{'subject': 'zoe@example.test', 'literal_ids': true}")
+                .status())
+        .isEqualTo(202);
     Answer answer = api.post("/v1/erasures", "{'subject': 'zo\\u00eb@example.test'}");
 
     assertThat(answer.status()).isEqualTo(400);

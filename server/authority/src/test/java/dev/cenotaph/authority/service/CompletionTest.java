@@ -59,7 +59,11 @@ class CompletionTest extends AuthorityFixture {
     confirm(failing);
     confirm(failing);
     StoreProgress.Builder expected =
-        StoreProgress.newBuilder().setRowsRemoved(5).setAttempts(2).setLastError("full");
+        StoreProgress.newBuilder()
+            .setLevel("fenced")
+            .setRowsRemoved(5)
+            .setAttempts(2)
+            .setLastError("full");
     assertThat(search(2)).isEqualTo(expected.clone().setRetryAtMs(9).build());
 
     confirm(receipt("search-0", 1, 2, 3).addReports(report));
@@ -124,7 +128,8 @@ class CompletionTest extends AuthorityFixture {
 
     assertThat(confirm(receipt("search-0", id))).isEqualTo(Standing.UNREGISTERED);
     assertThat(erasure(id).getPendingStoresList()).isEmpty();
-    assertThat(search(id)).isEqualTo(StoreProgress.newBuilder().setRetired(true).build());
+    assertThat(search(id))
+        .isEqualTo(StoreProgress.newBuilder().setLevel("fenced").setRetired(true).build());
     StoreStatus search = answer(authority.stores()).get(1);
     assertThat(search.retired())
         .extracting("by", "atMs", "position")

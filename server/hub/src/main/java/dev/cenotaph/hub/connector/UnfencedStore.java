@@ -27,6 +27,8 @@ public interface UnfencedStore extends ReadableStore {
   }
 
   /**
+   * What the store says of one subject.
+   *
    * @param retryAfter when to ask again, if the store is waiting
    * @param reference what an attested store that is done gives as its evidence, or else empty
    */

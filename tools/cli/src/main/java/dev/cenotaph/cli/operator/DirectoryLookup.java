@@ -34,8 +34,8 @@ final class DirectoryLookup {
     checkArgument(
         StoreSpec.isName(kind),
         "--by takes a kind, such as email. The value goes on standard input");
-    if (System.console() != null) {
-      prompts.print(kind + ": ");
+    if (in.available() == 0) {
+      prompts.println("Enter the " + kind + ":");
       prompts.flush();
     }
     ByteArrayOutputStream line = new ByteArrayOutputStream();
@@ -51,7 +51,7 @@ final class DirectoryLookup {
   /** Without a question to answer, a second line would be a second person who was not erased. */
   void requireNoOther(InputStream in) throws IOException {
     checkArgument(
-        System.console() != null || new String(in.readNBytes(MAX_BYTES), UTF_8).isBlank(),
+        new String(in.readNBytes(Math.min(MAX_BYTES, in.available())), UTF_8).isBlank(),
         "Give one %s at a time",
         kind);
   }
