@@ -20,7 +20,7 @@ timers run on a `ClosableLoop`, a view of the gate's loop that drops its tasks w
 | Guests hear of a barrier only if it brought fences or orders. | Advancing each at every barrier would be 200,000 calls a second for 400 guests. This was reasoned, not measured. |
 | The fence log skips a sync that an earlier one covered. | Every saga syncs the log before it sweeps, which would be 400 syncs for one erasure. |
 | Each store's loops borrow a thread from an unbounded pool, one at most for each loop. | A fixed pool lets a few hanging services stop all the others. Java 17 has no virtual threads, and the saga's calls to a store block. |
-| Receipts are still one for each store. | One for each hub would save the authority work. See the measurements. |
+| Each store has its own receipts, and a hub sends them in batches. | See [Sharing a hub](#sharing-a-hub). |
 
 ## In the authority
 
@@ -109,7 +109,20 @@ That is the next bottleneck: at this rate every authority node spends over half 
 
 A second run had 10 million tombstones and the default heap, and all 400 services joined at once. A hub peaked at 1.89 GB with 580 threads, also after it had taken over half of a dead hub's services. The goal was 2 GB.
 The joins never ended in that run, since they are 4 billion counts, and they took all the CPU that the hubs could get. Meanwhile new erasures took 2.7 to 3.5 s at the median, and the gate passed a tenth as many writes.
-Nothing paces a hub's backlogs against each other yet. So the latencies with 10 million tombstones and no backlog are not measured.
+Nothing paced a hub's backlogs against each other then. So the latencies with 10 million tombstones and no backlog are not measured.
+
+## Sharing a hub
+
+Those two runs led to two changes.
+
+**Backlogs take turns** (`BacklogPace`). My first idea was to allow four backlog passes at once. But a pass mostly waits for its service, so four slow services would hold up the rest. What runs out is the hub's CPU, so the limit
+is a rate, of 100,000 fences a second. That figure is a judgement, and was not tuned. Two things had to change with it.
+
+- The lane for new erasures also worked down the backlog, 256 at a time, which would have gone around the pace. It now takes only fences that are newer than any it has taken.
+- A burst of over 256 erasures would have waited behind a join's millions. So a paced backlog is taken newest first.
+
+**Receipts travel together** (`ReceiptBatches`). A hub has one batch in flight. The authority still commits one change for each store, so no stored format changed, and each store keeps its own incarnation and sequence.
+In `HostTest`, one erasure in 50 stores takes at most 3 calls, where it took 50.
 
 ## Not done
 

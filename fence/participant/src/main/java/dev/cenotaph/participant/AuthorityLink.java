@@ -7,6 +7,8 @@ import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptBatch;
+import dev.cenotaph.protocol.v1.ReceiptReplies;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
@@ -14,6 +16,7 @@ import dev.cenotaph.protocol.v1.ShardChangeReply;
 import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.ObjIntConsumer;
 
@@ -50,6 +53,16 @@ public interface AuthorityLink {
   CompletionStage<StartReply> start(int member, StartRequest request);
 
   CompletionStage<ReceiptReply> confirm(int member, Receipt receipt);
+
+  /** The same as {@link #confirm} for each, which a link may do in one message. */
+  default CompletionStage<ReceiptReplies> confirmAll(int member, ReceiptBatch batch) {
+    CompletionStage<ReceiptReplies.Builder> all =
+        CompletableFuture.completedFuture(ReceiptReplies.newBuilder());
+    for (Receipt receipt : batch.getReceiptsList()) {
+      all = all.thenCombine(confirm(member, receipt), ReceiptReplies.Builder::addReplies);
+    }
+    return all.thenApply(ReceiptReplies.Builder::build);
+  }
 
   CompletionStage<ShardChangeReply> changeShard(int member, ShardChangeRequest request);
 

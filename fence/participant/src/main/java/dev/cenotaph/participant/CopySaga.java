@@ -2,10 +2,10 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.participant.maintenance.Lapses;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.maintenance.MaintenanceContext;
+import dev.cenotaph.participant.saga.ReceiptRoute;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.participant.saga.SweepPass;
@@ -29,7 +29,7 @@ record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) {
   record Setting(
       Identity identity,
       SweepPass.Tools tools,
-      AuthorityCalls calls,
+      ReceiptRoute route,
       Maintenance.Upkeep upkeep,
       Function<String, Loop> loops,
       Consumer<Standing> answered,
@@ -41,8 +41,7 @@ record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) {
     Receipts receipts =
         new Receipts(
             copy.tools.engineWorker().home(),
-            env.link(),
-            copy.calls,
+            copy.route,
             copy.tools.counts(),
             incarnation(copy.identity, record),
             Positions.from(record.getConfirmed()),

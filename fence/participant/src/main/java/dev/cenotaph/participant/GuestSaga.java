@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * store's progress, so it takes the authority's word for it, and can only report failures.
  */
 public final class GuestSaga {
-  /** Hundreds of guests may have a backlog at once. */
-  private static final int BACKLOG_BATCH = 2048;
 
   private final Host host;
   private final Wiring node;
@@ -180,14 +178,14 @@ public final class GuestSaga {
         new CopySaga.Setting(
             guest.identity(),
             tools,
-            calls,
+            (receipt, answered) -> host.receipts.send(loop, receipt.get(), answered),
             new Maintenance.Upkeep(guest.scan(), null, guest::faults),
             guest::newLoop,
             this::answered,
             this::advance);
     tools.counts().opened();
     work = CopySaga.resume(node, env, setting, own, record);
-    work.saga().limit(host::horizon, BACKLOG_BATCH);
+    work.saga().limit(host::horizon, host.backlogs);
     tick();
   }
 

@@ -3,7 +3,9 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.audit.AuditShipper;
+import dev.cenotaph.participant.calls.ReceiptBatches;
 import dev.cenotaph.participant.gate.Judge;
+import dev.cenotaph.participant.saga.BacklogPace;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.LinkedHashSet;
@@ -24,6 +26,8 @@ public final class Host {
   /** A guest's timers are coarse, and there may be hundreds of guests. */
   private static final int NODE_TICKS_PER_TICK = 4;
 
+  final BacklogPace backlogs;
+  final ReceiptBatches receipts;
   private final Wiring node;
   private final Environment env;
   private final Set<GuestSaga> guests = new LinkedHashSet<>();
@@ -36,6 +40,8 @@ public final class Host {
   Host(Wiring node, Environment env) {
     this.node = node;
     this.env = env;
+    backlogs = new BacklogPace(node.loop);
+    receipts = new ReceiptBatches(env.link(), node.calls);
   }
 
   /** Any thread may call. */

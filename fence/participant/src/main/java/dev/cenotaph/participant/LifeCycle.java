@@ -10,6 +10,7 @@ import dev.cenotaph.participant.barrier.HeldLease;
 import dev.cenotaph.participant.gate.FencedGate;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.saga.ProgressMark;
+import dev.cenotaph.participant.saga.ReceiptRoute;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.participant.saga.Reminders;
 import dev.cenotaph.participant.saga.Saga;
@@ -271,7 +272,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
         new CopySaga.Setting(
             identity,
             parts.tools,
-            parts.calls,
+            ReceiptRoute.direct(env.link(), parts.calls),
             Maintenance.Upkeep.of(custody),
             env.loops(),
             this::stand,

@@ -127,6 +127,7 @@ class HostTest extends Scenario {
     guests.forEach(node.host()::sweep);
     pass(10);
     int barriers = authority.barriersToMembers;
+    int batches = authority.receiptBatches;
     long erasure = authority.fence("gone");
     authority.announceFences(0);
     pass(10);
@@ -136,6 +137,32 @@ class HostTest extends Scenario {
         .containsExactlyInAnyOrderElementsOf(
             guests.stream().map(guest -> guest.identity.node()).toList());
     assertThat(authority.barriersToMembers - barriers).isLessThan(10);
+    assertThat(authority.receiptBatches - batches).isBetween(1, 3);
+  }
+
+  @Test
+  void backlogsShareOnePaceAndNewErasuresPassThem() {
+    IntStream.range(0, 20_000).forEach(i -> authority.fence("old" + i));
+    authority.announceFences(0);
+    pass(1000);
+    List<Recorder> guests = IntStream.range(0, 10).mapToObj(i -> new Recorder("s" + i)).toList();
+    guests.forEach(node.host()::sweep);
+
+    pass(500);
+    assertThat(guests).allSatisfy(guest -> assertThat(guest.swept.size()).isBetween(4000, 7000));
+
+    long urgent = authority.fence("urgent");
+    authority.announceFences(0);
+    pass(10);
+    assertThat(confirmersOf(urgent)).hasSize(guests.size());
+
+    IntStream.range(0, 1000).forEach(i -> authority.fence("burst" + i));
+    authority.announceFences(0);
+    pass(300);
+    assertThat(confirmersOf(urgent + 500)).hasSize(guests.size());
+
+    pass(2000);
+    assertThat(guests).allMatch(guest -> guest.swept.size() == 21_001);
   }
 
   @Test

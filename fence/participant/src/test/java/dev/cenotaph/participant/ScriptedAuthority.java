@@ -19,6 +19,8 @@ import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptBatch;
+import dev.cenotaph.protocol.v1.ReceiptReplies;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.Refusal;
@@ -57,6 +59,7 @@ final class ScriptedAuthority implements AuthorityLink {
   UnaryOperator<BarrierReply> relayAlters = reply -> reply;
   final Endorser[] endorsers = {new Endorser(), new Endorser(), new Endorser()};
   int barriersToMembers;
+  int receiptBatches;
   Positions confirmed = Positions.NONE;
   Directives directives = Directives.getDefaultInstance();
   final List<Receipt> receipts = new ArrayList<>();
@@ -175,6 +178,12 @@ final class ScriptedAuthority implements AuthorityLink {
                 NodeCustody.newBuilder().setDoubted(doubted.toMessage()).setCleanStop(cleanStop))
             .setHead(log.head())
             .build());
+  }
+
+  @Override
+  public CompletionStage<ReceiptReplies> confirmAll(int member, ReceiptBatch batch) {
+    receiptBatches++;
+    return AuthorityLink.super.confirmAll(member, batch);
   }
 
   @Override

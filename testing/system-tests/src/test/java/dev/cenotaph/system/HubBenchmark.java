@@ -12,11 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,7 @@ class HubBenchmark {
   private static final int GATE_CALLERS = 16;
   private static final int GATE_CALLS_EACH = 250;
   private static final int GATE_BATCH = 500;
+  private static final int SINGLE_CALLS = 1000;
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private ServiceStage stage;
@@ -67,6 +70,7 @@ class HubBenchmark {
           });
       phase("gate warm-up", this::askGate);
       phase("gate", this::askGate);
+      phase("gate, one write a call", this::askGateSingly);
       stage.cluster.node("hub-2").kill();
       phase("hub-2 killed", () -> erase("later"));
     } finally {
@@ -130,6 +134,21 @@ class HubBenchmark {
     }
     callers.forEach(CompletableFuture::join);
     return GATE_CALLERS * GATE_CALLS_EACH * GATE_BATCH + " writes through hub-0";
+  }
+
+  private String askGateSingly() {
+    long[] micros = new long[SINGLE_CALLS];
+    for (int i = 0; i < micros.length; i++) {
+      Stopwatch watch = Stopwatch.createStarted();
+      assertThat(stage.verdict("hub-0", "s0", "single-" + i, 1)).isEqualTo("accepted");
+      micros[i] = watch.elapsed(TimeUnit.MICROSECONDS);
+    }
+    Arrays.sort(micros);
+    return "p50 "
+        + micros[micros.length / 2]
+        + " us, p99 "
+        + micros[micros.length * 99 / 100]
+        + " us";
   }
 
   private void phase(String name, Supplier<String> work) throws IOException {

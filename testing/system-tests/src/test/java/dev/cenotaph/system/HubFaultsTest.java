@@ -200,6 +200,12 @@ class HubFaultsTest {
       MemoryService crm = stage.join("crm");
       crm.plant("bo", 1);
       cluster.awaitComplete(cluster.erase("ann"));
+      cluster.awaitComplete(cluster.erase("back"));
+      stage.reopen("back");
+      MemoryService legacy = stage.service("legacy");
+      legacy.plant("back", 3);
+      stage.add(0, "legacy", stage.url("legacy"), "--level", "counted");
+      stage.command(9, "erase", "cy", "--yes", "--wait");
       cluster.processes.stop("hub-0");
       cluster.processes.stop("hub-1");
       for (String node : RecoveryFixture.AUTHORITY) {
@@ -211,6 +217,11 @@ class HubFaultsTest {
       }
       stage.command(0, "recover", "authority-0", "--yes");
       stage.command(0, "hold", "confirm", "--yes");
+
+      stage.command(9, "erase", "cy", "--yes", "--wait");
+      soon().until(() -> cluster.look("/v1/erasures?state=settled").items().size() == 3);
+      assertThat(legacy.rows("back")).hasSize(1);
+      stage.command(0, "store", "level", "legacy", "fenced", "--yes");
 
       assertThat(cluster.awaitComplete(cluster.erase("bo")).get("stores").has("crm")).isTrue();
       assertThat(crm.rows("bo")).isEmpty();

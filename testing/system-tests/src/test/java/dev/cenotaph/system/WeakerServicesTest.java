@@ -223,6 +223,35 @@ class WeakerServicesTest {
   }
 
   @Test
+  void soDoesTheCallOfAHubThatDied() throws IOException {
+    Map<String, Integer> rows = new ConcurrentHashMap<>(Map.of("orphan", 1));
+    CompletableFuture<Void> arrived = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    stage.offer(
+        "stalled",
+        (path, body) -> {
+          if (path.equals("/erase") && arrived.complete(null)) {
+            released.join();
+          }
+          return counted(rows).answer(path, body);
+        },
+        "--level",
+        "counted",
+        "--hub",
+        "hub-1");
+    soon().until(() -> stage.sweepersOf("stalled"), List.of("hub-1")::equals);
+    String id = cluster.erase("orphan");
+    soon().until(arrived::isDone);
+
+    cluster.node("hub-1").kill();
+    await(id, "/state", "settled");
+
+    assertThat(stage.command(4, "reopen", "orphan")).contains("under way in stalled");
+    released.complete(null);
+    cluster.restart("hub-1");
+  }
+
+  @Test
   void anAttestedServiceMayWaitAndAPersonMayAnswerForIt(@TempDir Path files) throws IOException {
     Multiset<String> calls = ConcurrentHashMultiset.create();
     stage.offer(

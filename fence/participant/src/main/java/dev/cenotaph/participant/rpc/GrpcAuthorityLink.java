@@ -22,6 +22,8 @@ import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
 import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptBatch;
+import dev.cenotaph.protocol.v1.ReceiptReplies;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
@@ -173,6 +175,11 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   @Override
   public CompletionStage<ReceiptReply> confirm(int member, Receipt receipt) {
     return members.get(member).call(ParticipationGrpc.getConfirmMethod(), receipt);
+  }
+
+  @Override
+  public CompletionStage<ReceiptReplies> confirmAll(int member, ReceiptBatch batch) {
+    return members.get(member).call(ParticipationGrpc.getConfirmAllMethod(), batch);
   }
 
   @Override

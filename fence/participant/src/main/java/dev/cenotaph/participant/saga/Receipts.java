@@ -2,9 +2,7 @@ package dev.cenotaph.participant.saga;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.participant.StoreFaultException;
-import dev.cenotaph.participant.calls.AuthorityCalls;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Observation;
@@ -33,8 +31,7 @@ public final class Receipts {
   private static final long PROGRESS_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Loop loop;
-  private final AuthorityLink link;
-  private final AuthorityCalls calls;
+  private final ReceiptRoute route;
   private final SweepCounts counts;
   private final Consumer<Standing> answered;
   private final NavigableMap<Long, SweepReport.Builder> reports = new TreeMap<>();
@@ -58,15 +55,13 @@ public final class Receipts {
 
   public Receipts(
       Loop loop,
-      AuthorityLink link,
-      AuthorityCalls calls,
+      ReceiptRoute route,
       SweepCounts counts,
       Incarnation from,
       Positions confirmed,
       Consumer<Standing> answered) {
     this.loop = loop;
-    this.link = link;
-    this.calls = calls;
+    this.route = route;
     this.counts = counts;
     sentAt = loop.nanos();
     this.from = from;
@@ -213,8 +208,8 @@ public final class Receipts {
 
   private void send(Receipt receipt) {
 
-    calls.call(
-        member -> link.confirm(member, receipt.toBuilder().setFrom(from).build()),
+    route.send(
+        () -> receipt.toBuilder().setFrom(from).build(),
         reply -> {
           turnedAway = reply.getStanding() != Standing.CURRENT;
           if (reply.getStanding() == Standing.RECOVERED

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,13 @@ public final class Saga {
    */
   private static final long GATHER_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Where the backlog stands with the {@link BacklogPace}. */
+  private enum Turn {
+    NONE,
+    AWAITED,
+    GIVEN
+  }
+
   private final Loop loop;
   private final Identity identity;
   private final FenceLog fences;
@@ -63,7 +71,8 @@ public final class Saga {
   private Positions taken = Positions.NONE;
 
   private LongSupplier horizon;
-  private int backlogBatch = BACKLOG_BATCH;
+  private @Nullable BacklogPace pace;
+  private Turn turn = Turn.NONE;
   private long incarnation;
   private boolean faulty;
   private boolean halted;
@@ -148,10 +157,10 @@ public final class Saga {
     }
   }
 
-  /** Takes only the fences up to a position, and fewer of a backlog at once. */
-  public void limit(LongSupplier position, int batch) {
+  /** Takes only the fences up to a position, and a backlog only in turn with other sagas. */
+  public void limit(LongSupplier position, BacklogPace shared) {
     horizon = position;
-    backlogBatch = batch;
+    pace = shared;
   }
 
   /** Says that a scan found no row at all in the store, before the gate had admitted anything. */
@@ -304,11 +313,10 @@ public final class Saga {
     }
     boolean takeAll = quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
     if (taken.watermark() < (takeAll ? fences.position() : ownThrough)) {
-      if (!newest.busy && !todo().isEmpty()) {
-        take(newest, todo().highest(NEWEST_BATCH));
-      }
-      if (!backlog.busy && todo().size() > NEWEST_BATCH) {
-        take(backlog, todo().lowest(inspections.batch(backlogBatch)));
+      if (pace == null) {
+        takeFreely();
+      } else {
+        takeInTurn(pace);
       }
     }
     if (!exceptional.busy) {
@@ -354,6 +362,46 @@ public final class Saga {
     long through = Math.min(fences.position(), tools.drain().leastPosition());
     take(backlog, todo().intersect(Positions.range(1, through)), Positions.NONE);
     progress.hurryRiders();
+  }
+
+  private void takeFreely() {
+    if (!newest.busy && !todo().isEmpty()) {
+      take(newest, todo().highest(NEWEST_BATCH));
+    }
+    if (!backlog.busy && todo().size() > NEWEST_BATCH) {
+      take(backlog, todo().lowest(inspections.batch(BACKLOG_BATCH)));
+    }
+  }
+
+  /**
+   * Only new fences need no turn. The backlog is taken newest first, so that a burst of erasures
+   * does not wait behind the years that a joining store has to count.
+   */
+  private void takeInTurn(BacklogPace shared) {
+    Positions prompt =
+        todo().size() <= NEWEST_BATCH
+            ? todo()
+            : todo().minus(Positions.range(1, taken.last())).highest(NEWEST_BATCH);
+    if (!newest.busy && !prompt.isEmpty()) {
+      take(newest, prompt);
+    }
+    if (todo().size() <= NEWEST_BATCH) {
+      turn = turn == Turn.GIVEN ? Turn.NONE : turn;
+      return;
+    }
+    Positions next = todo().highest(inspections.batch(BacklogPace.BATCH));
+    if (turn == Turn.GIVEN && !backlog.busy) {
+      turn = Turn.NONE;
+      take(backlog, next);
+    } else if (turn == Turn.NONE && !backlog.busy) {
+      turn = Turn.AWAITED;
+      shared.awaitTurn(
+          next.size(),
+          () -> {
+            turn = Turn.GIVEN;
+            changed.run();
+          });
+    }
   }
 
   private void retryExceptions() {

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
@@ -14,6 +15,8 @@ import dev.cenotaph.protocol.v1.HeadRequest;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
 import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.ReceiptBatch;
+import dev.cenotaph.protocol.v1.ReceiptReplies;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.RecordReply;
 import dev.cenotaph.protocol.v1.RefusalBatch;
@@ -24,6 +27,7 @@ import dev.cenotaph.protocol.v1.StartRequest;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -64,9 +68,28 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
 
   @Override
   public void confirm(Receipt receipt, StreamObserver<ReceiptReply> reply) {
+    requireSpeaker(receipt);
+    Replies.send(node.participants().confirm(receipt), reply);
+  }
+
+  @Override
+  public void confirmAll(ReceiptBatch batch, StreamObserver<ReceiptReplies> reply) {
+    batch.getReceiptsList().forEach(this::requireSpeaker);
+    List<CompletableFuture<ReceiptReply>> each =
+        batch.getReceiptsList().stream().map(node.participants()::confirm).toList();
+    Replies.send(
+        CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+            .thenApply(
+                done ->
+                    ReceiptReplies.newBuilder()
+                        .addAllReplies(Lists.transform(each, CompletableFuture::join))
+                        .build()),
+        reply);
+  }
+
+  private void requireSpeaker(Receipt receipt) {
     requireSelfOrGuest(receipt.getFrom().getNode());
     requireShards(receipt.getFrom().getShards());
-    Replies.send(node.participants().confirm(receipt), reply);
   }
 
   @Override
