@@ -55,6 +55,7 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
 
   /** Says on which call a follower has last answered. */
   void followedBy(String node, FollowCall call) {
+    call.answered();
     followers.put(node, call);
   }
 
@@ -72,10 +73,12 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
       follower.send(message);
     } else if (message.hasHeartbeat() && !message.getHeartbeat().getEchoOnly()) {
       follower.sendIfRoom(message);
-      // This one may overtake deliveries, so it counts none. Its answer renews a broken call.
-      CopyMessage.Builder ahead = message.toBuilder();
-      ahead.getHeartbeatBuilder().clearBytesSent();
-      control.send(ahead.build());
+      if (follower.isSilent()) {
+        // This one may overtake deliveries, so it counts none. Its answer renews a broken call.
+        CopyMessage.Builder ahead = message.toBuilder();
+        ahead.getHeartbeatBuilder().clearBytesSent();
+        control.send(ahead.build());
+      }
     } else {
       control.send(message);
     }
@@ -97,6 +100,15 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
       public void onMessage(CopyMessage message) {
         if (message.getShard() == shard && message.getFrom().getNode().equals(node)) {
           log.receive(message);
+        }
+      }
+
+      /** A dead primary's last frames may be read after its other connection has closed. */
+      @Override
+      public void onClose(Status status, Metadata trailers) {
+        super.onClose(status, trailers);
+        if (node.equals(log.primary())) {
+          log.disconnected(node);
         }
       }
     };
