@@ -35,4 +35,4 @@ A wrong guess was that the mark's write blocks for long. It took 5 ms or more on
 
 ## What follows
 
-Nothing was changed, because both guard against a loss and the write path is to be rebuilt. The new one should keep the mark without a system call for each commit, and give replicas the same prepared segments as the write log.
+Both guard against a loss, so both stay. The mark now goes to a mapped page, and a replica syncs far less often. [Feeding the copies](feeding-copies.md) describes both.

@@ -1,11 +1,13 @@
 package dev.cenotaph.store.writable;
 
 import com.google.common.collect.Iterables;
+import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.store.copies.CopyLink;
 import dev.cenotaph.store.copies.CopyLog;
+import dev.cenotaph.store.copies.Pulse;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.v1.CopiesGrpc;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GrpcCopyLink implements CopyLink, AutoCloseable {
   private static final long REDIAL_NANOS = Duration.ofMillis(40).toNanos();
+  private static final NetworkThread PULSE_THREAD = new NetworkThread("pulse");
 
   private final Peers directory;
   private final CopyLog log;
@@ -43,6 +46,10 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
   private final Map<String, Line<?>> controlLines = new ConcurrentHashMap<>();
   private final Map<String, Line<?>> logLines = new ConcurrentHashMap<>();
   private final Map<String, FollowCall> followers = new ConcurrentHashMap<>();
+  private final Map<String, Line<?>> pulseLines = new ConcurrentHashMap<>();
+  private final ThreadLoop pulseLoop = ThreadLoop.sharing(PULSE_THREAD.executor());
+  private final Function<NodeSpec, ManagedChannel> pulseChannels;
+  private final Pulse pulse;
   private volatile boolean closed;
 
   GrpcCopyLink(CopyContext context, NetworkThread control, NetworkThread logThread, CopyLog log) {
@@ -51,6 +58,8 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
     directory = context.peers();
     controlChannels = Channels.peers(context.config(), control);
     logChannels = Channels.peers(context.config(), logThread);
+    pulseChannels = Channels.peers(context.config(), PULSE_THREAD);
+    pulse = new Pulse(pulseLoop, this::sendPulse, () -> log.writer() != null);
   }
 
   /** Says on which call a follower has last answered. */
@@ -64,6 +73,9 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
     if (message.hasProgress()) {
       logLines.computeIfAbsent(node, this::logLine).send(message);
       return;
+    }
+    if (message.hasHeartbeat()) {
+      pulse.sent(node, message);
     }
     Line<?> control = controlLines.computeIfAbsent(node, this::controlLine);
     FollowCall follower = followers.get(node);
@@ -82,6 +94,12 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
     } else {
       control.send(message);
     }
+  }
+
+  private void sendPulse(String node, CopyMessage message) {
+    pulseLines
+        .computeIfAbsent(node, to -> new Line<>(to, pulseChannels, CopiesGrpc.getSendMethod()))
+        .send(message);
   }
 
   private Line<?> controlLine(String node) {
@@ -117,7 +135,9 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    Iterable<Line<?>> lines = Iterables.concat(controlLines.values(), logLines.values());
+    pulseLoop.close();
+    Iterable<Line<?>> lines =
+        Iterables.concat(controlLines.values(), logLines.values(), pulseLines.values());
     lines.forEach(Line::close);
     // The log's thread is stopped next, and must first have closed its connections.
     lines.forEach(Line::awaitClosed);
