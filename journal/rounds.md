@@ -34,6 +34,9 @@ These are `testing/bench/quick --copies 3 --writes-per-s 200000` on a quiet 32-c
 
 The design had estimated a gain of 2.5 cores, and it was under one. The bytes and the single loop were not measured apart.
 
+With the followers', the disk's and the client's changes too (`c71c1c3e`), three runs gave a p50 of 66, 30 and 13 ms, a worst p99 of 1,074, 328 and 90, and 107, 108 and 103 CPU-s a million.
+The machine waited 85, 9 and 2 core-seconds for its host. In the last run the barrier's p99 was within 25 ms, and those of the sync and of the loop's delay within 10. That points to the CPU and not the disk.
+
 Three later changes were made from profiles or from reading, and **have no measurement of their own**:
 
 - A job's ack waited for a follower to confirm the lead, and then needed a frame and three syncs of its own. It now rides the round that passes it.
@@ -86,5 +89,5 @@ A write is answered before its engine has it. So a store that fell behind used t
 The price is that nothing is shed for the first second or more of a burst. `OverloadedGateTest` offers three times the capacity in simulated time. The store works at its full capacity, the excess is turned away within
 100 ms, and a stall of 4 s costs no write.
 
-A burst on a machine with no CPU to spare showed a second queue. The loop's timers ran seconds late. One turn could read up to 1 MiB from every client before it ran them, and it now reads each app's socket once.
+A burst on a machine with no CPU to spare showed a second queue. The node had a fraction of a core, its loop's timers ran seconds late, and most writes failed, though no answer was wrong. One turn could read up to 1 MiB from every client before it ran them, and it now reads each app's socket once. That run has not been repeated, and `overload.json` has not been run on a quiet machine.
 For the same reason, the gate passes a long queue in turns of 1,024 requests.
