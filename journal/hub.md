@@ -122,7 +122,7 @@ is a rate, of 100,000 fences a second. That figure is a judgement, and was not t
 - A burst of over 256 erasures would have waited behind a join's millions. So a paced backlog is taken newest first.
 
 **Receipts travel together** (`ReceiptBatches`). A hub has one batch in flight. The authority still commits one change for each store, so no stored format changed, and each store keeps its own incarnation and sequence.
-In `HostTest`, one erasure in 50 stores takes at most 3 calls, where it took 50.
+In `HostTest`, one erasure in 50 stores takes at most 3 calls, where it took 50. `HubBenchmark` has not been run since, so neither change has a measured gain in time or CPU.
 
 ## Not done
 

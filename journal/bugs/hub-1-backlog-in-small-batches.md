@@ -25,4 +25,4 @@ is filled without regard to back-offs. A pass still begins only when some erasur
 | They failed 60 at a time | 62 | 30 |
 | Both lines are long | 231 | 60 |
 
-The Python test asserts its limit again.
+The Python test asserts its limit again. With the service kept up for 10 s before the erasures, so that the hub had it open, one run made 42 calls.
