@@ -2,13 +2,23 @@ package dev.cenotaph.participant;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Incarnation;
 import java.util.Objects;
 
-/** Which copy this is: the one of shard number {@code shard} that the named node holds. */
-public record Identity(String clusterId, StoreSpec store, int shard, String node) {
+/**
+ * Which copy this is: the one of shard number {@code shard} that the named node holds.
+ *
+ * @param owners the shard table by which the copy runs
+ */
+public record Identity(String clusterId, StoreSpec store, int shard, String node, ShardMap owners) {
+  /** A copy in a store that has the shards of its spec. */
+  public Identity(String clusterId, StoreSpec store, int shard, String node) {
+    this(clusterId, store, shard, node, store.shardMap());
+  }
+
   /** The copy on the node whose number is the shard's. */
   public Identity(String clusterId, StoreSpec store, int shard) {
     this(clusterId, store, shard, store.nodeName(shard));
@@ -42,7 +52,18 @@ public record Identity(String clusterId, StoreSpec store, int shard, String node
     return node.equals(store.nodeName(shard));
   }
 
+  /** Whether the copy's shard serves the subject, and so takes its writes and reads. */
   public boolean owns(String subject) {
-    return store.shardMap().shardOf(subject) == shard;
+    return owners.shardOf(subject) == shard;
+  }
+
+  /** Whether the copy may have rows of the subject. It confirms other erasures without a sweep. */
+  public boolean holds(String subject) {
+    return owners.holds(shard, subject);
+  }
+
+  /** The number of shards by which {@link #holds} decides. The authority checks it. */
+  public int heldModulus() {
+    return owners.heldModulus(shard);
   }
 }

@@ -69,7 +69,7 @@ record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) {
         .incarnation()
         .setNumber(record.getIncarnation())
         .setEra(record.getEra())
-        .setShards(identity.store().shards())
+        .setShards(identity.heldModulus())
         .build();
   }
 }

@@ -136,7 +136,7 @@ public final class GuestSaga {
     return StartRequest.newBuilder()
         .setClusterId(identity.clusterId())
         .setNode(identity.node())
-        .setShards(identity.store().shards())
+        .setShards(identity.heldModulus())
         .setShard(identity.shard())
         .setLevel(guest.level().text())
         .setBootId(bootId);

@@ -318,7 +318,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     return StartRequest.newBuilder()
         .setClusterId(identity.clusterId())
         .setNode(identity.node())
-        .setShards(identity.store().shards())
+        .setShards(identity.heldModulus())
         .setShard(identity.shard())
         .setDiskId(disk.id())
         .setWipedDiskId(disk.wipedId())

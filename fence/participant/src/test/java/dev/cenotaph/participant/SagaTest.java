@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.v1.SweepReport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,21 @@ class SagaTest extends Scenario {
 
     slow.mayLand.complete(null);
     pass(10);
+    assertThat(authority.confirmed.contains(erasure)).isTrue();
+    assertThat(rows).isEmpty();
+  }
+
+  @Test
+  void halfOfASplitSweepsTheOtherHalfsSubjectsWhileItHoldsThem() {
+    write(new Row("ann", 1));
+    store = new StoreSpec("ledger", StoreKind.KEY_VALUE, 2, null);
+    splitting = Set.of(0);
+    assertThat(store.shardMap().shardOf("ann")).isOne();
+    startNode();
+
+    long erasure = authority.fence("ann");
+    pass(10_000);
+
     assertThat(authority.confirmed.contains(erasure)).isTrue();
     assertThat(rows).isEmpty();
   }

@@ -93,6 +93,7 @@ abstract class Scenario {
   int failedSweepsAtFirstCount = -1;
   Positions progress = Positions.NONE;
   Settings settings = Settings.DEFAULT;
+  Set<Integer> splitting = Set.of();
   StoreSpec store = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null);
   Custody custody;
   ScriptedAuthority authority;
@@ -122,7 +123,8 @@ abstract class Scenario {
             authority,
             new Random(authority.incarnation),
             new SimpleMeterRegistry());
-    Identity identity = new Identity("test", store, 0);
+    Identity identity =
+        new Identity("test", store, 0, store.nodeName(0), store.shardMap().sharedBy(splitting));
     node =
         Participant.start(
             identity,

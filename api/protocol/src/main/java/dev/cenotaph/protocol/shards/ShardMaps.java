@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.v1.StoreShards;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Reads and combines what the authority says of one store's shards. */
 public final class ShardMaps {
@@ -36,11 +37,16 @@ public final class ShardMaps {
     return shard.getCopiesList().stream().filter(place -> !place.getReplaces().isEmpty()).findAny();
   }
 
-  /** Who owns each subject. */
+  /** Who serves each subject, and who holds it. */
   public static ShardMap owners(StoreShards store) {
     return store.hasTable()
         ? ShardMap.ofModuli(
-            Lists.transform(store.getTable().getRowsList(), ShardTable.Row::getModulus))
+                Lists.transform(store.getTable().getRowsList(), ShardTable.Row::getModulus))
+            .sharedBy(
+                store.getTable().getRowsList().stream()
+                    .filter(ShardTable.Row::getSharesRows)
+                    .map(ShardTable.Row::getResidue)
+                    .collect(Collectors.toSet()))
         : new ShardMap(store.getShardsCount());
   }
 

@@ -38,7 +38,8 @@ final class Backlogs {
     long position = unread;
     for (Fence fence : log.read(unread + 1, end)) {
       position++;
-      for (Member owner : copies.counted(copies.shardOf(fence.getSubject()))) {
+      for (Member owner :
+          copies.counted(copies.holders(copies.shardOf(fence.getSubject()), position))) {
         if (!nodes.get(owner.number()).progress().contains(position)) {
           owed.merge(owner.number(), 1L, Long::sum);
         }

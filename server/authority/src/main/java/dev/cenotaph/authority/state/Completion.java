@@ -176,8 +176,7 @@ final class Completion {
   StoreProgress progress(Duty duty) {
     RowCounts counts = new RowCounts(duty.copies);
     List<Lapse> lapses = duty.copies.lapses();
-    List<Member> waitedFor =
-        duty.copies.pending().filter(member -> member.shard() == duty.copies.shard()).toList();
+    List<Member> waitedFor = duty.copies.pending().filter(duty.copies::holds).toList();
     // The attempts shown are those of the copy that has failed most, of any that hold the store up.
     SweepTotals totals =
         (waitedFor.isEmpty() ? duty.copies.owners() : waitedFor)
@@ -247,10 +246,12 @@ final class Completion {
   }
 
   /**
-   * Whether every copy of the shard has confirmed, and no copy of the store has taken that back.
+   * Whether every copy that holds the subject has confirmed, and no copy of the store has taken
+   * that back.
    */
   private boolean stands(int store, int shard, long position) {
-    for (Member member : registry.copies().get(store).counted(shard)) {
+    StoreCopies copies = registry.copies().get(store);
+    for (Member member : copies.counted(copies.holders(shard, position))) {
       if (!nodes.get(member.number()).covers(position)) {
         return false;
       }

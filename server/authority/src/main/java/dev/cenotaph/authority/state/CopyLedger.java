@@ -67,6 +67,25 @@ record CopyLedger(
     return store.build();
   }
 
+  /**
+   * Gives each copy a child on its node. That is a late copy of its parent's shard, whose rows it
+   * gets.
+   */
+  Registration.Builder addChildren(StoreCopies copies, Stamp stamp) {
+    Registration.Builder store = copies.store().toBuilder();
+    for (Member parent : copies.present()) {
+      Copy.Builder child = late(copies, parent.copy().getPlace(), NodeState.NEW, stamp).toBuilder();
+      child.getPlaceBuilder().setShard(parent.shard() + store.getShards());
+      store.addCopies(child);
+      controls
+          .events()
+          .add(
+              event(
+                  "copy_registered", new Member(copies.store(), child.build()), stamp.getIntent()));
+    }
+    return store;
+  }
+
   /** Why these copies, which are one node's, cannot be written off. */
   static Optional<String> obstacle(
       StoreCopies copies, List<Member> members, ShardBook shards, WriteOff order) {
@@ -280,7 +299,7 @@ record CopyLedger(
     NodeState gone = nodes.get(member);
     entry(copies, member, store).setWrittenOff(off);
     // The others' exemptions may rest on confirmations that this copy has since taken back.
-    for (Member other : copies.counted(member.shard())) {
+    for (Member other : copies.counted(copies.holdersNow(member.shard()))) {
       NodeState node = nodes.get(other);
       Positions exempt = node.disk().exempt().minus(gone.kept().withheld());
       nodes.set(other, node.on(node.disk().record().toBuilder().setExempt(exempt.toMessage())));

@@ -57,9 +57,10 @@ final class ErasureHistories {
     for (Member member : responsible.all().toList()) {
       Aftermath copy = of(responsible, member);
       out.addCopies(copy).addAllBackups(copy.getBackupsList());
-      if (member.shard() == responsible.shard()) {
+      if (responsible.holds(member)) {
         out.addAllRestores(copy.getRestoresList());
-        if (holders.contains(member)) {
+        if (holders.contains(member)
+            && responsible.copies().holdersNow(responsible.shard()).contains(member.shard())) {
           owners.add(copy);
         }
       }

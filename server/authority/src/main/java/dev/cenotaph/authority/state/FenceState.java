@@ -18,6 +18,7 @@ import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Relocation;
 import dev.cenotaph.authority.state.v1.Salvage;
+import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Summary;
 import dev.cenotaph.authority.state.v1.WriteOff;
@@ -195,6 +196,7 @@ public final class FenceState {
               .againstRegistering(change.getRegister())
               .map(FenceState::conflict)
               .orElseGet(() -> register(change.getRegister(), intent));
+      case SPLIT -> split(change.getSplit(), intent);
       case ADD_COPIES -> addCopies(change.getAddCopies(), intent);
       case MOVE ->
           moves(change.getMove().getStore(), intent)
@@ -281,7 +283,7 @@ public final class FenceState {
       // The hub has yet to hear that the level was raised.
       return StartReply.newBuilder().setStanding(Standing.MISCONFIGURED);
     }
-    if (Registry.disagrees(member.store(), request.getShards())) {
+    if (registry.disagrees(member, request.getShards())) {
       return StartReply.newBuilder()
           .setStanding(Standing.MISCONFIGURED)
           .setShards(member.store().getShards());
@@ -318,7 +320,7 @@ public final class FenceState {
     if (epoch.follows(from)) {
       return Standing.RECOVERED;
     }
-    if (Registry.disagrees(member.store(), from.getShards())) {
+    if (registry.disagrees(member, from.getShards())) {
       return Standing.MISCONFIGURED;
     }
     long newest = nodes.get(member).incarnation();
@@ -430,6 +432,27 @@ public final class FenceState {
     return Outcome.newBuilder();
   }
 
+  private Outcome.Builder split(SplitStep step, Intent intent) {
+    Registration store = registry.store(step.getStore());
+    if (store == null || store.hasRetired() || store.hasHosting()) {
+      return conflict("No store with shards is in service as " + step.getStore());
+    }
+    var split =
+        new SplitLedger(
+            registry.copiesOf(store), copies, entry -> registry = registry.with(entry), intent);
+    if (step.hasBegin()) {
+      return split.begin(step.getFromShards());
+    }
+    Incarnation from = step.hasCut() ? step.getCut() : step.getClean();
+    Member caller = registry.member(CopyId.of(from));
+    if (caller == null || !caller.store().equals(store) || standing(from) != Standing.CURRENT) {
+      return conflict("The caller is no current copy of " + step.getStore());
+    }
+    return step.hasCut()
+        ? split.cut(step.getFromShards(), caller, shards.book().state(caller.id()))
+        : split.clean(step.getFromShards(), caller);
+  }
+
   private Outcome.Builder addCopies(Register request, Intent intent) {
     Registration known = registry.store(request.getStore());
     if (known == null || known.hasRetired() || known.getShards() != request.getShards()) {
@@ -510,8 +533,9 @@ public final class FenceState {
     RecheckOrder.Builder order =
         RecheckOrder.newBuilder().setNumber(++rechecks).setPosition(erasure);
     for (Registration store : registry.active().toList()) {
-      orders.addRecheck(
-          store.getStore(), order.setShard(registry.copiesOf(store).shardOf(subject)).build());
+      StoreCopies held = registry.copiesOf(store);
+      held.holdersNow(held.shardOf(subject))
+          .forEach(shard -> orders.addRecheck(store.getStore(), order.setShard(shard).build()));
     }
     return Outcome.newBuilder().setRecheck(order.clearShard());
   }

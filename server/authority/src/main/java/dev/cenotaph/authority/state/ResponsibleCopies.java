@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The copies of one store that answer for an erasure: those of the shard that owns the subject, and
- * any other on which a row of it has been found.
+ * The copies of one store that answer for an erasure: those of the shards that hold the subject,
+ * and any other on which a row of it has been found.
  */
 record ResponsibleCopies(
     StoreCopies copies, int shard, long position, List<NodeState> nodes, ProgressTable records) {
@@ -17,9 +17,20 @@ record ResponsibleCopies(
     return nodes.get(member.number());
   }
 
-  /** The owning shard's copies that are not written off. */
+  /**
+   * The owning shard, and around a split any other that held the subject at or since the erasure.
+   */
+  List<Integer> shards() {
+    return copies.holders(shard, position);
+  }
+
+  boolean holds(Member member) {
+    return shards().contains(member.shard());
+  }
+
+  /** Those shards' copies that are not written off. */
   List<Member> owners() {
-    return copies.counted(shard);
+    return copies.counted(shards());
   }
 
   /** Such a copy's files were gone before the erasure began, so it has no part in it. */
@@ -33,7 +44,9 @@ record ResponsibleCopies(
         .filter(member -> !deletedBefore(member))
         .filter(
             member ->
-                member.shard() == shard || state(member).kept().everLapsed().contains(position));
+                holds(member)
+                    || copies.leftHolding(member, shard)
+                    || state(member).kept().everLapsed().contains(position));
   }
 
   /** The copies that the store waits for. */
@@ -41,13 +54,13 @@ record ResponsibleCopies(
     return copies.counted().stream()
         .filter(
             member ->
-                (member.shard() == shard && !state(member).covers(position))
+                (holds(member) && !state(member).covers(position))
                     || state(member).kept().withholds(position));
   }
 
   /** The copies that the store's first confirmation had to wait for, or still does. */
   Stream<Member> firstAsked() {
-    return copies.all(shard).stream()
+    return copies.all(shards()).stream()
         .filter(member -> !deletedBefore(member))
         .filter(member -> !state(member).disk().inherited().contains(position));
   }
@@ -79,7 +92,7 @@ record ResponsibleCopies(
    * or else the first in service.
    */
   Member decisive() {
-    return copies.all(shard).size() == 1
+    return copies.all(shards()).size() == 1
         ? owners().get(0)
         : firstAsked()
             .filter(this::everConfirmed)
@@ -123,7 +136,7 @@ record ResponsibleCopies(
       return 0;
     }
     long latest = records.custody().purgedAtMs(member.number(), position);
-    if (member.shard() == shard && everConfirmed(member)) {
+    if (holds(member) && everConfirmed(member)) {
       latest = Math.max(latest, verification(member).getAtMs());
     }
     return lapses(member).stream().mapToLong(Lapse::getVerifiedAgainAtMs).reduce(latest, Math::max);

@@ -11,7 +11,7 @@ import dev.cenotaph.protocol.v1.NodeCustody;
  */
 record RowCounts(ResponsibleCopies responsible) {
   long removed() {
-    return responsible.copies().all(responsible.shard()).stream()
+    return responsible.copies().all(responsible.shards()).stream()
         .mapToLong(this::removed)
         .max()
         .orElse(0);
@@ -36,7 +36,7 @@ record RowCounts(ResponsibleCopies responsible) {
 
   /** Whether it is certain that no copy held a row. A store that never confirmed says nothing. */
   boolean foundNothing(boolean confirmed) {
-    for (Member member : responsible.copies().all(responsible.shard())) {
+    for (Member member : responsible.copies().all(responsible.shards())) {
       SweepTotals totals = totals(member);
       if (totals.getRowsRemoved() > 0
           || totals.getRowsHeld() > 0

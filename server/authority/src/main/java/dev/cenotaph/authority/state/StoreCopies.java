@@ -7,13 +7,18 @@ import dev.cenotaph.authority.state.v1.Move;
 import dev.cenotaph.authority.state.v1.Move.Phase;
 import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Split;
+import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.ShardTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -68,6 +73,52 @@ final class StoreCopies {
     return map.shardOf(subject);
   }
 
+  /**
+   * The shards that answer for the erasure at a position, given the one that owns its subject now.
+   * Both halves of a split do, for every erasure up to their parting.
+   */
+  List<Integer> holders(int owner, long position) {
+    if (store.getSplitsCount() == 0) {
+      return List.of(owner);
+    }
+    Set<Integer> shards = new TreeSet<>(List.of(owner));
+    for (Split split : store.getSplitsList()) {
+      int parent = owner % split.getFromShards();
+      Stamp parted = split.getParted(parent);
+      if (parted.getRevision() == 0 || position <= parted.getPosition()) {
+        shards.addAll(List.of(parent, parent + split.getFromShards()));
+      }
+    }
+    return List.copyOf(shards);
+  }
+
+  /** The shard, and its other half if they have not parted. */
+  List<Integer> holdersNow(int shard) {
+    return holders(shard, Long.MAX_VALUE);
+  }
+
+  /**
+   * Whether a disk was written off while its shard still held the subjects that another owns now.
+   */
+  boolean leftHolding(Member member, int owner) {
+    if (!member.leftADisk()) {
+      return false;
+    }
+    long leftIn = member.copy().getWrittenOff().getStamp().getRevision();
+    for (Split split : store.getSplitsList()) {
+      int parent = owner % split.getFromShards();
+      boolean half = member.shard() == parent || member.shard() == parent + split.getFromShards();
+      if (half && leftIn < split.getParted(parent).getRevision()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean splitting() {
+    return IntStream.range(0, store.getShards()).anyMatch(shard -> holdersNow(shard).size() > 1);
+  }
+
   /** The last copy that a place has had, which may have left it. */
   Optional<Member> newestAt(int shard, int node) {
     return Lists.reverse(all(shard)).stream().filter(member -> member.node() == node).findFirst();
@@ -77,18 +128,25 @@ final class StoreCopies {
     return newestAt(shard, node).filter(member -> !member.copy().getLeft());
   }
 
-  /** Its version is the revision at which a copy was last registered, or a move last changed. */
+  /**
+   * Its version is the revision at which a copy was last registered, or a move or split last
+   * changed.
+   */
   ShardTable table() {
     ShardTable.Builder table = ShardTable.newBuilder().setVersion(store.getPlacedIn());
     all.forEach(
         member ->
             table.setVersion(Math.max(table.getVersion(), member.registered().getRevision())));
+    store
+        .getSplitsList()
+        .forEach(split -> table.setVersion(Math.max(table.getVersion(), split.getChangedIn())));
     List<Integer> moduli = map.moduli();
     for (int shard = 0; shard < moduli.size(); shard++) {
       table
           .addRowsBuilder()
           .setResidue(shard)
           .setModulus(moduli.get(shard))
+          .setSharesRows(Collections.max(holdersNow(shard)) > shard)
           .addAllNodes(present(shard).stream().map(Member::name).toList());
     }
     return table.build();
@@ -101,6 +159,10 @@ final class StoreCopies {
 
   List<Member> all(int shard) {
     return allByShard.get(shard);
+  }
+
+  List<Member> all(List<Integer> shards) {
+    return inShards(allByShard, shards);
   }
 
   /** The copy in each place now, which an operator may have written off. */
@@ -121,6 +183,16 @@ final class StoreCopies {
   /** Every shard has at least one. */
   List<Member> counted(int shard) {
     return countedByShard.get(shard);
+  }
+
+  List<Member> counted(List<Integer> shards) {
+    return inShards(countedByShard, shards);
+  }
+
+  private static List<Member> inShards(List<List<Member>> byShard, List<Integer> shards) {
+    return shards.size() == 1
+        ? byShard.get(shards.get(0))
+        : shards.stream().map(byShard::get).flatMap(List::stream).toList();
   }
 
   /** The {@link #counted} copies that are not about to be deleted. */

@@ -280,7 +280,8 @@ public final class View {
         .ifPresent(hubs -> hubs.present().forEach(hub -> owners.add(hub.id())));
     for (StoreCopies copies : completion.registry().copies()) {
       fences.stream()
-          .mapToInt(fence -> copies.shardOf(fence.getSubject()))
+          .flatMap(fence -> copies.holdersNow(copies.shardOf(fence.getSubject())).stream())
+          .mapToInt(Integer::intValue)
           .distinct()
           .forEach(shard -> copies.present(shard).forEach(member -> owners.add(member.id())));
     }
