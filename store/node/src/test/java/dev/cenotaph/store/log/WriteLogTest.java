@@ -317,6 +317,17 @@ class WriteLogTest {
   }
 
   @Test
+  void aDamagedSegmentIsDeletedAndASoundOneKeptForReuse() throws IOException {
+    fill(300);
+    WriteLog log = open();
+    log.damagedAfter(0);
+    log.dropThrough(299, 0);
+    assertThat(folder.resolve(SegmentFile.name(1))).doesNotExist();
+    assertThat(folder.resolve("1.retired")).doesNotExist();
+    assertThat(folder.resolve("2.retired")).exists();
+  }
+
+  @Test
   void droppingSegmentsKeepsEveryLaterRecordAtItsOffset() throws IOException {
     fill(300);
     try (Running running = begin()) {
