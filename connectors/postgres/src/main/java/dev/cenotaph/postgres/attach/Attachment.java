@@ -37,7 +37,7 @@ public final class Attachment {
   /** The steps that {@link #attach} would take now, with their SQL. It changes nothing. */
   public String plan() throws IOException {
     try (Session session = Session.open(config, progress)) {
-      Plan plan = session.transaction(sql -> new Planner(sql, config).plan());
+      Plan plan = session.transaction(sql -> new Planner(sql, config, false).plan());
       return Quote.join(
               plan.notes(), "", note -> "-- Check: " + note.replaceAll("\\R", " ") + ".\n")
           + Quote.join(plan.steps(), "\n", Step::text)
@@ -58,7 +58,7 @@ public final class Attachment {
   private void attach(Session session) throws IOException {
     Plan plan;
     do {
-      plan = look(session);
+      plan = look(session, false);
       session.run(plan.steps());
     } while (!plan.isWhole());
   }
@@ -81,18 +81,27 @@ public final class Attachment {
 
   /** Takes only the slow steps, which leave the rules in force as they are. */
   public void prepare() throws IOException {
+    prepare(false);
+  }
+
+  private void prepare(boolean forATrial) throws IOException {
     try (Session session = openAlone()) {
       Plan plan;
       do {
-        plan = look(session);
+        plan = look(session, forATrial);
         session.run(plan.preparing());
       } while (plan.finishing().isEmpty());
     }
   }
 
-  private Plan look(Session session) throws IOException {
+  /** See {@link Trial}. */
+  public void beginTrial() throws IOException {
+    prepare(true);
+  }
+
+  private Plan look(Session session, boolean forATrial) throws IOException {
     progress.accept("Checking the tables");
-    Plan plan = session.transaction(sql -> new Planner(sql, config).plan());
+    Plan plan = session.transaction(sql -> new Planner(sql, config, forATrial).plan());
     plan.notes().forEach(note -> progress.accept("check: " + note + "."));
     return plan;
   }
@@ -130,6 +139,9 @@ public final class Attachment {
       return session.transaction(
           sql -> {
             requireInstalled(sql);
+            if (Trial.isOn(sql)) {
+              return List.of();
+            }
             List<String> objections =
                 new ArrayList<>(sql.texts(Sql.resource("attach/objections.sql")));
             if (Faults.ofTheFence(sql).isEmpty()) {

@@ -44,6 +44,9 @@ public final class Doctor {
   /** Every finding, the broken first, less the warnings that the team accepts. */
   public List<Finding> examine() throws IOException {
     try (Sql connection = Sql.connect(config, "doctor", 0)) {
+      if (connection.transaction(Trial::isOn)) {
+        return connection.transaction(Trial::report);
+      }
       List<Finding> findings =
           connection.transaction(
               sql -> {

@@ -38,8 +38,10 @@ final class Planner {
   private final Sql sql;
   private final PostgresConfig config;
   private final int format;
+  private final boolean forATrial;
 
-  Planner(Sql sql, PostgresConfig config) throws SQLException, IOException {
+  Planner(Sql sql, PostgresConfig config, boolean forATrial) throws SQLException, IOException {
+    this.forATrial = forATrial;
     this.sql = sql;
     this.config = config;
     format = Requirements.format(sql);
@@ -47,14 +49,18 @@ final class Planner {
 
   /** It may read whole tables, and keeps no app waiting. */
   Plan plan() throws SQLException, IOException {
-    return format > 0 && format < Format.CURRENT ? upgrade() : attach();
+    boolean older = format > 0 && format < Format.CURRENT;
+    checkArgument(
+        !forATrial || !(older || Format.isUpToDate(sql)),
+        "A trial is for a database that is not attached");
+    return older ? upgrade() : attach();
   }
 
   private Plan attach() throws SQLException, IOException {
     List<Schema.Entry> earlier = format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql));
     Change change = Change.of(sql, config, format, earlier, Declarations.withThoseOf(sql, config));
-    if (Preparing.isForOtherRules(sql, change.schema())) {
-      return undo(change, Switch.again(sql, Preparing.UNDO));
+    if (Preparing.isForOtherRules(sql, change.schema()) || (!forATrial && Trial.isOn(sql))) {
+      return undo(change, Switch.again(sql, Preparing.UNDO + Trial.END));
     }
     List<PersonalTable> relinked = change.relinked();
     if (!relinked.isEmpty()) {
@@ -79,6 +85,9 @@ final class Planner {
     List<Step> steps = new ArrayList<>();
     if (format == 0) {
       steps.add(Step.plain("Creating Cenotaph's own tables", Switch.install()));
+    }
+    if (forATrial) {
+      steps.add(Step.plain("Beginning the trial", Trial.BEGIN));
     }
     steps.addAll(eventTriggers(change.schema()));
     for (PersonalTable table : change.schema().tables) {
@@ -208,7 +217,7 @@ final class Planner {
   }
 
   private Plan undo(Change change, String script) throws SQLException {
-    String title = "Taking back an unfinished attach of other rules";
+    String title = "Taking back a trial, or an unfinished attach of other rules";
     return new Plan(
         List.of(Step.locked(title, change.lockedTables(sql), script)), List.of(), List.of(), false);
   }

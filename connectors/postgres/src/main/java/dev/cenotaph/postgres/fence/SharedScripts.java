@@ -22,6 +22,7 @@ public final class SharedScripts {
           "stamping",
           "fenced-columns",
           "undated",
+          "trial",
           "back-fills",
           "shared-rows",
           "markers",

@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres.fence;
 
-import com.google.common.collect.ImmutableMap;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
@@ -9,6 +8,7 @@ import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Reuse;
 import dev.cenotaph.postgres.model.Template;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +23,7 @@ final class Upkeep {
         List.of(
             "carried",
             "spare",
+            "stop_cascade",
             "replace_owner",
             "has_id",
             "fill_hidden",
@@ -35,6 +36,7 @@ final class Upkeep {
     return template
         .with("old_owners", Owners.of(table, "OLD"))
         .with("new_owners", Owners.of(table, "NEW"))
+        .with("old_shows", Owners.shows(table, "OLD"))
         .with("old_names", Owners.of(table.links, "OLD"))
         .with("kept", Retention.of(schema).kept(table, "OLD"))
         .with("anonymizes", table.anonymizes())
@@ -61,16 +63,27 @@ final class Upkeep {
   static Map<String, String> triggers(Schema schema, PersonalTable table) {
     Set<Column> linking = table.judgedColumns();
     linking.addAll(schema.joinedColumns(table));
-    return ImmutableMap.of(
+    Map<String, String> triggers = new LinkedHashMap<>();
+    triggers.put(
         "zzz_cen_carried",
         """
         AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
         WHEN (current_setting('cenotaph.carried', true) <> '') EXECUTE FUNCTION %s()"""
-            .formatted(Scripts.MEMBER, table.object("carried")),
-        // It never runs. It keeps these columns from being dropped, and shows when one is renamed.
+            .formatted(Scripts.MEMBER, table.object("carried")));
+    // It never runs. It keeps these columns from being dropped, and shows when one is renamed.
+    triggers.put(
         "zzz_cen_columns",
         "AFTER UPDATE OF %s ON %s FOR EACH ROW WHEN (false) EXECUTE FUNCTION cenotaph_private.nothing()"
             .formatted(Quote.list(linking, Column::sql), Scripts.MEMBER));
+    if (Retention.of(schema).mayKeep(table)) {
+      triggers.put(
+          "zzz_cen_cascade",
+          """
+          BEFORE DELETE ON %s FOR EACH ROW
+          WHEN (pg_trigger_depth() > 0 AND NOT cenotaph.sweeping()) EXECUTE FUNCTION %s()"""
+              .formatted(Scripts.MEMBER, table.object("stop_cascade")));
+    }
+    return triggers;
   }
 
   /** A rule's statements cannot be told from the sweep's own, so then it watches those too. */

@@ -280,6 +280,8 @@ BEGIN
   END IF;
   IF reason IS NULL OR cenotaph.sweeping() THEN
     RETURN reason IS NULL;
+  ELSIF cenotaph_private.let_off('CE001', reason) THEN
+    RETURN true;
   END IF;
   PERFORM cenotaph_private.audit(subject, reason, expected, observed);
   IF reason = 'unverified' THEN

@@ -1,6 +1,9 @@
 -- A role that row-level security binds leaves kept rows out of every copy and count that it makes.
 -- So it may not drop or truncate a table that has any. See KeptRowGuard.java.
 
+CREATE OR REPLACE FUNCTION cenotaph_private.caller_is_bound() RETURNS boolean STABLE
+RETURN NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = cenotaph_private.caller());
+
 CREATE OR REPLACE FUNCTION cenotaph_private.hides_kept(relation regclass, attached text) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -39,7 +42,7 @@ BEGIN
   PERFORM set_config('cenotaph.keeping', ARRAY(
     WITH RECURSIVE named (relation) AS (
       SELECT c.oid FROM pg_class c JOIN pg_namespace s ON s.oid = relnamespace
-      WHERE NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = cenotaph_private.caller())
+      WHERE (SELECT cenotaph_private.caller_is_bound())
         AND relkind IN ('r', 'p') AND CASE tag
           WHEN 'DROP TABLE' THEN relname IN (SELECT n.name::name FROM cenotaph_private.names_after('drop\s+table', statements) n)
             AND (pg_has_role(session_user, relowner, 'MEMBER') OR pg_has_role(session_user, nspowner, 'MEMBER'))

@@ -38,6 +38,9 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.refuse_move(owner text, attached integer, why text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+  IF cenotaph_private.let_off('CE006', 'owner_changed') THEN
+    RETURN;
+  END IF;
   PERFORM cenotaph_private.audit_owner(owner, 'owner_changed', attached);
   RAISE 'cenotaph: write refused: owner_changed' USING ERRCODE = 'CE006', DETAIL = why,
     HINT = 'Call cenotaph.rename first for a new id, or list the table with "moves": true.';
@@ -150,6 +153,9 @@ DECLARE
       AND NOT EXISTS (SELECT FROM jsonb_each_text(cenotaph_private.renamed()) WHERE owner IN (key, value)));
 BEGIN
   IF leaver IS NOT NULL AND NOT cenotaph.sweeping() AND NOT cenotaph_private.replicating() THEN
+    IF cenotaph_private.let_off('CE006', 'owner_changed') THEN
+      RETURN;
+    END IF;
     PERFORM cenotaph_private.audit_owner(leaver, 'owner_changed', attached);
     RAISE 'cenotaph: write refused: owner_changed' USING ERRCODE = 'CE006',
       DETAIL = format('A subject would leave a row, and leave behind their own %s.', columns),
@@ -206,7 +212,7 @@ BEGIN
   END IF;
   -- The parent may be missing because it has been swept.
   PERFORM cenotaph_private.admit_all(array_remove(cenotaph_private.declared() || meant, NULL));
-  IF strangers THEN
+  IF strangers OR cenotaph_private.let_off('CE005', 'no_owner') THEN
     RETURN '{}';
   END IF;
   PERFORM cenotaph_private.audit_owner(coalesce(meant, cenotaph_private.presumed()), 'no_owner', attached);

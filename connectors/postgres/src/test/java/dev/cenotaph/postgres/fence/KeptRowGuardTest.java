@@ -96,4 +96,22 @@ class KeptRowGuardTest extends AttachedBank {
     assertFails(REFUSED, app, "DROP TABLE checks");
     assertThat(server.sql("SELECT id FROM checks")).contains("1");
   }
+
+  @Test
+  void noCascadeDeletesAKeptRowThatItsCauserCannotSee() throws Exception {
+    add(
+        """
+        CREATE TABLE products (id int PRIMARY KEY); COMMENT ON TABLE products IS 'cenotaph: impersonal';
+        CREATE TABLE sales (who text, product int REFERENCES products ON DELETE CASCADE, day date);
+        INSERT INTO products VALUES (1), (2);
+        INSERT INTO sales VALUES ('cy', 1, now()), ('cy', 2, '2000-01-01'), ('di', 2, now())""",
+        """
+        {"name": "public.sales", "subject": "who", "keep": {"for": "5 years", "from": "day", "why": "tax"}}""");
+    fence("cy", 2);
+
+    assertFails("2BP01", app, "DELETE FROM products WHERE id NOT IN (SELECT product FROM sales)");
+    sql(app, "DELETE FROM products WHERE id = 2");
+
+    assertThat(server.sql("SELECT product FROM sales")).containsExactly("1");
+  }
 }

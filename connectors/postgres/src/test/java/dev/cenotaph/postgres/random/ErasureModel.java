@@ -24,7 +24,11 @@ final class ErasureModel {
 
   ErasureModel(OwnershipModel model) {
     this.model = model;
-    model.rows(row -> owes(row) && row.table.keep && !isDue(row)).forEach(this::keep);
+    model.rows(this::keepsByItsOwnRule).forEach(this::keep);
+  }
+
+  boolean keepsByItsOwnRule(Row row) {
+    return owes(row) && row.table.keep && !isDue(row);
   }
 
   Fate fate(Row row) {

@@ -28,6 +28,7 @@ final class OwnershipModel {
   static final String ERASED = "CE001";
   static final String KEY_IN_USE = "CE004";
   static final String NO_OWNER = "CE005";
+  static final String MUST_BE_KEPT = "2BP01";
   static final String OWNER_CHANGED = "CE006";
 
   final RandomSchema schema;
@@ -160,17 +161,21 @@ final class OwnershipModel {
   }
 
   void delete(int id) {
-    delete(row(id));
+    delete(row(id), new ErasureModel(this));
   }
 
-  private void delete(Row row) {
+  private void delete(Row row, ErasureModel before) {
     if (!rows.remove(row)) {
       return;
     }
     for (ForeignKey key : schema.foreignKeys) {
       for (Row child : rows(each -> each.refersTo(key, row))) {
         if (key.onDelete().equals("CASCADE")) {
-          delete(child);
+          if (!visible(child) && before.fate(child) == ErasureModel.Fate.KEPT) {
+            // Another key's action may first free a row that is kept only for its referrers.
+            (before.keepsByItsOwnRule(child) ? objections : doubts).add(MUST_BE_KEPT);
+          }
+          delete(child, before);
         } else if (key.onDelete().equals("SET NULL")) {
           // The key's action is not the app's own statement, so the stamp stays.
           child.values.put(key.column(), null);

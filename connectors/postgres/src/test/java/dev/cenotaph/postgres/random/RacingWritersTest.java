@@ -45,7 +45,7 @@ class RacingWritersTest extends RandomHistory {
   private static final int STEPS_PER_ERASURE = 70;
 
   /** A refusal, a constraint, or the server's own way out of a race. */
-  private static final String EXPECTED = "CE00[1456]|23503|23505|23001|40001|40P01|55P03";
+  private static final String EXPECTED = "CE00[1456]|2BP01|23503|23505|23001|40001|40P01|55P03";
 
   private final Queue<Callable<?>> steps = new ConcurrentLinkedQueue<>();
   private final BlockingQueue<Connection> connections = new LinkedBlockingQueue<>();

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -224,6 +225,26 @@ class WitnessesTest extends AuthorityFixture {
 
   private TokenList tokenList() {
     return authority.controls().peek(view -> view.controls().saved().getTokenList()).orElseThrow();
+  }
+
+  @Test
+  void aSecondAgentThatWasDownDoesNotVouchInTheFirstOnesPlace(@TempDir Path folder) {
+    enrol();
+    Mark old = attend();
+    loop.pass(Duration.ofSeconds(1));
+    List<ByteString> snapshot = List.copyOf(cluster.committed);
+    CompletableFuture<?> hold = settled(hold());
+    cluster.vouch(greet("ledger-0", NONE).getNewest(), "ledger-0", "ledger-1");
+    assertThat(settled(hold)).isCompleted();
+    putBack(snapshot, folder);
+    CompletableFuture<?> lookUp = authority.subject("bo");
+    cluster.vouch(old, "search-0");
+    assertThat(settled(lookUp)).isNotDone();
+
+    // Both agents of a store speak under its node's name.
+    cluster.vouch(old, "ledger-0");
+
+    KnownBug.expectedToFail("pg11-5", () -> assertThat(settled(lookUp)).isNotDone());
   }
 
   @Test

@@ -102,12 +102,25 @@ public final class PostgresCommand {
       @Option(
               names = "--prepare",
               description = "Take only the slow steps, and leave the rules in force as they are.")
-          boolean prepare)
+          boolean prepare,
+      @Option(
+              names = "--trial",
+              description =
+                  "Hide and refuse nothing, and note what would be refused, for doctor to list.")
+          boolean trial)
       throws IOException {
     PostgresConfig config = PostgresConfig.read(file);
     Attachment attachment = new Attachment(config, spec.commandLine().getErr()::println);
     boolean atomic = migration.isPresent() || holdLocks;
-    if (prepare && atomic) {
+    if (trial && (prepare || atomic)) {
+      throw new ParameterException(spec.commandLine(), "--trial goes with no other option");
+    } else if (trial) {
+      attachment.beginTrial();
+      out()
+          .println(
+              "On trial. \"cenotaph postgres doctor\" lists the writes that would be refused.");
+      return;
+    } else if (prepare && atomic) {
       throw new ParameterException(
           spec.commandLine(), "--prepare cannot go with --after or --hold-locks");
     } else if (prepare) {

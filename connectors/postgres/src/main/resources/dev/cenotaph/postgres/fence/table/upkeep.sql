@@ -32,6 +32,19 @@ BEGIN
   RAISE 'a trigger, rule or key would % a row of % that this erasure must leave as it is', lower(TG_OP), TG_RELID::regclass;
 END ${quote};
 
+-- A foreign key's cascade passes beneath row-level security, and so reaches kept rows that its causer cannot see.
+CREATE OR REPLACE FUNCTION ${stop_cascade}() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS ${quote}
+BEGIN
+  IF NOT ${old_shows} THEN
+    IF cenotaph_private.caller_is_bound() AND ${kept} THEN
+      RAISE 'cenotaph: this would delete an erased subject''s row of %, which is hidden and must be kept', TG_RELID::regclass
+        USING ERRCODE = 'dependent_objects_still_exist', HINT = 'Leave the row that it refers to until its time is up.';
+    END IF;
+  END IF;
+  RETURN OLD;
+END ${quote};
+
 -- For cenotaph.rename: puts one owner in the place of another, in every stamp.
 CREATE OR REPLACE FUNCTION ${replace_owner}(was text, now text) RETURNS void LANGUAGE plpgsql AS ${quote}
 #variable_conflict use_variable
