@@ -51,3 +51,11 @@ its fence, which is a change to the fence log's format. It was not tried. The se
 stored on the row](../postgres-stamps.md), and some of their tests have been [replaced](../postgres-tests.md).
 
 Tests: `LateWritesTest.andAfterARestoreThatLostTheAgentsDiskToo` and `OpenBugsTest.aKeepPeriodDoesNotRestartThoughTheAgentsDiskWasLostWithTheDatabase`.
+
+## Ended in 0.4.0
+The fence log did not have to change. A store already tells the authority of kept rows before it confirms, and the reply now has each erasure's
+time. The store takes that time if it is over a minute earlier than its own, and sweeps again. The agent's own record stays, since it is exact
+and also knows which tables were attached then.
+
+Tests: `FaultyStoreTest.aStoreThatSweepsLateIsToldWhenTheSubjectWasErased` for the node and the authority, and
+`OldBackupTest.aKeepPeriodRunsFromTheAuthoritysTimeIfNothingHereRemembersTheErasure` for the database. They replace the expected failure.

@@ -47,3 +47,11 @@ above. The sections above describe the connector before [owners were stored on t
 been [replaced](../postgres-tests.md).
 
 Tests: `OpenBugsTest.aLoaderWritesNoUnstampedRowWhileTriggersAreDisabledWithNoEventTrigger`.
+
+## Views, and what is left as a limit
+"These cannot be fixed" was wrong for views. No code of ours runs in the read, but an event trigger runs in the statement that opens the view, and
+with that statement's own rights. It now sets `security_invoker`, or refuses the statement. See `ViewsTest`.
+
+Two cases remain, and in both the server runs no code of ours at either moment. One is a database whose administrator has not added the event
+triggers, of which `attach` and `doctor` warn. The other is a change to a role, for which PostgreSQL fires no event trigger. Making the event
+triggers a requirement was considered. It would shut out servers that allow none, and break a documented way to attach.

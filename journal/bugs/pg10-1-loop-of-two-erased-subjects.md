@@ -14,18 +14,9 @@ the row in its way is one that another erasure will delete. Both erasures stay p
 A loop is deleted in one statement, from the rows of the batch's own subjects.
 
 ## Fix
+When a sweep of a subject changes nothing, and other erased subjects' rows refer to what it had to leave, those subjects join the batch. Their
+writers are awaited first, and their rows are credited to their own erasures.
+`SweepTest.aLoopOfErasedSubjectsRowsGoesThoughTheirSweepsTakeTurns` has a loop through four subjects.
 
-A row that is due, and that a sweep could not delete, sets to null its own keys to other erased subjects' rows. That changes only a
-hidden row of the sweep's own subject. The other sweep can then delete its row, and the first one follows at its next try.
-`SweepTest.aLoopOfTwoErasedSubjectsRowsIsSweptThoughTheirSweepsTakeTurns` shows it.
-
-## Still open
-
-A loop in which no key can be set to null goes only in a joint batch. That is so if each key is `NOT NULL`, a subject column, or
-itself referred to. `OpenBugsTest.aLoopOfTwoErasedSubjectsRowsIsSweptInTurnsThoughNoKeyCanBeNull` is expected to fail. The generated
-histories finish with a joint sweep if their schema has a loop.
-
-## What was considered
-
-Neither of these was built. Deleting the other subject's row as part of the loop would skip that erasure's checks, such as for undated rows.
-Adding that subject to the batch is sound, but needs its writers awaited and its rows credited to its own erasure.
+## What failed
+The first fix set a stuck row's own keys to null. That left every loop whose keys are `NOT NULL`, so it was removed.

@@ -9,6 +9,6 @@ One failed run of `RacingWritersTest`. From the stored rows, its renames seem to
 `cenotaph.rename` changes every stamp, and leaves the subject columns to the app. If the app commits without changing them, a parent names the old id and its children the new one.
 Sweeps then stall on that disagreement.
 
-## Still open
-
-No fix has been tried. The commit should be refused while a row still has the old id. `OpenBugsTest.aRenameThatLeavesTheSubjectColumnsAsTheyWereDoesNotCommit` is expected to fail.
+## Fix
+A deferred trigger refuses the commit with `CE006` while a row that shows has the old id in a subject column. The same check runs if the
+transaction gives that id to someone else. `ChangedIdsTest.aRenameThatLeavesTheOldIdInASubjectColumnDoesNotCommit` shows it.

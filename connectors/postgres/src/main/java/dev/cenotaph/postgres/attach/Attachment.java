@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.attach;
 
+import dev.cenotaph.postgres.attach.Planner.Goal;
 import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
@@ -37,7 +38,7 @@ public final class Attachment {
   /** The steps that {@link #attach} would take now, with their SQL. It changes nothing. */
   public String plan() throws IOException {
     try (Session session = Session.open(config, progress)) {
-      Plan plan = session.transaction(sql -> new Planner(sql, config, false).plan());
+      Plan plan = session.transaction(sql -> new Planner(sql, config, Goal.EVERY_TABLE).plan());
       return Quote.join(
               plan.notes(), "", note -> "-- Check: " + note.replaceAll("\\R", " ") + ".\n")
           + Quote.join(plan.steps(), "\n", Step::text)
@@ -51,14 +52,14 @@ public final class Attachment {
    */
   public void attach() throws IOException {
     try (Session session = openAlone()) {
-      attach(session);
+      attach(session, Goal.EVERY_TABLE);
     }
   }
 
-  private void attach(Session session) throws IOException {
+  private void attach(Session session, Goal goal) throws IOException {
     Plan plan;
     do {
-      plan = look(session, false);
+      plan = look(session, goal);
       session.run(plan.steps());
     } while (!plan.isWhole());
   }
@@ -66,7 +67,7 @@ public final class Attachment {
   /** For the agent, whose file may be old. It adds the declared tables to the rules in force. */
   public void attachDeclared() throws IOException {
     try (Session session = openAlone()) {
-      new Attachment(session.transaction(this::inForce), progress).attach(session);
+      new Attachment(session.transaction(this::inForce), progress).attach(session, Goal.NEW_TABLES);
     }
   }
 
@@ -81,14 +82,14 @@ public final class Attachment {
 
   /** Takes only the slow steps, which leave the rules in force as they are. */
   public void prepare() throws IOException {
-    prepare(false);
+    prepare(Goal.EVERY_TABLE);
   }
 
-  private void prepare(boolean forATrial) throws IOException {
+  private void prepare(Goal goal) throws IOException {
     try (Session session = openAlone()) {
       Plan plan;
       do {
-        plan = look(session, forATrial);
+        plan = look(session, goal);
         session.run(plan.preparing());
       } while (plan.finishing().isEmpty());
     }
@@ -96,12 +97,12 @@ public final class Attachment {
 
   /** See {@link Trial}. */
   public void beginTrial() throws IOException {
-    prepare(true);
+    prepare(Goal.TRIAL);
   }
 
-  private Plan look(Session session, boolean forATrial) throws IOException {
+  private Plan look(Session session, Goal goal) throws IOException {
     progress.accept("Checking the tables");
-    Plan plan = session.transaction(sql -> new Planner(sql, config, forATrial).plan());
+    Plan plan = session.transaction(sql -> new Planner(sql, config, goal).plan());
     plan.notes().forEach(note -> progress.accept("check: " + note + "."));
     return plan;
   }

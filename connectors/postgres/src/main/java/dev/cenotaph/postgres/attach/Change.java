@@ -3,10 +3,14 @@ package dev.cenotaph.postgres.attach;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
 import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Unclassified;
+import dev.cenotaph.postgres.model.ForeignKey;
+import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Rule;
@@ -15,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +114,27 @@ record Change(
             .filter(link -> link.owns() || before.containsKey(link.stamp()))
             .collect(toMap(Rule.Choice::stamp, Rule.Choice::owns));
     return !now.equals(before);
+  }
+
+  /**
+   * The tables that are not attached, and all that their joins and foreign keys lead to, parents
+   * first.
+   */
+  List<PersonalTable> newTablesAndThoseAbove() {
+    Traverser<PersonalTable> upwards =
+        Traverser.forGraph(
+            table ->
+                Stream.concat(
+                        table.joins().stream().map(Link.Join::target),
+                        schema.foreignKeys.stream()
+                            .filter(key -> key.child() == table)
+                            .map(ForeignKey::parent))
+                    .toList());
+    Set<PersonalTable> reached =
+        Sets.newHashSet(
+            upwards.breadthFirst(
+                schema.tables.stream().filter(table -> was(table) == null).toList()));
+    return schema.tables.stream().filter(reached::contains).toList();
   }
 
   /** Those tables, and all that have their owners through them, parents first. */

@@ -35,13 +35,20 @@ final class Planner {
       "\"keep\" needs event triggers, which stop a DROP from destroying kept rows. Have an"
           + " administrator run SELECT cenotaph.watch_ddl(), and attach again";
 
+  enum Goal {
+    EVERY_TABLE,
+    /** For a fence that is whole. It locks no table that the new ones leave as it is. */
+    NEW_TABLES,
+    TRIAL
+  }
+
   private final Sql sql;
   private final PostgresConfig config;
   private final int format;
-  private final boolean forATrial;
+  private final Goal goal;
 
-  Planner(Sql sql, PostgresConfig config, boolean forATrial) throws SQLException, IOException {
-    this.forATrial = forATrial;
+  Planner(Sql sql, PostgresConfig config, Goal goal) throws SQLException, IOException {
+    this.goal = goal;
     this.sql = sql;
     this.config = config;
     format = Requirements.format(sql);
@@ -51,7 +58,7 @@ final class Planner {
   Plan plan() throws SQLException, IOException {
     boolean older = format > 0 && format < Format.CURRENT;
     checkArgument(
-        !forATrial || !(older || Format.isUpToDate(sql)),
+        goal != Goal.TRIAL || !(older || Format.isUpToDate(sql)),
         "A trial is for a database that is not attached");
     return older ? upgrade() : attach();
   }
@@ -59,7 +66,8 @@ final class Planner {
   private Plan attach() throws SQLException, IOException {
     List<Schema.Entry> earlier = format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql));
     Change change = Change.of(sql, config, format, earlier, Declarations.withThoseOf(sql, config));
-    if (Preparing.isForOtherRules(sql, change.schema()) || (!forATrial && Trial.isOn(sql))) {
+    if (Preparing.isForOtherRules(sql, change.schema())
+        || (goal != Goal.TRIAL && Trial.isOn(sql))) {
       return undo(change, Switch.again(sql, Preparing.UNDO + Trial.END));
     }
     List<PersonalTable> relinked = change.relinked();
@@ -86,7 +94,7 @@ final class Planner {
     if (format == 0) {
       steps.add(Step.plain("Creating Cenotaph's own tables", Switch.install()));
     }
-    if (forATrial) {
+    if (goal == Goal.TRIAL) {
       steps.add(Step.plain("Beginning the trial", Trial.BEGIN));
     }
     steps.addAll(eventTriggers(change.schema()));
@@ -100,7 +108,12 @@ final class Planner {
     }
     return new Plan(
         steps,
-        withProofs(Switch.steps(sql, change), change.schema()),
+        withProofs(
+            Switch.steps(
+                sql,
+                change,
+                goal == Goal.NEW_TABLES ? change.newTablesAndThoseAbove() : change.schema().tables),
+            change.schema()),
         Stream.of(
                 unkept(change.schema()),
                 unblanked(change.schema()),

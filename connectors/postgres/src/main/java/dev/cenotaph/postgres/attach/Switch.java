@@ -94,7 +94,7 @@ final class Switch {
         + SharedScripts.privileges();
   }
 
-  static List<Step> steps(Sql sql, Change change) throws SQLException {
+  static List<Step> steps(Sql sql, Change change, List<PersonalTable> tables) throws SQLException {
     String functions = change.earlier().isEmpty() ? "" : SharedScripts.functions() + TAKE_IN;
     if (!change.keepsEveryTable(sql) || (change.format() > 0 && sql.holds(NEEDS_REPAIR))) {
       return List.of(
@@ -113,7 +113,7 @@ final class Switch {
                   + StoredIds.unescapeFences(sql, change.schema())
                   + SharedScripts.privileges()));
     }
-    for (PersonalTable table : change.schema().tables) {
+    for (PersonalTable table : tables) {
       steps.add(
           Step.locked(
               "Putting the rule of " + table.name + " in force",

@@ -54,6 +54,23 @@ class DeclaredTablesTest extends AttachedBank {
   }
 
   @Test
+  void itLocksOnlyTheNewTableAndThoseThatItLeadsTo() throws Exception {
+    server.sql(
+        """
+        CREATE TABLE checks (name text REFERENCES accounts (name)); INSERT INTO checks VALUES ('name of ann');
+        COMMENT ON TABLE checks IS 'cenotaph: {"via": {"table": "public.accounts", "on": {"name": "name"}},
+          "keep": {"for": "1 year", "why": "AML"}}'""");
+    sql(connect("app"), "BEGIN; LOCK notes, payments IN ACCESS SHARE MODE");
+
+    new Attachment(config).attachDeclared();
+
+    assertThat(faultDetails()).isEmpty();
+    assertThat(preview("ann")).contains("public.checks kept 1", "public.accounts kept 1");
+    assertThat(server.sql("SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = 'aaa_cen_kept'"))
+        .containsExactlyInAnyOrder("checks", "accounts");
+  }
+
+  @Test
   void aRuleThatCannotBeAttachedIsAFaultThatSaysWhy() throws Exception {
     server.sql(CARDS.formatted("{\"subjct\": \"who\"}"));
 

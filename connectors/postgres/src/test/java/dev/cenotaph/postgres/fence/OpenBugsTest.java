@@ -8,7 +8,7 @@ import dev.cenotaph.postgres.AttachedBank;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The right behaviour, where docs/known-issues.md says that it is lacking. */
+/** The right behaviour, where the known issues or the limits say that it is lacking. */
 class OpenBugsTest extends AttachedBank {
   @Test
   void noErasedRowShowsOnceRowLevelSecurityIsDisabledWithNoEventTrigger() throws Exception {

@@ -1,0 +1,40 @@
+# PostgreSQL: read replicas that serve
+
+## The problem
+
+A tester attached a database that had a read replica, and every read of a personal table on the replica failed. Nothing had warned of
+that. The lease is an unlogged sequence, so that no copy of the database inherits it, and a replica is such a copy.
+
+A replica cannot simply share the primary's lease. It gets each fence later, so it would show an acknowledged erasure's rows for as long
+as it lags.
+
+## The options
+
+Only the last was built. The others were rejected by argument.
+
+| Option | Why not, or why |
+|---|---|
+| Commit fences with `synchronous_commit = remote_apply` | It needs the team's `synchronous_standby_names`, and a dead replica stops every erasure. |
+| One logged lease for all replicas, and wait by `pg_stat_replication` | A cascading replica, or a recovery to a point in time, gets the lease and is not waited for. It also compares two machines' clocks, and needs `pg_monitor`. |
+| The replica asks the primary for each statement | Every read becomes a call to the server that the replica was meant to spare. |
+| **A lease for each listed replica, made from its own epoch and clock** | No other server can use it, and no two clocks are compared. |
+
+The epoch already existed: it is a hash of the server's start time. The agent connects to the replica, reads its epoch and clock, and
+writes their sum plus the lease's length into a logged sequence on the primary. `setval` is logged exactly, and ignores snapshots.
+
+## What shaped it
+
+- **The replica's lease is two fifths of the primary's.** The thread that waits for a replica is the one that renews the primary's lease.
+  With equal leases, one frozen replica would close the primary.
+- **A replica that misses a wait gets no lease until it has caught up.** Otherwise one that lags steadily would delay every erasure.
+- **The wait is for a ticket, and not for the fence's position.** The agent also publishes the fence and stops sparing reads of shared rows,
+  in later transactions. One ticket after them covers all three.
+- **A new agent waits out its predecessor's leases.** The authority lets an agent on the same database report at once, and the new agent
+  may not even list the same replicas. So the end of the last lease is kept on the primary.
+- **`pg_current_snapshot()` is not used on a replica.** As we understand it, a snapshot in recovery keeps its running transactions in a
+  list that this function leaves out. A replica compares the state row that its snapshot shows with a logged sequence.
+
+## Tests and gaps
+
+`StandbysTest` has a listed and an unlisted replica, an older snapshot, a paused replay, a change of agent, a restart and a promotion. The
+Django example reads from a replica on a real cluster. No test has replicas under load and faults together, and their cost is not measured.
