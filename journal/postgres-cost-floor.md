@@ -46,7 +46,8 @@ We meant to drop the probe of the fence's padding, and test `pg_has_role` in its
 owner's rights, and `pg_has_role` asks about the caller.
 
 A search by `lower(email)` is another matter, since it loses its index. Marking `lower` or `upper` as leakproof brings the index back, and
-`doctor` prints that statement. `NoHarmTest` checks the plan. Its time was not measured.
+`doctor` prints that statement. `NoHarmTest` checks the plan. In one run on 200,000 rows, the search took 0.04 ms unfenced,
+292 ms fenced, and 0.2 ms after that statement. So it then costs what any point read does, which is still over twice the unfenced time.
 
 ## Writes
 

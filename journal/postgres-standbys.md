@@ -37,4 +37,14 @@ writes their sum plus the lease's length into a logged sequence on the primary. 
 ## Tests and gaps
 
 `StandbysTest` has a listed and an unlisted replica, an older snapshot, a paused replay, a change of agent, a restart and a promotion. The
-Django example reads from a replica on a real cluster. No test has replicas under load and faults together, and their cost is not measured.
+Django example reads from a replica on a real cluster.
+
+A one-off run of 100 s on a real cluster erased about 200 subjects while three readers checked a replica after each acknowledgement. It
+paused the replay, crashed the replica, delayed it by 700 ms and killed each agent. The primary never answered `CE002`, and a paused replica
+delayed one acknowledgement by 2.4 s.
+
+**That run found erased rows on the replica**, for half a second after its crash. The replica had written nothing out since the attach, so it
+replayed from before it, and served the tables with no fence. No lease can help where none of our code exists yet. `doctor` and `attach` now
+warn until the replica's minimum recovery point has passed the newest table's attach.
+
+A replica's cost is not measured.

@@ -13,7 +13,7 @@ An export fails on the same disagreement as a sweep. After any erasure, a table 
 have gone and could have moved.
 
 ## What it leaves
-Without event triggers, that `ATTACH PARTITION` succeeds, and the agent cannot take the partition in. `cenotaph.rename` does not reach a
+Without event triggers, that `ATTACH PARTITION` succeeds, and the partition is a fault until those rows go. `cenotaph.rename` does not reach a
 partition that is away, so its rows keep the old id.
 
 ## Test

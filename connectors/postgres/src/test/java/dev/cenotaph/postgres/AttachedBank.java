@@ -141,7 +141,12 @@ public abstract class AttachedBank {
       tables.put(table.name(), table);
     }
     return new PostgresConfig(
-        config.url(), List.copyOf(tables.values()), config.impersonal(), config.accept(), true);
+        config.url(),
+        List.copyOf(tables.values()),
+        config.impersonal(),
+        config.accept(),
+        true,
+        config.standbys());
   }
 
   public static Target all(String subject) {

@@ -235,7 +235,8 @@ public final class TestServer implements AutoCloseable {
   public TestServer newStandby() throws IOException {
     TestServer standby = new TestServer(programs);
     run("pg_basebackup", "-D", standby.data().toString(), "-R", "--checkpoint=fast", "--no-sync");
-    standby.configure("port = " + standby.port);
+    // Only a checkpoint moves the point from which it would recover.
+    standby.configure("bgwriter_lru_maxpages = 0\nport = " + standby.port);
     standby.boot();
     return standby;
   }

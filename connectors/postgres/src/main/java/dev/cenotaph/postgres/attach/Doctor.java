@@ -73,6 +73,7 @@ public final class Doctor {
                     sql.list(
                         WARNINGS, row -> new Finding(false, row.getString(1), row.getString(2))));
                 found.addAll(StandbyCheck.closed(sql, config));
+                found.addAll(StandbyCheck.unsettled(sql, config));
                 return found;
               });
       try {

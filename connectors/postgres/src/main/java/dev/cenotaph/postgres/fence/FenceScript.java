@@ -38,7 +38,8 @@ public final class FenceScript {
       UPDATE cenotaph.attached a SET fenced_by = (SELECT names FROM cenotaph_private.fenced_columns f WHERE f.id = a.id) WHERE ${chosen};
       DELETE FROM cenotaph.judged WHERE (SELECT ${chosen} FROM (SELECT attached) own (id));
       INSERT INTO cenotaph.judged SELECT DISTINCT relation, id FROM cenotaph.member WHERE ${chosen};
-      UPDATE cenotaph.state SET last_table_id = greatest(last_table_id, (SELECT max(id) FROM cenotaph.attached));
+      UPDATE cenotaph.state SET last_table_id = newest, fenced_at = pg_current_wal_insert_lsn()
+      FROM (SELECT max(id) FROM cenotaph.attached) a (newest) WHERE newest > last_table_id;
       SELECT cenotaph_private.find_undated();
       """;
 

@@ -23,6 +23,7 @@ FROM (
   UNION ALL SELECT xmin FROM pg_publication_namespace
   UNION ALL SELECT xmin FROM pg_subscription_rel
   UNION ALL SELECT xmin FROM cenotaph.attached
+  UNION ALL SELECT xmin FROM cenotaph.judged
   UNION ALL SELECT xmin FROM cenotaph.preparing
   UNION ALL SELECT xmin FROM cenotaph.impersonal
   UNION ALL SELECT xmin FROM cenotaph.accepted) every_row

@@ -41,6 +41,10 @@ SELECT oid::regclass::text, format('is a foreign table, which cannot be fenced; 
   'its own database a store', root), true
 FROM member WHERE relkind = 'f'
 UNION ALL
+SELECT oid::regclass::text, 'has become a partition, and could not be taken in; mend what the agent''s log says of it', true
+FROM member WHERE oid <> root AND relkind <> 'f' AND oid NOT IN (SELECT relation FROM cenotaph.judged)
+  AND EXISTS (SELECT FROM pg_policy WHERE polrelid = member.oid AND polname = 'cenotaph_fence')
+UNION ALL
 -- A partition cannot differ from its parent in these.
 SELECT oid::regclass::text, format('has lost its column %I; correct the file if it was renamed, and attach again', needed), true
 FROM member m, unnest(columns) needed

@@ -32,6 +32,9 @@ CREATE TABLE cenotaph.undated_subject (
 );
 ALTER TABLE cenotaph.undated_subject ENABLE ROW LEVEL SECURITY;
 
+-- Where in the WAL the newest table was fenced.
+ALTER TABLE cenotaph.state ADD fenced_at pg_lsn;
+
 -- These are logged, so standbys get them. See Standbys.java.
 CREATE SEQUENCE cenotaph.standby_installed_by;
 CREATE SEQUENCE cenotaph.standby_ticket;

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.TestServer;
 import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.attach.Doctor;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import java.io.IOException;
 import java.sql.Connection;
@@ -40,6 +41,17 @@ class StandbysTest extends AttachedBank {
       String ticket = "SELECT last_value FROM cenotaph.standby_ticket";
       await().atMost(LONG).until(() -> other.sql(ticket).equals(server.sql(ticket)));
       assertFails("CE002", stranger, NOTES);
+
+      add("CREATE TABLE cards (who text)", "{\"name\": \"public.cards\", \"subject\": \"who\"}");
+      assertThat(new Doctor(config).examine().toString()).contains("run CHECKPOINT");
+      server.sql("CHECKPOINT");
+      await()
+          .atMost(LONG)
+          .until(
+              () -> {
+                listed.sql("CHECKPOINT");
+                return !new Doctor(config).examine().toString().contains("run CHECKPOINT");
+              });
 
       listed.promote();
       assertFails("CE002", reader, NOTES);

@@ -190,7 +190,10 @@ class MovesTest extends AttachedBank {
 
     assertFails("23503", connect("postgres"), BRING_BACK);
 
-    server.sql("DELETE FROM old_logs;" + BRING_BACK);
+    unwatched(BRING_BACK);
+    assertThat(faultDetails()).anyMatch(fault -> fault.contains("could not be taken in"));
+    server.sql("DELETE FROM old_logs");
+    assertThat(faultDetails()).isEmpty();
   }
 
   @Test
