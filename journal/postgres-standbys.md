@@ -45,6 +45,7 @@ delayed one acknowledgement by 2.4 s.
 
 **That run found erased rows on the replica**, for half a second after its crash. The replica had written nothing out since the attach, so it
 replayed from before it, and served the tables with no fence. No lease can help where none of our code exists yet. `doctor` and `attach` now
-warn until the replica's minimum recovery point has passed the newest table's attach.
+warn until the replica's minimum recovery point has passed the newest table's attach. With the two checkpoints first, a run with three crashes
+had no wrong answer in 13,263 reads.
 
 A replica's cost is not measured.
