@@ -38,7 +38,7 @@ Every such set gives each subject exactly one owner, and a look-up costs what it
 Fixed buckets, dealt out to shards, lost on paper. Today's stores have any number of shards, so no one number of buckets reproduces every store's `CRC-32 mod n`.
 
 The table's version is not stored. It is the revision at which the newest copy was registered, which is the same on a member that replays an old log as on one that loads a snapshot.
-A change that registers no copy, such as a split's cut or a copy's release, must add a stamp of its own.
+A change that registers no copy must add a stamp of its own, as [moves](moving-copies.md) now do with `placed_in`.
 
 ## What still goes by files
 

@@ -37,6 +37,7 @@ class DeployedCopiesTest {
         hosts.run(0, hosts.office(), "store", "copies", "notes", "3");
         installAll(hosts);
         hosts.run(0, hosts.office(), "store", "copies", "notes", "3", "--wait");
+        replaceANode(hosts, root.resolve("topology.json"));
 
         int lost =
             Hosts.ADDRESSES.indexOf(URI.create(first.map().node("notes-0").http()).getHost());
@@ -55,6 +56,32 @@ class DeployedCopiesTest {
       // A running node hears of it with its next barrier.
       soon().until(() -> hosts.run(0, hosts.home(0), "up", "--wait").contains("notes is retired"));
     }
+  }
+
+  /** Each other host has a copy already, so the new node must be on the old one's. */
+  private static void replaceANode(Hosts hosts, Path topology) throws IOException {
+    String address = URI.create(hosts.cluster().map().node("ledger-0").http()).getHost();
+    int host = Hosts.ADDRESSES.indexOf(address);
+    hosts.run(
+        0,
+        hosts.office(),
+        "node",
+        "add",
+        "ledger",
+        "--yes",
+        "--host",
+        address,
+        "--topology",
+        topology.toString());
+    hosts.install(host);
+    soon()
+        .until(
+            () ->
+                hosts.run(0, hosts.office(), "nodes").matches("(?s).*ledger-3 +ledger +serving.*"));
+    hosts.run(0, hosts.office(), "node", "drain", "ledger-0", "--yes", "--wait");
+    hosts.run(0, hosts.home(host), "stop", "ledger-0");
+    assertThat(hosts.initAgain(0)).contains("ledger-3").doesNotContain("ledger-0");
+    hosts.copyBundle(host);
   }
 
   private static void installAll(Hosts hosts) throws IOException {

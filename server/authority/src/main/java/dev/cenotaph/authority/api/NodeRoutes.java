@@ -21,6 +21,7 @@ import io.javalin.http.Context;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,14 +123,25 @@ public final class NodeRoutes implements Consumer<Routes> {
     return nodes;
   }
 
-  /** The store nodes that no member has heard from lately, and those that are written off. */
+  /**
+   * The store nodes that no member has heard from lately. It is asked each second, so it reads no
+   * log.
+   */
   public Set<String> down() {
-    return controls.peek(NodeRoutes::registered).map(this::all).orElse(List.of()).stream()
-        .filter(
-            node ->
-                node.store != null && (node.state.equals(DOWN) || node.state.equals("written_off")))
-        .map(NodeView::name)
-        .collect(Collectors.toSet());
+    Set<String> down = new HashSet<>(controls.peek(NodeRoutes::storeNodes).orElse(List.of()));
+    for (CompletableFuture<Sightings> answer : members.get().values()) {
+      answer.exceptionally(silent -> Sightings.getDefaultInstance()).join().getCopiesList().stream()
+          .filter(sighting -> sighting.getAgeMs() < DOWN_AFTER_MS)
+          .forEach(sighting -> down.remove(sighting.getNode()));
+    }
+    return down;
+  }
+
+  private static List<String> storeNodes(View view) {
+    return view.shards().stores().keySet().stream()
+        .flatMap(store -> view.roster(store).stream())
+        .flatMap(roster -> roster.nodes().stream().map(roster::name))
+        .toList();
   }
 
   /** A node serves only if all its copies do, and is down only if all are. */

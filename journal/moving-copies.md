@@ -1,0 +1,64 @@
+# Moving copies between nodes
+
+## The problem
+
+A store's nodes were fixed when it was laid out. A machine could not retire, a busy store could not take more nodes, and a node that died left its shards on two copies
+until an operator came. After a rolling restart the primaries also stayed bunched. [The model](move-model.md) had given seven rules for a move. This is how they were built.
+
+## Who drives a move
+
+| Option | Verdict |
+|---|---|
+| The command line takes the steps | It lost on paper. A move takes hours, and must outlive a laptop. A dead node could not be rebuilt without an operator either. |
+| A coordinator on the authority's leader | It lost on paper. Each step would be a read, a decision and a compare-and-set, all of which can be stale. |
+| The replicated state takes the steps itself | Chosen. |
+
+The moves are a queue in the store's entry in the registry. The command that accepts an in-sync set also releases the old copy and begins the next move.
+So there is nothing to resume after a crash. Only plans are made outside the state machine, since they need to know who is up. A plan names the table's version, and a stale one is refused.
+
+The copies needed little that was new. A move of one of three is a rebuild on a fourth node, and one change of the set that swaps two members. The commit rule already counts both sets while a change is undecided.
+A move of an only copy is a raise to two, a hand-over, and a set of one. So no separate cut record was needed: the epoch's seal is the cut.
+To abandon a move is to swap its two ends, which gives the half-made copy the same way out as any old copy.
+
+## Choices that cost something
+
+**Erasures in the shard wait while it is copied.** A rebuilt copy confirms erasures while it is empty, and its seed then counts as a restore. The model's `CONFIRM_BEFORE_SEED` shows what that allows:
+a certificate while the rows are on the wire. A moving copy therefore sweeps nothing until its data is open. At the paced 40 MiB/s, that holds a 100 GiB shard's erasures partial for 43 minutes.
+
+**A node deletes only on a committed ruling.** The shard map comes from any member and may be behind. A shard can also move away and come back. So the map only prompts a question that goes through the log.
+The answer names the copy's number, and the report of the deletion repeats it with the disk's id. A node on another disk cannot clear the old disk's name.
+
+**A lost node's disk is written off with no operator.** The other choice was to rebuild the copy and leave the erasures partial. That keeps certificates free of disks, but one dead node would then block its shards' erasures for good.
+A node that starts on a new disk already writes off its old one, so we followed that. If the node returns, it deletes the copy and certificates say when.
+
+**Primaries are spread by the leader, once for each request.** A standing preferred copy, as in Kafka, needs no leader. But a preferred copy with a slow disk gives its shard away and would take it back for ever.
+A request is cleared by any claim, and the same copy is asked half as often each time. The first planner looked only for a direct hand-over between two nodes that differ by two.
+With five nodes the idle one may share no shard with the busy one, so it now searches for a chain.
+
+**A planned hand-over stops writing first.** A hand-over for ill health leads on until it is sealed. Under load another follower's log is then often longer, and the shard would land on the wrong copy.
+
+## What we had wrong
+
+- An only copy proves its log against the authority's record, which `PrimaryLog` keeps. A copy that has just become the only one has no `PrimaryLog` until it restarts. It would have recorded nothing,
+  and could then have served from an empty disk. It now inherits the old copy's record and keeps it up. We found that by reading, and two mutants hold it.
+- A recovery took the source that knew the most copies as right, and a node's token as proof of a raise. Both are false once copies leave and nodes join empty.
+- A primary knew a replica's nodes by the number in their names. A moved replica followed until its primary restarted with the new file, and was then refused. Only the test on real processes showed that.
+
+## Measurements
+
+One run of the bench, on a 32-core machine that was busy with other builds, so the times are only a bound. It had 16 nodes, 304,400 rows, 10,000 writes/s and 300 erasures a minute.
+No write failed, and its 2,441,664 events broke no promise.
+
+| Drained | Took | Longest wait of any write, until 10 s later |
+|---|--:|--:|
+| An append log's node with three shards of three copies | 4.3 s | 452 ms |
+| A key-value shard's only copy | 2.7 s | 528 ms |
+| A queue's only copy | 5.1 s | 528 ms, which is the same write |
+| A replica's node | 4.1 s | 190 ms |
+
+Nothing was measured at 200,000 writes/s, with a large shard, or for the capacity that doubling the nodes gives.
+
+## What it leaves out
+
+The authority knows hosts only by their addresses, and no zones. A plan counts copies, and not their sizes or their traffic. The simulation moves one shard with real copies and a real authority,
+but stands in for the node that opens and deletes them, and leaves out replicas' moves and lost nodes. Tests on real processes cover those.
