@@ -32,8 +32,8 @@ The answer names the copy's number, and the report of the deletion repeats it wi
 A node that starts on a new disk already writes off its old one, so we followed that. If the node returns, it deletes the copy and certificates say when.
 
 **Primaries are spread by the leader, once for each request.** A standing preferred copy, as in Kafka, needs no leader. But a preferred copy with a slow disk gives its shard away and would take it back for ever.
-A request is cleared by any claim, and the same copy is asked half as often each time. The first planner looked only for a direct hand-over between two nodes that differ by two.
-With five nodes the idle one may share no shard with the busy one, so it now searches for a chain.
+A request is cleared by any claim, and the same copy is asked half as often each time. With five nodes the idle one may share no shard with the busy one,
+so the planner searches for a chain of hand-overs.
 
 **A planned hand-over stops writing first.** A hand-over for ill health leads on until it is sealed. Under load another follower's log is then often longer, and the shard would land on the wrong copy.
 
@@ -43,6 +43,7 @@ With five nodes the idle one may share no shard with the busy one, so it now sea
   and could then have served from an empty disk. It now inherits the old copy's record and keeps it up. We found that by reading, and two mutants hold it.
 - A recovery took the source that knew the most copies as right, and a node's token as proof of a raise. Both are false once copies leave and nodes join empty.
 - A primary knew a replica's nodes by the number in their names. A moved replica followed until its primary restarted with the new file, and was then refused. Only the test on real processes showed that.
+- Five of the simulation's first 500 runs failed, all in the test's own parts. Its node left with audit events unshipped, which a real one waits for, and a check read the disks of a copy that had been deleted.
 
 ## Measurements
 

@@ -256,7 +256,7 @@ public final class Participant implements FenceSource {
     return parts.gate.heldBytes();
   }
 
-  long spoolBytes() {
+  public long spoolBytes() {
     return parts.spool.bytes();
   }
 

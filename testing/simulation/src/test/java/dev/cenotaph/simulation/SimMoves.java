@@ -134,13 +134,22 @@ final class SimMoves {
   }
 
   private void obey(String node, PlaceRuling ruling) {
-    if (ruling.getKind() == PlaceRuling.Kind.DELETE) {
-      List.copyOf(shard.copies()).stream()
-          .filter(copy -> copy.name().equals(node))
-          .forEach(run.cluster()::moveOut);
+    List<StoreHost> hosts =
+        shard.copies().stream().filter(copy -> copy.name().equals(node)).toList();
+    if (ruling.getKind() == PlaceRuling.Kind.DELETE
+        && hosts.stream().allMatch(SimMoves::hasShipped)) {
+      hosts.forEach(run.cluster()::moveOut);
       var deletion = PlaceReport.Deletion.newBuilder().setCopy(ruling.getCopy());
       report(PlaceReport.newBuilder().setNode(node).setDeleted(deletion), again -> {});
     }
+  }
+
+  /** A node reports its last deletion only once it has shipped its audit events. */
+  private static boolean hasShipped(StoreHost host) {
+    return host.process().alive()
+        && host.program().spoolIsEmpty()
+        && host.abandoned().stream()
+            .allMatch(twin -> twin.spoolIsEmpty() || !twin.inbox().process().alive());
   }
 
   private void report(PlaceReport.Builder report, Consumer<PlaceRuling> ruled) {

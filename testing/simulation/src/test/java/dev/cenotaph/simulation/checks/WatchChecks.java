@@ -51,7 +51,8 @@ public final class WatchChecks {
     List<Planting> noticed = plantings.stream().filter(Planting::noticed).toList();
     return erasure -> {
       started.stream()
-          .filter(node -> node.rewoundAt() < askedAt)
+          // A copy may have been deleted since, though its simulated disks remain.
+          .filter(node -> nodes.contains(node) && node.rewoundAt() < askedAt)
           .forEach(node -> checkPurge(node, erasure));
       noticed.forEach(planting -> checkLapse(planting, erasure));
     };

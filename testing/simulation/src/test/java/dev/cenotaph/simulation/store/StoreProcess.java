@@ -77,6 +77,10 @@ public final class StoreProcess implements Endpoint {
     return participant;
   }
 
+  public boolean spoolIsEmpty() {
+    return participant != null && participant.spoolBytes() == 0;
+  }
+
   public Condition condition() {
     return participant == null ? Condition.STARTING : participant.condition();
   }
