@@ -57,7 +57,10 @@ No write failed, and its 2,441,664 events broke no promise.
 | A queue's only copy | 5.1 s | 528 ms, which is the same write |
 | A replica's node | 4.1 s | 190 ms |
 
-Nothing was measured at 200,000 writes/s, with a large shard, or for the capacity that doubling the nodes gives.
+Those shards were small. A second run drained an only copy of 1.6 GB, whose log had been trimmed, so the new copy needed a backup. The machine's load average was about 160, and there were 50 writes/s for the first 13 s.
+The drain took 64 s, with no failed write and no broken promise. The longest wait was 986 ms. All 25 erasures that began during it stayed partial until the new copy had caught up, for up to 60 s.
+
+Nothing was measured at 200,000 writes/s, on a quiet machine, or for the capacity that doubling the nodes gives.
 
 ## What it leaves out
 
