@@ -86,6 +86,22 @@ public record NodeConfig(
     this(format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, null, null);
   }
 
+  /** With no archive. */
+  public NodeConfig(
+      int format,
+      String name,
+      ClusterMap cluster,
+      String bind,
+      String token,
+      List<Grant> grants,
+      @Nullable Tls tls,
+      @Nullable Folders folders,
+      List<Webhook> webhooks,
+      @Nullable String relay,
+      @Nullable String sealKey) {
+    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, sealKey, null);
+  }
+
   public NodeConfig withSealKey(String key) {
     return new NodeConfig(
         format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, key, archive);

@@ -16,12 +16,12 @@ public final class ArchiveRoute implements Consumer<Routes> {
 
   public ArchiveRoute(@Nullable Archiver archiver, MeterRegistry meters) {
     this.archiver = archiver;
-    if (archiver != null) {
-      Gauge.builder("cenotaph.archive.lag", () -> archiver.lag().toMillis() / 1000.0)
-          .baseUnit("seconds")
-          .description("How long ago this node's archive last had every committed command")
-          .register(meters);
-    }
+    Gauge.builder(
+            "cenotaph.archive.lag",
+            () -> archiver == null ? Double.NaN : archiver.lag().toMillis() / 1000.0)
+        .baseUnit("seconds")
+        .description("How long ago this node's archive last had every command; NaN if it has none")
+        .register(meters);
   }
 
   @Override
