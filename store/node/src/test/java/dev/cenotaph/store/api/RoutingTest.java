@@ -14,6 +14,8 @@ import dev.cenotaph.protocol.v1.CountEachRequest;
 import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
 import dev.cenotaph.protocol.v1.Mutation;
+import dev.cenotaph.protocol.v1.ReadManyReply;
+import dev.cenotaph.protocol.v1.ReadManyRequest;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.RowsGrpc;
 import dev.cenotaph.protocol.v1.ScanRequest;
@@ -82,6 +84,19 @@ class RoutingTest {
         .containsExactly(1L, 0L, 0L);
     assertThatThrownBy(() -> rpc.countEach(held.addSubjects(of(1)).build()))
         .hasMessageContainingAll("ABORTED", "other:2");
+  }
+
+  @Test
+  void aSharedCallLeavesAnotherShardsReadUnanswered() throws Exception {
+    start(QUEUE);
+    ReadManyRequest.Builder request = ReadManyRequest.newBuilder();
+    for (int shard : List.of(0, 1, 2, 0)) {
+      request.addReadsBuilder().getListBuilder().setSubject(of(shard));
+    }
+
+    assertThat(rpc.readMany(request.build()).getAnswersList())
+        .map(ReadManyReply.Answer::hasPage)
+        .containsExactly(true, false, false, true);
   }
 
   @Test
