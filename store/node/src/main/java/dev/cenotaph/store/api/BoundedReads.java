@@ -112,6 +112,15 @@ final class BoundedReads {
     return page(caller, read, MessageLite::getSerializedSize);
   }
 
+  /** Gives nothing rather than wait for room, for a caller that can ask again in smaller parts. */
+  <T extends MessageLite> CompletableFuture<Optional<T>> messageIfRoom(
+      Caller caller, Read<T> read) {
+    return ifRoom(
+        caller,
+        read,
+        new Cost<>(MessageLite::getSerializedSize, MOST_PAGE_BYTES, HOPELESS_CALLS, dropped -> {}));
+  }
+
   /**
    * Jobs that were dropped would stay hidden and count as delivered, so a take asks for room before
    * it runs. They are taken on one thread, so at most one page goes over the limit.
@@ -181,6 +190,16 @@ final class BoundedReads {
   }
 
   private <T> CompletableFuture<T> read(Caller caller, Read<T> read, Cost<T> cost) {
+    Supplier<CompletableFuture<T>> again = () -> read.start(caller.waits());
+    return ifRoom(caller, read, cost)
+        .thenCompose(
+            result ->
+                result
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> inTurn(caller.memory(), cost.mostBytes, again, cost.bytes)));
+  }
+
+  private <T> CompletableFuture<Optional<T>> ifRoom(Caller caller, Read<T> read, Cost<T> cost) {
     Claim claim = caller.memory();
     Store.Query<Optional<T>> ifThereIsRoom =
         (engine, filter, budget) -> {
@@ -195,13 +214,7 @@ final class BoundedReads {
           cost.drop.accept(result);
           return Optional.empty();
         };
-    Supplier<CompletableFuture<T>> again = () -> read.start(caller.waits());
-    return atGate(claim, () -> read.copy.read(ifThereIsRoom, caller.waits()))
-        .thenCompose(
-            result ->
-                result
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> inTurn(claim, cost.mostBytes, again, cost.bytes)));
+    return atGate(claim, () -> read.copy.read(ifThereIsRoom, caller.waits()));
   }
 
   private static <T> CompletableFuture<T> inTurn(

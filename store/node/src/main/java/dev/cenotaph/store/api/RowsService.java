@@ -98,8 +98,8 @@ final class RowsService extends RowsGrpc.RowsImplBase {
     Callers.require(Role.WRITER, Role.NODE);
     answer(
         client,
-        start(() -> reads.message(Caller.ofRpc(), SharedReads.of(requests, request))),
-        reply -> reply);
+        start(() -> reads.messageIfRoom(Caller.ofRpc(), SharedReads.of(requests, request))),
+        reply -> reply.orElse(ReadManyReply.getDefaultInstance()));
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.capacity.OverloadedException;
 import dev.cenotaph.protocol.capacity.ResourcePool;
 import dev.cenotaph.protocol.capacity.ResourcePool.Claim;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.RowPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +43,21 @@ class BoundedReadsTest {
       more.close();
       assertThat(reads.take(memory, senders.claim(worker, "app"), one).join()).hasSize(1);
       assertThat(senders.held()).isOne();
+    }
+  }
+
+  @Test
+  void readsThatShareACallDoNotWaitForRoom(@TempDir Path folder) throws IOException {
+    Capacity capacity = Capacity.of(1 << 30, 128);
+    Claim own = capacity.memory().claim(capacity.connections().accept(null), "app");
+    own.another().hold(1 << 30);
+    own.another().hold(1 << 30);
+    RowPage large = RowPage.newBuilder().setNext("x".repeat(2 * Capacity.SMALL_BYTES)).build();
+    try (ApiFixture api = new ApiFixture(folder, StoreKind.KEY_VALUE, 1)) {
+      var read = new BoundedReads.Read<>(api.store, (engine, filter, budget) -> large);
+
+      assertThat(new BoundedReads(capacity).messageIfRoom(new Caller(own, () -> true), read).join())
+          .isEmpty();
     }
   }
 }
