@@ -36,3 +36,25 @@ listing and a write, on nine stores whose listing code was barely compiled. Time
 - **Start-up** is 17 to 20 s for 17 JVMs on 8 cores, and no longer with 3.35M rows than with none.
   [A class-data archive](node-start-up.md) remains the known gain; it was not tried on the command.
 - **HTTP's rates** include the JDK's client, on the servers' cores. Their shares were not separated.
+
+## Many writes in one HTTP call
+
+A write over HTTP cost a node 140 µs. In a profile on a busy machine the store's own handler was under a tenth of the samples, and the rest was spread thinly
+over Jetty, Javalin and their threads. So the cure is fewer calls, and `POST /v1/writes` takes up to 10,000 writes. It is JSON, which every language has.
+A partial result is 207 and not 200, so that a caller who checks for 200 does not miss a failure.
+
+One run of `testing/bench/http-writes`, with `wrk` and the cluster on 8 cores of a quiet EPYC machine, and values of 168 bytes:
+
+| Writes a call | Writes/s | The node's CPU for each, engine included |
+|--:|--:|--:|
+| 1 | 34,400 | 85 µs |
+| 500 | 510,000 | 5.7 µs |
+
+The goals were 40 and 5. The first would need a path around the servlet layer, which was not built. The Python and TypeScript libraries put only one write of a subject
+in a call, because a write that is tried again must not land after a later one. So they gain nothing for a single subject.
+
+## Fourteen stores on two cores
+
+One run of `small.json` without its faults, at 1,500 writes/s on 2 cores, had a p50 of 398 ms and a p99 of 1,378. The goal is a p50 of 25.
+Both cores were full, and a store's loop waited 6.7 ms for a core at each turn. No thread stood out. The stores' and replicas' loops took 0.35 cores,
+the compilers 0.31, and the authority's other threads at least 0.4. Nothing was changed for this case.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-One key-value node on 8 cores answered 24,500 gets a second, and Valkey answers 350,000. Each get was a call of its own, with five interceptors,
+One key-value node on 8 cores answered 512 blocking callers 24,500 gets a second, and Valkey answers 350,000. Each get was a call of its own, with five interceptors,
 a place at the gate, a dozen futures, a reading thread's wake-up and a message each way. The look-up itself takes a few microseconds.
 
 ## Options
@@ -20,14 +20,27 @@ The client keeps its API. A read leaves at once while fewer than four calls are 
 The node leaves a read unanswered if it is large, fails, belongs to another shard or meets the end of the call's work budget. The client then makes it alone.
 That keeps one copy of each error and of streaming. The price is a second round trip for those reads, with a deadline of its own.
 
+At first a shared reply that found no memory waited for it, as a large page does. That put small gets behind large pages for up to 8 s, and then
+their lone calls could wait again. Now such a reply is empty, and each read goes alone at once.
+
 ## Result
 
 `testing/bench/interfaces --ledger-only` loads a million rows of 200 bytes, and checks each answer. Its pipelined case has 32 threads with 128 gets each on one client.
 
-On a machine with a load average over 100, one run gave 113,000 gets/s. The node's reading and network threads took 1.1 cores during its warm-up.
-Two thirds of their samples were inside RocksDB's get, and over half of those in the memtable's skip list.
+The client, the node and the authority shared 8 cores of a quiet EPYC machine. Each figure is one run, of two builds that differ in whether reads share calls.
 
-## The wrong guess
+| | Each get alone | Shared |
+|---|---|---|
+| Pipelined: gets/s; p50 and p99 of 128 gets, ms | 275,000; 14.3, 25.7 | 671,000; 6.0, 11.2 |
+| 32 callers that each wait for their get: gets/s | 15,000 | 14,400 |
+| One caller: p50, ms | 0.42 | 0.47 |
+
+So sharing gains a factor of 2.4, and the 24,500 is no fair baseline for the first row. Callers that wait are limited by the barrier, whose rounds are 2 ms apart once
+several share them. 32 callers can then make 16,000 gets a second at most. The case of 512 such callers was not run again.
+
+In a profile on a busy machine, two thirds of the node's samples were inside RocksDB's get, and over half of those in the memtable's skip list.
+
+## A wrong guess
 
 The 5,000 lists a second of `main.json` cost 1.1 cores on the reading threads, and the design expected to save that by answering them together.
 A profile says otherwise. On an append log's replica 41 of 56 samples were in the engine, 28 of them in one `pread` for each row. On a key-value node it was 30 of 48.
