@@ -89,5 +89,9 @@ A write is answered before its engine has it. So a store that fell behind used t
 The price is that nothing is shed for the first second or more of a burst. `OverloadedGateTest` offers three times the capacity in simulated time. The store works at its full capacity, the excess is turned away within
 100 ms, and a stall of 4 s costs no write.
 
-A burst on a machine with no CPU to spare showed a second queue. The node had a fraction of a core, its loop's timers ran seconds late, and most writes failed, though no answer was wrong. One turn could read up to 1 MiB from every client before it ran them, and it now reads each app's socket once. That run has not been repeated, and `overload.json` has not been run on a quiet machine.
+A burst on a machine with no CPU to spare showed a second queue. The node had a fraction of a core, its loop's timers ran seconds late, and most writes failed, though no answer was wrong. One turn could read up to 1 MiB from every client before it ran them, and it now reads each app's socket once.
 For the same reason, the gate passes a long queue in turns of 1,024 requests.
+
+I repeated that burst once, on the same shared machine while it had cores to spare. One search node with 32 clients was offered 180,000 writes a second for 15 s, and the generator retried each `Overloaded`.
+The node stored 121,000 a second. Reads had a p99 of 1.4 s and erasures of 1.9 s, and no answer was wrong. After 22 million retries, 380,000 writes had failed, and the run ended before it had settled.
+So the goals of erasures within 1 s and of recovery within 2 s were missed there. No run of the old gate stands beside it, and `overload.json` has not been run on a quiet machine.
