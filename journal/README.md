@@ -45,6 +45,7 @@ describes the product as it is.
 - [Witness before answering, and check before serving](witness-before-answering.md)
 - [An erasure's id is never given twice](erasure-ids.md)
 - [A recovery asks, and infers no order](recovery-plan.md)
+- [An archive against the loss of every machine](archive.md)
 
 ## Proof
 
@@ -102,6 +103,11 @@ describes the product as it is.
 - [Redis trusts no clock by default](redis-barrier.md)
 - [Hubs: hundreds of services on a few nodes](hub.md)
 - [The libraries for services, and `check-service`](service-libraries.md)
+- [Requests by e-mail address](by-email.md)
+- [PostgreSQL: how low the fence's cost can go in SQL](postgres-cost-floor.md)
+- [PostgreSQL: fitting an ordinary app](postgres-ordinary-apps.md)
+- [PostgreSQL: read replicas that serve](postgres-standbys.md)
+- [Counted and attested stores](weaker-levels.md)
 
 ## Growing a cluster
 
@@ -109,6 +115,9 @@ describes the product as it is.
 - [Topology as replicated state](topology-as-state.md)
 - [A model of moves and splits](move-model.md)
 - [Renewing certificates with no restart](renewing-certificates.md)
+- [Changing the authority's members](changing-members.md)
+- [Moving copies between nodes](moving-copies.md)
+- [Splitting a store: the parts that are built, and are off](splitting.md)
 
 ## Operators' tools
 
@@ -135,6 +144,14 @@ describes the product as it is.
 - [Against Valkey and PostgreSQL](peers.md)
 - [Baselines](baselines.md)
 - [Why 0.3.0 was slower than 0.2.0 with one copy](one-copy-regression.md)
+- [What a write costs the disk, and reusing log segments](bytes-to-the-disk.md)
+- [What a write costs the client](client-cost.md)
+- [Overload, from the client's side](client-overload.md)
+- [Feeding followers, replicas and engines](feeding-copies.md)
+- [Forty JVMs on one machine: classes, heaps and compilers](jvm-defaults.md)
+- [Spacing out the authority's small commits, which gained nothing](paced-commits.md)
+- [Rounds of bytes on one loop](rounds.md)
+- [Reads that share a call](shared-reads.md)
 
 ## Testing
 
