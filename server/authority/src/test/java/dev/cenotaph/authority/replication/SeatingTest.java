@@ -1,7 +1,6 @@
 package dev.cenotaph.authority.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import dev.cenotaph.protocol.members.Membership;
@@ -91,13 +90,24 @@ class SeatingTest {
         () -> IntStream.of(rest).anyMatch(member -> cluster.fence(member).leads()));
   }
 
+  /**
+   * The late list has the present members, since a member that is wrongly unseated halts the JVM.
+   */
   @Test
   void aLateRequestSeatsNobody() throws Exception {
-    MemberList before = list(0, 1, 2).setLeaving(node(4)).build();
-    join(3, list(0, 1, 2));
+    MemberList late = list(0, 1, 2).setLeaving(node(4)).build();
+    seat(0, list(0, 1, 2));
 
-    assertThatThrownBy(() -> cluster.replication(0).seat(before).join())
-        .hasMessageContaining("UNAVAILABLE");
+    // An election can cause the same refusal, but not three times running.
+    for (int i = 0; i < 3; i++) {
+      Cluster.await(
+          "the refusal",
+          () -> {
+            Throwable failure = cluster.replication(0).seat(late).handle((done, why) -> why).join();
+            assertThat(failure).isNotNull();
+            return failure.getMessage().contains("newer list");
+          });
+    }
   }
 
   private void join(int node, MemberList.Builder members) throws Exception {
