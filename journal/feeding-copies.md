@@ -20,6 +20,23 @@ The rates in this table follow from the code. They are not measurements.
 
 The first and last rows aim at the two causes of [the regression with one copy](one-copy-regression.md). **No change was timed by itself on a quiet machine.**
 
+### All of them together, with one copy
+
+The command was `testing/bench/quick --copies 1 --writes-per-s 500000`, on an otherwise idle 32-core EPYC virtual machine. The two commits took turns, three times each.
+
+| | Before (`9ae50b4c`) | After (`3e50cf82`) |
+|---|---|---|
+| Write p50, ms | 18.1, 12.4, 11.6 | 11.6, 11.7, 11.1 |
+| Worst store's p99, ms | 1,849, 73, 50 | 55, 75, 55 |
+| Server CPU-s a million | 39.1, 37.0, 36.2 | 35.9, 36.1, 35.6 |
+| Cores of the replicas' `engine` and `follower` threads | 2.04, 1.57, 1.52 | 1.29, 1.29, 1.29 |
+| Cores of the primaries' `engine` and `log` threads | 3.26, 2.87, 2.84 | 2.63, 2.63, 2.59 |
+| Replica lag p99, ms | 135, 81, 70 | 204, 230, 202 |
+
+The threads that changed save about half a core. The whole gain is about 2% of the CPU, and three runs show none in the tail. The price is replica lag.
+We had expected to end the regression here, but the commit before was already as quick as 0.2.0 in two runs of three. It has the rounds, the new client and reused segments.
+No such comparison was made with three copies, so the gain of the followers' changes is not known.
+
 ### The mark
 
 Copying the whole record into a mapped page would not do. A kill can land between two stores, and the mark must be exact after a crash. So the
@@ -83,7 +100,15 @@ the claim against it, so it cannot have been in its pause of 4 s. Heartbeats lea
 | Send all heartbeats from another thread | A hung loop would then lead for ever. |
 | **Repeat the last heartbeat from another thread, for up to 2 s** (`Pulse`) | The protocol already allows doubled messages. It sends nothing while the loop is on time. |
 
+To check it, a debugger held a real primary's network threads. Without the pulse, both holds of 1.5 s caused a takeover. With it neither did, and a hold of 5 s still did.
+
 This covers a busy loop. It does not cover a pause of the whole process, which nobody can tell from a freeze.
 
 The goal of 1 s for a frozen primary was not shown. On that busy machine the longest wait was 1.5 s at 1,000 writes a second, and 2.9 s at 36,000.
 One suspect is that a follower has never run the primary's code, so it meets the whole backlog in the interpreter.
+
+## Restored replicas of three copies
+
+A cut-down `restored-replica.json` kept its 108,000 erasures and four faults, with one shard of three copies, two replicas and 10,000 writes a second.
+One run, at a load average of over 100, had no violation, failed write or takeover. The restored replicas recovered in 43 and 36 s.
+One write waited 16 s, outside the faults' windows. The burst of erasures is the suspect, and the cause was not found. The whole workload was not run.
