@@ -549,6 +549,7 @@ public final class FenceState {
     controls.recovered(recover);
     nodes.recovered(recover, registry, intent.getAtMs());
     shards.recovered(recover, revision);
+    hostedCalls().recovered(revision);
     return Outcome.newBuilder();
   }
 

@@ -5,6 +5,7 @@ import dev.cenotaph.authority.testimony.Testimonies;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.StoreCalls;
@@ -36,6 +37,19 @@ record HostedCalls(FenceLog log, Registry registry, NodeLedger nodes, Testimonie
         .filter(copies -> testimonies.callUnderWay(copies.present().get(0).number(), position))
         .map(copies -> copies.store().getStore())
         .toList();
+  }
+
+  /** A store that has always been fenced refuses a late call by itself. */
+  void recovered(long recovery) {
+    registry.copies().stream()
+        .filter(copies -> copies.store().hasHosting() && wasEverWeaker(copies.store().getHosting()))
+        .forEach(
+            copies ->
+                testimonies.recovered(copies.present().get(0).number(), recovery, log.position()));
+  }
+
+  private static boolean wasEverWeaker(Hosting store) {
+    return StoreLevel.of(store) != StoreLevel.FENCED || store.getRaisedAt() > 0;
   }
 
   private boolean needsNoCall(Member copy, long position) {

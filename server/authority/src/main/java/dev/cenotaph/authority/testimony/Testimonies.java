@@ -8,6 +8,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.StoreCalls;
 import dev.cenotaph.protocol.v1.Testimony;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -25,7 +26,25 @@ public record Testimonies(Table table) {
   /** Whether the store may yet delete rows for this erasure. */
   public boolean callUnderWay(int copy, long position) {
     Testimony known = get(copy, position);
-    return known.getOpenCalls() > 0 || known.getWaitingUntilMs() != 0;
+    return known.getOpenCalls() > 0
+        || known.getWaitingUntilMs() != 0
+        || known.getEndedAfterRecovery() < recoverySince(copy, position);
+  }
+
+  /** Notes that a recovery may have lost the record of a call for any erasure so far. */
+  public void recovered(int copy, long recovery, long position) {
+    table.put(key(copy), Bytes.concat(Longs.toByteArray(recovery), Longs.toByteArray(position)));
+  }
+
+  /** The number of the last recovery if it came after this erasure, or else 0. */
+  private long recoverySince(int copy, long position) {
+    byte[] saved = table.get(key(copy));
+    if (saved == null) {
+      return 0;
+    }
+    ByteBuffer numbers = ByteBuffer.wrap(saved);
+    long recovery = numbers.getLong();
+    return position <= numbers.getLong() ? recovery : 0;
   }
 
   /**
@@ -64,7 +83,13 @@ public record Testimonies(Table table) {
   }
 
   public void endCalls(int copy, long position) {
-    edit(copy, position, next -> next.clearOpenCalls().clearWaitingUntilMs());
+    edit(
+        copy,
+        position,
+        next ->
+            next.clearOpenCalls()
+                .clearWaitingUntilMs()
+                .setEndedAfterRecovery(recoverySince(copy, position)));
   }
 
   public void attest(int copy, long position, String reference, String by) {
@@ -82,8 +107,11 @@ public record Testimonies(Table table) {
     }
   }
 
+  private static byte[] key(int copy) {
+    return Bytes.concat(new byte[] {TESTIMONY}, Ints.toByteArray(copy));
+  }
+
   private static byte[] key(int copy, long position) {
-    return Bytes.concat(
-        new byte[] {TESTIMONY}, Ints.toByteArray(copy), Longs.toByteArray(position));
+    return Bytes.concat(key(copy), Longs.toByteArray(position));
   }
 }

@@ -102,6 +102,8 @@ class ErasureRoutesTest extends ApiTest {
 
   @Test
   void anIdThatNoStoreHoldsIsWarnedOfEvenWhileOneStoreIsDown() throws Exception {
+    assertThat(api.get("/v1/subjects/typo/preview").json().get("warnings"))
+        .hasToString("[\"not_found\"]");
     assertThat(holdWarnings("typo")).isEqualTo("[\"not_found\"]");
     api.storeServers.get("documents").shutdownNow().awaitTermination();
     String both = "[\"uncounted\",\"not_found\"]";

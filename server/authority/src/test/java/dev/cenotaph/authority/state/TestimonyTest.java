@@ -1,10 +1,12 @@
 package dev.cenotaph.authority.state;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.HostingOrder;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.testimony.SettledCensus;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Incarnation;
@@ -92,6 +94,29 @@ class TestimonyTest extends CopiesFixture {
 
   private String attest(long id) {
     return order(HostingOrder.newBuilder().setAttest(id).setReason("Ticket 7"));
+  }
+
+  @Test
+  void eachRecoveryMayHaveForgottenACall() {
+    join("counted");
+    long id = erase();
+    recoverAndConfirm(1000);
+    assertThat(reopen()).contains("may still be under way in vendor");
+    assertThat(attest(id)).isEmpty();
+
+    recoverAndConfirm(2000);
+    assertThat(reopen()).contains("may still be under way in vendor");
+    assertThat(attest(id)).isEmpty();
+    assertThat(reopen()).isEmpty();
+  }
+
+  private void recoverAndConfirm(long number) {
+    apply(Change.newBuilder().setRecover(Recover.newBuilder().setRevision(number)));
+    StartReply kv = start(onDisk(0, 100));
+    takeOver("counted");
+    Map.of("kv-0", kv.getIncarnation(), "vendor-0", incarnation)
+        .forEach((node, current) ->
+            send(fromHub().setFrom(Incarnation.newBuilder().setNode(node).setNumber(current).setEra(kv.getEra())).setVerified(all().toMessage())));
   }
 
   @Test

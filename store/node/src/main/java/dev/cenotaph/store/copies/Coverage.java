@@ -21,8 +21,13 @@ record Coverage(ShardState state, Collection<CopyProcess> heard) {
   /** Which writes may be missing, or null if none can be. */
   @Nullable String gap() {
     List<CopyProcess> set = state.getInSyncList();
-    if (set.size() == 1 && heard.stream().noneMatch(copy -> sameNode(copy, set.get(0)))) {
+    if (set.size() == 1 && !answers(set.get(0))) {
       return "Only " + set.get(0).getNode() + " has held this shard";
+    }
+    // An only copy was moving. The lost state may have let either of the two commit alone.
+    if (state.getAnyPair() && set.size() == 2 && !set.stream().allMatch(this::answers)) {
+      return "The authority was recovered during a move, so both %s and %s must answer"
+          .formatted(set.get(0).getNode(), set.get(1).getNode());
     }
     int firsts = state.getAnyPair() ? set.size() : Math.min(1, set.size());
     for (int i = 0; i < firsts; i++) {
@@ -47,9 +52,11 @@ record Coverage(ShardState state, Collection<CopyProcess> heard) {
     if (hasLog(member)) {
       return "has restarted and cannot show that its disk is current";
     }
-    return heard.stream().anyMatch(copy -> sameNode(copy, member))
-        ? "has lost its log"
-        : "does not answer";
+    return answers(member) ? "has lost its log" : "does not answer";
+  }
+
+  private boolean answers(CopyProcess member) {
+    return heard.stream().anyMatch(copy -> sameNode(copy, member));
   }
 
   private static boolean sameNode(CopyProcess one, CopyProcess other) {

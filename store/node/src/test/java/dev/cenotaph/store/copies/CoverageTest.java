@@ -1,0 +1,26 @@
+package dev.cenotaph.store.copies;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.ShardState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CoverageTest {
+  private static final CopyProcess SOURCE =
+      CopyProcess.newBuilder().setNode("ledger-0").setLogId(1).build();
+  private static final CopyProcess TARGET =
+      CopyProcess.newBuilder().setNode("ledger-1").setLogId(2).build();
+
+  @Test
+  void afterARecoveryNeitherEndOfAnOnlyCopysMoveSpeaksForTheOther() {
+    ShardState moving = ShardState.newBuilder().addInSync(SOURCE).addInSync(TARGET).build();
+    assertThat(new Coverage(moving, List.of(SOURCE)).gap()).isNull();
+
+    ShardState recovered = moving.toBuilder().setAnyPair(true).build();
+    assertThat(new Coverage(recovered, List.of(SOURCE)).gap()).contains("ledger-1");
+    assertThat(new Coverage(recovered, List.of(TARGET)).gap()).contains("ledger-0");
+    assertThat(new Coverage(recovered, List.of(SOURCE, TARGET)).gap()).isNull();
+  }
+}
