@@ -1,4 +1,4 @@
-# Open: a second agent vouches with an older mark
+# A second agent vouched with an older mark
 
 ## Found by
 Reading, and then a test of the authority alone.
@@ -11,8 +11,9 @@ The authority then serves without the hold, until any node that has it returns.
 ## Cause
 Both agents speak under one node's name, and each keeps a mark of its own.
 
-## Still open
-`WitnessesTest.aSecondAgentThatWasDownDoesNotVouchInTheFirstOnesPlace` is expected to fail. No fix was built.
+## Fix
+Only the first agent witnesses and vouches. The second still gets marks, and can expose old disks with them. That is the second option below. It trades a wrong answer
+for a refusal, and the third could later remove that price. The test is `WitnessesTest.aSecondAgentThatWasDownDoesNotVouchInTheFirstOnesPlace`.
 
 | Option | Its price |
 |---|---|

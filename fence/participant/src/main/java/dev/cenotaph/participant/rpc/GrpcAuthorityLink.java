@@ -61,6 +61,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   private final Function<NodeSpec, Member> connect;
   private final @Nullable Member relay;
   private final String self;
+  private final boolean secondAgent;
   private final NodeAddress address;
 
   /** The authority's members in the order of their list, and then the relay. */
@@ -75,6 +76,7 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   public GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
     self = config.self().identity();
+    secondAgent = config.self().standby();
     address = config.self().address();
     cluster = config.cluster();
     Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
@@ -189,7 +191,10 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
 
   @Override
   public CompletionStage<AttestReply> attest(int member, Attestation request) {
-    return members.get(member).call(WitnessGrpc.getAttestMethod(), request);
+    return members
+        .get(member)
+        .call(
+            WitnessGrpc.getAttestMethod(), request.toBuilder().setSecondAgent(secondAgent).build());
   }
 
   @Override

@@ -60,6 +60,10 @@ public final class Witnesses {
 
     /** By the caller's boot id, since a node's copies and its standby each keep a call open. */
     final Map<Long, Call> open = new TreeMap<>();
+
+    Node(long silentAt) {
+      this.silentAt = silentAt;
+    }
   }
 
   private record Call(Mark shown, CompletableFuture<AttestReply> reply) {}
@@ -174,17 +178,20 @@ public final class Witnesses {
   }
 
   private CompletableFuture<AttestReply> remembered(Attestation request, Access ready) {
-    Node node = nodes.computeIfAbsent(request.getNode(), name -> new Node());
+    Node node = nodes.computeIfAbsent(request.getNode(), name -> new Node(contactDueAt));
     Call call = new Call(request.getMark(), new CompletableFuture<>());
     node.open.values().removeIf(old -> old.reply.isDone());
     Call earlier = node.open.put(request.getBootId(), call);
     if (earlier != null) {
       answer(earlier);
     }
-    node.holds = Math.max(node.holds, call.shown.getNumber());
-    node.silentAt = loop.nanos() + SILENCE.toNanos();
+    Mark counted = request.getSecondAgent() ? Mark.getDefaultInstance() : call.shown;
+    node.holds = Math.max(node.holds, counted.getNumber());
+    if (!request.getSecondAgent()) {
+      node.silentAt = loop.nanos() + SILENCE.toNanos();
+    }
     if (request.getChallenge() == challenge) {
-      check.heard(CopyId.of(request), call.shown);
+      check.heard(CopyId.of(request), counted);
 
       loop.schedule(POLL, () -> answer(call));
     } else {

@@ -51,15 +51,17 @@ final class MemoryCluster implements AutoCloseable {
   /** Has these store nodes call node 0 once each, with a mark, so that they vouch for it. */
   void vouch(Mark mark, String... nodes) {
     for (String node : nodes) {
-      Attestation.Builder word =
-          Attestation.newBuilder().setClusterId(clusterId).setNode(node).setMark(mark);
-      Witnesses witnesses = members.get(0).node.witnesses();
-      var unused =
-          witnesses
-              .attest(word.build())
-              .thenCompose(
-                  reply -> witnesses.attest(word.setChallenge(reply.getChallenge()).build()));
+      vouch(Attestation.newBuilder().setNode(node).setMark(mark));
     }
+  }
+
+  void vouch(Attestation.Builder word) {
+    Witnesses witnesses = members.get(0).node.witnesses();
+    var unused =
+        witnesses
+            .attest(word.setClusterId(clusterId).build())
+            .thenCompose(
+                reply -> witnesses.attest(word.setChallenge(reply.getChallenge()).build()));
   }
 
   /** Lets a cluster that has just started serve, and waits until its store nodes count as down. */

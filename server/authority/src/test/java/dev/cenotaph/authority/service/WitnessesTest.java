@@ -8,7 +8,6 @@ import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.TokenChange;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -242,9 +241,26 @@ class WitnessesTest extends AuthorityFixture {
     assertThat(settled(lookUp)).isNotDone();
 
     // Both agents of a store speak under its node's name.
-    cluster.vouch(old, "ledger-0");
+    cluster.vouch(Attestation.newBuilder().setNode("ledger-0").setMark(old).setSecondAgent(true));
 
-    KnownBug.expectedToFail("pg11-5", () -> assertThat(settled(lookUp)).isNotDone());
+    assertThat(settled(lookUp)).isNotDone();
+  }
+
+  @Test
+  void norDoesItWitnessInTheFirstOnesPlace() {
+    enrol();
+    attend();
+    loop.pass(Duration.ofSeconds(1));
+    CompletableFuture<?> hold = settled(hold());
+    Mark newest = greet("ledger-0", NONE).getNewest();
+
+    cluster.vouch(newest, "ledger-1");
+    cluster.vouch(
+        Attestation.newBuilder().setNode("ledger-0").setMark(newest).setSecondAgent(true));
+    assertThat(settled(hold)).isNotDone();
+
+    cluster.vouch(newest, "ledger-0");
+    assertThat(settled(hold)).isCompleted();
   }
 
   @Test

@@ -1,5 +1,4 @@
 package dev.cenotaph.authority.state;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import dev.cenotaph.protocol.v1.StoreCalls;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import dev.cenotaph.protocol.v1.Testimony;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A store with no fence, "vendor", for which the tests speak as its hub would. */
@@ -115,8 +115,16 @@ class TestimonyTest extends CopiesFixture {
     StartReply kv = start(onDisk(0, 100));
     takeOver("counted");
     Map.of("kv-0", kv.getIncarnation(), "vendor-0", incarnation)
-        .forEach((node, current) ->
-            send(fromHub().setFrom(Incarnation.newBuilder().setNode(node).setNumber(current).setEra(kv.getEra())).setVerified(all().toMessage())));
+        .forEach(
+            (node, current) ->
+                send(
+                    fromHub()
+                        .setFrom(
+                            Incarnation.newBuilder()
+                                .setNode(node)
+                                .setNumber(current)
+                                .setEra(kv.getEra()))
+                        .setVerified(all().toMessage())));
   }
 
   @Test
