@@ -76,6 +76,7 @@ class RightsTest {
           Participation/Barrier: copy-0 notes-0
           Participation/ChangeShard: copy-0 notes-0
           Participation/Confirm: copy-0 notes-0
+          Participation/ConfirmAll: copy-0 notes-0
           Participation/Head: copy-0 notes-0
           Participation/Record: copy-0 notes-0
           Participation/Start: copy-0 notes-0

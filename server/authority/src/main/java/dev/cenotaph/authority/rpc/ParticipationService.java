@@ -74,6 +74,7 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
 
   @Override
   public void confirmAll(ReceiptBatch batch, StreamObserver<ReceiptReplies> reply) {
+    var unused = Callers.require(Role.NODE);
     batch.getReceiptsList().forEach(this::requireSpeaker);
     List<CompletableFuture<ReceiptReply>> each =
         batch.getReceiptsList().stream().map(node.participants()::confirm).toList();
