@@ -188,3 +188,4 @@ These are the runs behind the [performance page](../docs/performance.md), with t
 - [Forty million tombstones](measurements/tombstones.md)
 - [Three copies on one machine](measurements/three-copies.md)
 - [Fault tests, third round: three copies](measurements/fault-tests-3.md)
+- [The rebuilt write path under faults](measurements/rounds-under-faults.md)
