@@ -85,3 +85,7 @@ that finds missing timeouts.
 Pausing for a whole copy would take seconds on a large store. The copy is made while the node runs, and
 only what changed is copied under the pause. A file changed twice within one tick of the file system's
 clock looks unchanged, so any file modified within 100 ms of a pass is copied again in the next.
+
+## Two replicas' last markers
+
+One run reported a lost write on `ledger-replica-b`. It was a marker from the run's last moments. Each replica waited only for its own last marker, so the other's could come later and still be on its way during the scan. Feeding replicas in groups widened that gap. Each replica now waits for the markers of all that share its primary.

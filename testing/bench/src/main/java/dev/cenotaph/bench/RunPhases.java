@@ -277,8 +277,7 @@ final class RunPhases {
   private void awaitReplicas() throws InterruptedException {
     progress.phase("waiting for the copies and replicas");
     shards.awaitInSync();
-    run.tasks.awaitAll(
-        replicas.stream().map(replica -> run.tasks.start(replica::catchUp)).toList());
+    run.tasks.awaitAll(List.of(run.tasks.start(() -> ReplicaWatch.catchUp(replicas))));
   }
 
   private synchronized String status() {

@@ -7,6 +7,7 @@ import dev.cenotaph.bench.load.Writer.Draft;
 import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.client.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -67,13 +68,33 @@ public final class ReplicaWatch {
     }
   }
 
-  /** Returns once the replica holds all that its primary has acknowledged. */
-  public void catchUp() throws InterruptedException {
+  /**
+   * Returns once each replica holds all that its primary has acknowledged. That includes the
+   * markers that were written for the primary's other replicas.
+   */
+  public static void catchUp(List<ReplicaWatch> replicas) throws InterruptedException {
+    List<Draft> markers = new ArrayList<>();
+    for (ReplicaWatch replica : replicas) {
+      markers.add(replica.writeLastMarker());
+    }
+    for (ReplicaWatch replica : replicas) {
+      for (int i = 0; i < markers.size(); i++) {
+        if (replicas.get(i).source().equals(replica.source())) {
+          replica.awaitMarker(markers.get(i));
+        }
+      }
+    }
+  }
+
+  private Shard source() {
+    return run.stores.source(shard);
+  }
+
+  private Draft writeLastMarker() throws InterruptedException {
     for (int tries = 0; tries < 4; tries++) {
       Draft marker = writer.draft(subject, run.stores.primary(store), 1);
       if (run.tasks.await(write(marker))) {
-        awaitMarker(marker);
-        return;
+        return marker;
       }
     }
     throw new IllegalStateException("The primary of " + name() + " takes no writes");
