@@ -16,6 +16,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +25,12 @@ import org.jspecify.annotations.Nullable;
  * caller gets one whole value or an error, even if the row has been replaced meanwhile.
  */
 final class Download {
-  private final Route route;
+  private final Supplier<Shard> owner;
   private final Duration deadline;
   private final GetRequest request;
   private final OutputStream to;
-  private final PrimarySearch search;
+  private Route route;
+  private PrimarySearch search;
   private long passedBytes;
   private @Nullable Deadline retryUntil;
 
@@ -36,8 +38,9 @@ final class Download {
   private final @Nullable MessageDigest passed;
 
   /** The deadline is for each piece, so that a large value can take as long as it needs. */
-  Download(Route route, Duration deadline, GetRequest request, OutputStream to) {
-    this.route = route;
+  Download(Supplier<Shard> owner, Duration deadline, GetRequest request, OutputStream to) {
+    this.owner = owner;
+    route = owner.get().readRoute();
     this.deadline = deadline;
     this.request = request;
     this.to = to;
@@ -48,6 +51,10 @@ final class Download {
   /** Returns false if there is no such row. */
   boolean run() throws IOException, InterruptedException {
     while (true) {
+      if (!route.scope().covers(request)) {
+        route = owner.get().readRoute();
+        search = new PrimarySearch(route);
+      }
       search.catchUp();
       Connection node = search.node();
       try {

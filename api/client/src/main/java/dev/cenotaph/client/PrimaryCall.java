@@ -52,7 +52,10 @@ final class PrimaryCall<Q, R> {
         .asRuntimeException();
   }
 
-  /** All the replies to the request. Fails with a {@link StatusRuntimeException}. */
+  /**
+   * All the replies to the request. Fails with a {@link StatusRuntimeException}, or with a {@link
+   * Scope.SplitException}.
+   */
   CompletableFuture<List<R>> start() {
     if (route.listeners() > Connection.MAX_CALLS) {
       return CompletableFuture.failedFuture(route.choice().node.tooManyCalls());
@@ -98,6 +101,7 @@ final class PrimaryCall<Q, R> {
   private void ended(int number, List<R> all, @Nullable Throwable failure) {
     Connection node;
     Route.Choice choice;
+    boolean split = failure != null && !route.scope().covers(request);
     synchronized (this) {
       if (number != attempts - 1) {
         return;
@@ -105,14 +109,15 @@ final class PrimaryCall<Q, R> {
       inFlight = null;
       node = search.node();
       choice = search.choice();
-      if (failure != null && repeatAfter(Status.fromThrowable(failure))) {
+      if (failure != null && !split && repeatAfter(Status.fromThrowable(failure))) {
         return;
       }
       done = true;
     }
     route.forget(listener);
     if (failure != null) {
-      answer.completeExceptionally(lastFailure(route, Status.fromThrowable(failure)));
+      answer.completeExceptionally(
+          split ? new Scope.SplitException() : lastFailure(route, Status.fromThrowable(failure)));
       return;
     }
     route.answered(node, choice);

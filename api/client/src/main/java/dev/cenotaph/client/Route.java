@@ -35,14 +35,20 @@ final class Route {
   }
 
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
+  private final Scope scope;
   private volatile List<Connection> copies;
   private volatile Choice choice;
   private volatile ShardState state = ShardState.getDefaultInstance();
   private volatile boolean closed;
 
-  Route(List<Connection> copies) {
+  Route(List<Connection> copies, Scope scope) {
+    this.scope = scope;
     this.copies = copies;
     choice = new Choice(copies.get(0), Ground.GUESS);
+  }
+
+  Scope scope() {
+    return scope;
   }
 
   Choice choice() {

@@ -36,7 +36,7 @@ record Shard(
 
   /** Of two agents, a route to the one that answered last. */
   Route readRoute() {
-    return agents == null ? route : new Route(List.of(agents.answeredLast()));
+    return agents == null ? route : new Route(List.of(agents.answeredLast()), route.scope());
   }
 
   <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request, Duration deadline) {

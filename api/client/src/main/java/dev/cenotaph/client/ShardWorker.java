@@ -49,7 +49,7 @@ final class ShardWorker {
     this.options = options;
     this.handler = handler;
     failures = new FailureLog(queue.name());
-    slots = Math.max(1, (options.concurrency() + shard) / queue.shards());
+    slots = Math.max(1, (options.concurrency() + shard) / queue.knownShards());
   }
 
   CompletableFuture<Void> stop() {

@@ -18,7 +18,6 @@ import dev.cenotaph.protocol.v1.ListRequest;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.RowsGrpc;
-import dev.cenotaph.protocol.v1.ScanRequest;
 import dev.cenotaph.protocol.v1.SearchRequest;
 import dev.cenotaph.protocol.v1.TakeRequest;
 import io.grpc.MethodDescriptor;
@@ -34,7 +33,9 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -57,7 +58,14 @@ public final class StoreClient {
   private final StoreShardList shards;
   private final ToIntFunction<String> owner;
   private final Duration deadline;
+  private final Scans rows;
+  private final Scans deadLetters;
   private final StoreWriter writer;
+
+  /**
+   * The number of shards that the app was first given, by which it may be scanning. 0 until then.
+   */
+  private final AtomicInteger firstShown = new AtomicInteger();
 
   StoreClient(
       String name, StoreKind kind, StoreRoutes routes, ClientOptions options, Executor uploads) {
@@ -67,6 +75,8 @@ public final class StoreClient {
     shards = new StoreShardList(name, kind, routes, options);
     owner = routes::shardOf;
     deadline = options.deadline();
+    rows = new Scans(routes, shards, RowsGrpc.getScanMethod(), deadline);
+    deadLetters = new Scans(routes, shards, RowsGrpc.getDeadLettersMethod(), deadline);
     writer = new StoreWriter(kind, this::owner, deadline, uploads);
   }
 
@@ -74,8 +84,11 @@ public final class StoreClient {
     return name;
   }
 
+  /** It doubles when the store is split. A new client first waits to hear the shard map. */
   public int shards() {
-    return routes.owners().shards();
+    int shards = routes.awaitOwners().shards();
+    firstShown.compareAndSet(0, shards);
+    return shards;
   }
 
   public int shardOf(String subject) {
@@ -128,13 +141,14 @@ public final class StoreClient {
     }
     writer.awaitEarlier(subject);
     try (UploadValue pieces = UploadValue.of(value)) {
-      return new Upload(owner(subject), deadline, row, pieces).run();
+      return new Upload(() -> owner(subject), deadline, row, pieces).run();
     }
   }
 
   /** One row with its whole value. */
   public CompletableFuture<Optional<Row>> get(String subject, String key) {
-    return shards.reads(shardOf(subject)).get(getRequest(subject, key));
+    GetRequest request = getRequest(subject, key);
+    return Scope.acrossSplits(() -> shards.reads(shardOf(subject)).get(request));
   }
 
   /**
@@ -145,7 +159,7 @@ public final class StoreClient {
    */
   public boolean download(String subject, String key, OutputStream to)
       throws IOException, InterruptedException {
-    return new Download(owner(subject).readRoute(), deadline, getRequest(subject, key), to).run();
+    return new Download(() -> owner(subject), deadline, getRequest(subject, key), to).run();
   }
 
   /** The same for a row of a {@link #list}, which an external store may give any text as a key. */
@@ -153,18 +167,42 @@ public final class StoreClient {
     String subject = Ids.subject(listed.getSubject());
     GetRequest request =
         GetRequest.newBuilder().setSubject(subject).setKey(listed.getKey()).build();
-    return new Download(owner(subject).readRoute(), deadline, request, to).run();
+    return new Download(() -> owner(subject), deadline, request, to).run();
   }
 
   /** A page of one subject's rows. The first page's cursor is empty, as is the last one's next. */
   public CompletableFuture<RowPage> list(String subject, String cursor, int limit) {
-    ListRequest.Builder request = ListRequest.newBuilder().setSubject(Ids.subject(subject));
-    return shards.reads(shardOf(subject)).list(request.setCursor(cursor).setLimit(limit).build());
+    ListRequest request =
+        ListRequest.newBuilder()
+            .setSubject(Ids.subject(subject))
+            .setCursor(cursor)
+            .setLimit(limit)
+            .build();
+    return Scope.acrossSplits(() -> shards.reads(shardOf(subject)).list(request));
   }
 
-  /** A page of all subjects' rows on one shard. On an append log, an offset is a cursor too. */
+  /**
+   * A page of the whole store's rows, one shard after another. Its cursor stays valid through any
+   * number of splits, and in any client. A page may be empty and not be the last.
+   */
+  public CompletableFuture<RowPage> scan(String cursor, int limit) {
+    return rows.whole(cursor, limit);
+  }
+
+  /**
+   * A page of all subjects' rows on one shard. On an append log, an offset is a cursor too.
+   *
+   * @param modulus the number of {@link #shards} that the caller goes by. Once the shard has been
+   *     split, this fails with FAILED_PRECONDITION. Go on from the same cursor in both {@code
+   *     shard} and {@code shard + modulus}, with twice the modulus.
+   */
+  public CompletableFuture<RowPage> scan(int shard, int modulus, String cursor, int limit) {
+    return rows.ofShard(new ScanCursor.Part(shard, modulus, cursor), limit);
+  }
+
+  /** The same, by the number of shards that this client first gave. So a split makes it fail. */
   public CompletableFuture<RowPage> scan(int shard, String cursor, int limit) {
-    return call(shards.get(shard), RowsGrpc.getScanMethod(), scanRequest(shard, cursor, limit));
+    return scan(shard, firstShown(), cursor, limit);
   }
 
   /**
@@ -172,9 +210,14 @@ public final class StoreClient {
    * shard gives at most {@link Limits#PAGE_ROWS}, so this fails if it would have to give more.
    */
   public CompletableFuture<List<Row>> search(String query, int limit) {
-    SearchRequest.Builder request = SearchRequest.newBuilder().setQuery(query).setLimit(limit);
-    return Futures.all(
-            shards.serving(), shard -> searchOn(request.setShard(shard).build(), new ArrayList<>()))
+    SearchRequest request = SearchRequest.newBuilder().setQuery(query).setLimit(limit).build();
+    Function<ScanCursor.Part, CompletableFuture<List<Row>>> onShard =
+        part ->
+            searchOn(
+                request.toBuilder().setShard(part.residue()).setModulus(part.modulus()).build(),
+                new ArrayList<>());
+    return Scope.acrossSplits(
+            () -> Futures.all(ScanCursor.parse("", routes.owners()).left(), onShard))
         .thenApply(matches -> interleave(matches, limit));
   }
 
@@ -193,7 +236,8 @@ public final class StoreClient {
   public CompletableFuture<Long> count(String subject) {
     CountRequest request =
         CountRequest.newBuilder().setSubject(Ids.subject(subject)).setOnPrimary(true).build();
-    return call(owner(subject), RowsGrpc.getCountMethod(), request).thenApply(CountReply::getRows);
+    return Scope.acrossSplits(() -> call(owner(subject), RowsGrpc.getCountMethod(), request))
+        .thenApply(CountReply::getRows);
   }
 
   /** As {@link #count(String)}, on one of the {@link #copies} of the subject's shard. */
@@ -213,7 +257,8 @@ public final class StoreClient {
   public CompletableFuture<CountReply> preview(String subject, Duration patience) {
     CountRequest request =
         CountRequest.newBuilder().setSubject(Ids.subject(subject)).setPreview(true).build();
-    return owner(subject).call(RowsGrpc.getCountMethod(), request, patience);
+    return Scope.acrossSplits(
+        () -> owner(subject).call(RowsGrpc.getCountMethod(), request, patience));
   }
 
   /** What one shard of a built-in store holds of each of up to 1,000 subjects, as in a count. */
@@ -289,10 +334,19 @@ public final class StoreClient {
             });
   }
 
-  /** A page of the jobs that one shard of a queue has stopped handing out. */
+  /** A page of the jobs that a queue has stopped handing out, as in {@link #scan(String, int)}. */
+  public CompletableFuture<RowPage> deadLetters(String cursor, int limit) {
+    return deadLetters.whole(cursor, limit);
+  }
+
+  /** Those of one shard, as in {@link #scan(int, String, int)}. */
   public CompletableFuture<RowPage> deadLetters(int shard, String cursor, int limit) {
-    return call(
-        shards.get(shard), RowsGrpc.getDeadLettersMethod(), scanRequest(shard, cursor, limit));
+    return deadLetters.ofShard(new ScanCursor.Part(shard, firstShown(), cursor), limit);
+  }
+
+  /** Unlike {@link #shards}, this never waits. */
+  int knownShards() {
+    return routes.owners().shards();
   }
 
   /** Whether a write replaces its row, so that writes to different rows may go in any order. */
@@ -336,8 +390,9 @@ public final class StoreClient {
     return request;
   }
 
-  private static ScanRequest scanRequest(int shard, String cursor, int limit) {
-    return ScanRequest.newBuilder().setShard(shard).setCursor(cursor).setLimit(limit).build();
+  private int firstShown() {
+    shards();
+    return firstShown.get();
   }
 
   private static List<Row> interleave(List<List<Row>> pages, int limit) {

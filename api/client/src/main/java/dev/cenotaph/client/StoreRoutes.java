@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class StoreRoutes {
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private volatile ShardMap owners;
+  private volatile CompletableFuture<?> firstMap = CompletableFuture.completedFuture(null);
   private volatile Consumer<ShardMap> beforeSplit = table -> {};
 
   // Guarded by this.
@@ -49,12 +52,21 @@ final class StoreRoutes {
   private void addRoute(ShardState shard) {
     List<Connection> copies =
         List.copyOf(Lists.transform(shard.getCopiesList(), copy -> node(copy.getNode())));
-    Route route = new Route(copies);
+    Route route = new Route(copies, new Scope(routes.size(), this::owners));
     route.update(shard, this::node);
     routes.add(route);
   }
 
   ShardMap owners() {
+    return owners;
+  }
+
+  /**
+   * The same, but in a new client this waits for the shard map, for one deadline at most. A cluster
+   * file has only the shards that the store was laid out with.
+   */
+  ShardMap awaitOwners() {
+    firstMap.join();
     return owners;
   }
 
@@ -80,14 +92,26 @@ final class StoreRoutes {
 
   /** Keeps the routes current for as long as the watcher runs. */
   void follow(ShardWatcher watcher) {
+    CompletableFuture<Void> heard = new CompletableFuture<>();
+    firstMap = heard.completeOnTimeout(null, deadline.toNanos(), TimeUnit.NANOSECONDS);
+    watcher
+        .loaded()
+        .whenComplete(
+            (loaded, refused) -> {
+              if (watcher.store(store).isEmpty()) {
+                heard.complete(null);
+              }
+            });
     watcher.listen(
         newest -> {
+          if (!newest.getStore().equals(store)) {
+            return;
+          }
           // A number of shards that no split leads to means that the cluster file is wrong.
-          if (newest.getStore().equals(store)
-              && newest.getShardsCount() > 0
-              && newest.getShardsCount() % routes.size() == 0) {
+          if (newest.getShardsCount() > 0 && newest.getShardsCount() % routes.size() == 0) {
             update(newest);
           }
+          heard.complete(null);
         });
   }
 

@@ -39,7 +39,7 @@ final class StoreShardList {
   }
 
   /** A child that is still being seeded serves nothing, and its rows are its parent's. */
-  synchronized List<Integer> serving() {
+  private List<Integer> serving() {
     return IntStream.range(0, table.shards())
         .filter(shard -> table.ownerOf(shard) == shard)
         .boxed()

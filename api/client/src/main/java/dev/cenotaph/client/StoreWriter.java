@@ -133,15 +133,15 @@ final class StoreWriter {
     Consumer<Outcome> end =
         outcome -> PendingWrite.deliver(List.of(pending.ending(outcome)), shard.uploadBudget());
     try {
-      uploads.execute(() -> end.accept(upload(shard, pending.write)));
+      uploads.execute(() -> end.accept(upload(pending.write)));
     } catch (RejectedExecutionException closed) {
       end.accept(Outcomes.CLOSED);
     }
   }
 
-  private Outcome upload(Shard shard, Write write) {
+  private Outcome upload(Write write) {
     try (UploadValue pieces = UploadValue.of(write.value())) {
-      return new Upload(shard, deadline, write, pieces).run();
+      return new Upload(() -> owners.apply(write.subject()), deadline, write, pieces).run();
     } catch (IOException | InterruptedException | RuntimeException e) {
       return new Outcome.Unknown(e.toString());
     }

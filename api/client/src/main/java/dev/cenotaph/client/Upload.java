@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,21 +28,23 @@ import org.jspecify.annotations.Nullable;
 final class Upload {
   private static final long ID = 1;
 
-  private final Route route;
+  private final Supplier<Shard> owner;
   private final Consumer<Write> resending;
   private final Duration deadline;
   private final Write name;
   private final UploadValue value;
-  private final PrimarySearch search;
   private final Sendings sendings = new Sendings();
+  private Route route;
+  private PrimarySearch search;
   private Sender sender = Sendings.newSender();
   private int piecesSent;
   private @Nullable Deadline retryUntil;
 
   /** The value goes under the write's name. A value that cannot be read stores nothing. */
-  Upload(Shard shard, Duration deadline, Write name, UploadValue value) {
-    route = shard.route();
-    resending = shard.resending();
+  Upload(Supplier<Shard> owner, Duration deadline, Write name, UploadValue value) {
+    this.owner = owner;
+    route = owner.get().route();
+    resending = owner.get().resending();
     this.deadline = deadline;
     this.name = name;
     this.value = value;
@@ -51,6 +54,10 @@ final class Upload {
   Outcome run() throws IOException, InterruptedException {
     Outcome outcome;
     do {
+      if (!route.scope().owns(name.subject())) {
+        route = owner.get().route();
+        search = new PrimarySearch(route);
+      }
       search.catchUp();
       Connection node = search.node();
       try {

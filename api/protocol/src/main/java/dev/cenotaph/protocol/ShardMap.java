@@ -63,11 +63,13 @@ public record ShardMap(int shards, Set<Integer> unsplit, Set<Integer> sharing) {
 
   /** In shard order. */
   public List<Integer> moduli() {
+    return IntStream.range(0, shards).mapToObj(this::modulus).toList();
+  }
+
+  /** The modulus of the subjects that a shard serves, or 0 if it serves none yet. */
+  public int modulus(int shard) {
     int half = shards / 2;
-    return IntStream.range(0, shards)
-        .mapToObj(
-            shard -> unsplit.contains(shard) ? half : unsplit.contains(shard - half) ? 0 : shards)
-        .toList();
+    return unsplit.contains(shard) ? half : unsplit.contains(shard - half) ? 0 : shards;
   }
 
   /** The same owners, with these shards still holding their children's subjects. */
