@@ -1,24 +1,32 @@
 package dev.cenotaph.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Throwables;
 import dev.cenotaph.bench.check.Checker;
 import dev.cenotaph.bench.check.Findings;
+import dev.cenotaph.bench.faults.Targets;
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.history.Manifest;
 import dev.cenotaph.bench.load.Clients;
 import dev.cenotaph.bench.load.Operator;
 import dev.cenotaph.bench.load.Run;
+import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.ExitGuard;
 import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -71,17 +79,16 @@ public final class Bench {
             ? Long.hashCode(options.workload().seed())
             : new SecureRandom().nextInt();
     History history = RunEnvironment.history(environment.folder());
-    Run started = new Run(options.workload(), cluster.map(), tag, history);
+    Operator operator = operators.apply(cluster, environment.clusterDir());
+    Map<String, List<List<String>>> places =
+        environment.fresh() ? Map.of() : places(cluster, operator);
+    Stores stores = new Stores(cluster.map(), places);
+    new Targets(stores, options.workload()).check();
+    Run started = new Run(options.workload(), stores, tag, history);
     run = started;
     RunPhases phases;
     try (Clients clients = new Clients(cluster, started)) {
-      phases =
-          new RunPhases(
-              started,
-              clients,
-              environment,
-              operators.apply(cluster, environment.clusterDir()),
-              progress);
+      phases = new RunPhases(started, clients, environment, operator, progress);
       try {
         phases.run(options);
       } finally {
@@ -103,6 +110,7 @@ public final class Bench {
             tag,
             options.workload(),
             cluster.map(),
+            places,
             phases.outages(),
             started.health.disturbances()));
     Findings findings = check(history, progress);
@@ -111,6 +119,21 @@ public final class Bench {
       progress.say("to check this run again: cenotaph bench --recheck " + environment.folder());
     }
     return new Result(phases.report(findings).fields(), findings.clean());
+  }
+
+  /** Where the copies of a running cluster are, which moves and splits may have changed. */
+  private static Map<String, List<List<String>>> places(ClusterFile cluster, Operator operator)
+      throws IOException {
+    checkArgument(
+        !operator.anyMovesOrSplits(), "Wait until the cluster's moves and splits have ended");
+    Map<String, List<List<String>>> places = new TreeMap<>();
+    for (StoreSpec store : cluster.stores()) {
+      List<List<String>> shards = new ArrayList<>();
+      operator.shards(
+          store.name(), shard -> shards.add(shard.path("copies").findValuesAsText("node")));
+      places.put(store.name(), shards);
+    }
+    return places;
   }
 
   private static Findings check(History history, Progress progress) throws IOException {

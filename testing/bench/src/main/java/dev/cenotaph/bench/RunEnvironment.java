@@ -7,7 +7,6 @@ import dev.cenotaph.bench.faults.Relay;
 import dev.cenotaph.bench.faults.Targets;
 import dev.cenotaph.bench.history.History;
 import dev.cenotaph.bench.workload.Fault.Action;
-import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.launcher.Layout;
@@ -63,15 +62,12 @@ final class RunEnvironment {
     return machine;
   }
 
-  /** Lays a fresh cluster out, or reads the given one, and checks the faults against it. */
+  /** Lays a fresh cluster out, or reads the given one. */
   synchronized ClusterFile prepare() throws IOException {
     Workload workload = options.workload();
     boolean isolates = workload.faultsInTime().stream().anyMatch(f -> f.action() == Action.ISOLATE);
     Path given = options.cluster();
-    ClusterFile cluster =
-        given == null ? layOut(isolates) : adopt(ClusterFile.read(given), isolates);
-    new Targets(new Stores(cluster.map()), workload).check();
-    return cluster;
+    return given == null ? layOut(isolates) : adopt(ClusterFile.read(given), isolates);
   }
 
   /** Kills a fresh cluster. A given one is left running, with every fault undone. */
@@ -119,9 +115,6 @@ final class RunEnvironment {
   }
 
   private ClusterFile adopt(ClusterFile cluster, boolean isolates) throws IOException {
-    checkArgument(
-        cluster.stores().stream().allMatch(store -> store.roster() == null),
-        "The bench cannot yet check a cluster whose nodes have been added or drained");
     if (!options.workload().faultsInTime().isEmpty()) {
       checkArgument(
           options.workload().faultsInTime().stream()

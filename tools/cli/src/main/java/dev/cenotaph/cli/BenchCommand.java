@@ -245,8 +245,14 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     @Override
-    public boolean anyMoves() throws IOException {
-      return !http.get("/v1/moves").path("items").isEmpty();
+    public void split(String store, int fromShards) throws IOException {
+      http.post("/v1/stores/" + store + "/split", Map.of("from_shards", fromShards));
+    }
+
+    @Override
+    public boolean anyMovesOrSplits() throws IOException {
+      return !http.get("/v1/moves").path("items").isEmpty()
+          || !http.get("/v1/splits").path("items").isEmpty();
     }
 
     @Override

@@ -20,7 +20,7 @@ record CheckContext(
     Findings findings) {
   CheckContext(Manifest manifest) {
     this(
-        new Stores(manifest.cluster()),
+        new Stores(manifest.cluster(), manifest.places()),
         new Names(
             manifest.workload().subjects().ids(),
             manifest.workload().subjects().slice(),

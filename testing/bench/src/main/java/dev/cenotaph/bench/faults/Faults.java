@@ -6,6 +6,8 @@ import static dev.cenotaph.bench.measure.RunClock.US_PER_S;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cenotaph.bench.history.Manifest.Outage;
 import dev.cenotaph.bench.load.ErasureTraffic;
 import dev.cenotaph.bench.load.Operator;
@@ -44,6 +46,7 @@ public final class Faults {
   private final ShardWatch shards;
   private final Targets targets;
   private final Lock restartTurn = new ReentrantLock(true);
+  private final Multiset<String> splits = ConcurrentHashMultiset.create();
   private final Consumer<String> say;
   private final List<NodeControl> controls;
   private final List<Outage> outages = new CopyOnWriteArrayList<>();
@@ -132,16 +135,18 @@ public final class Faults {
     Set<String> names =
         nodes.stream().map(node -> controls.get(node).name()).collect(toCollection(TreeSet::new));
     say.accept(action.label() + " " + String.join(", ", names));
-    if (disrupts(action)) {
+    if (action.disrupts()) {
       takeOut(action, nodes, names, startUs + (long) (fault.forS() * US_PER_S));
     } else if (action == Action.DRAIN) {
       each(nodes, this::drain);
+    } else if (action == Action.SPLIT) {
+      split(fault.target());
     } else {
       each(nodes, action == Action.BACKUP ? this::backUp : this::copyDisk);
     }
     long endUs = run.clock.nowUs();
     stall.endAt(endUs + STALL_AFTER_END_US);
-    if (disrupts(action)) {
+    if (action.disrupts()) {
       bringBack(action, nodes, names);
     }
     long servedUs = run.clock.nowUs();
@@ -154,14 +159,10 @@ public final class Faults {
     return new Undone(endUs, servedUs, window, stall);
   }
 
-  private static boolean disrupts(Action action) {
-    return action != Action.BACKUP && action != Action.COPY_DISK && action != Action.DRAIN;
-  }
-
   /** Finds the target's nodes, and counts them as under the fault from now on. */
   private List<Integer> begin(Fault fault) throws InterruptedException {
     List<Integer> nodes = targets.resolve(fault, new CurrentRoles());
-    if (disrupts(fault.action())) {
+    if (fault.action().disrupts()) {
       nodes.forEach(run.health::begin);
     }
     return nodes;
@@ -281,16 +282,35 @@ public final class Faults {
               .orElseThrow();
       String name = controls.get(node).name();
       String to = controls.get(spare).name();
-      AtomicBoolean ended = new AtomicBoolean();
       insist("drain " + name, () -> operator.drain(name, to));
-      while (!ended.get()) {
-        Thread.sleep(MOVE_POLL_MS);
-        insist("list the moves", () -> ended.set(!operator.anyMoves()));
-      }
+      awaitReshaped();
       run.stores.replace(node, spare);
       controls.get(node).stop(machine.cluster()::stop);
     } finally {
       restartTurn.unlock();
+    }
+  }
+
+  /** It excuses nothing. Drains and restarts wait for it. */
+  private void split(String store) throws InterruptedException {
+    restartTurn.lockInterruptibly();
+    try {
+      long fromUs = run.clock.nowUs();
+      int number = run.stores.number(store);
+      int from = run.stores.shards(number).size() << splits.add(store, 1);
+      insist("split " + store, () -> operator.split(store, from));
+      awaitReshaped();
+      run.health.disturbed(number, fromUs, run.clock.nowUs());
+    } finally {
+      restartTurn.unlock();
+    }
+  }
+
+  private void awaitReshaped() throws InterruptedException {
+    AtomicBoolean ended = new AtomicBoolean();
+    while (!ended.get()) {
+      Thread.sleep(MOVE_POLL_MS);
+      insist("list the moves and splits", () -> ended.set(!operator.anyMovesOrSplits()));
     }
   }
 

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Deals the nodes into groups that stand for machines, as evenly as it can. Authority node K is on
- * machine K, and no machine has two copies of a shard.
+ * Deals the nodes into groups that stand for machines, as evenly as it can. The authority's nodes
+ * take the machines in order, and no machine has two copies of a shard.
  */
 final class Machines {
   private static final int NOWHERE = -1;
@@ -28,10 +28,10 @@ final class Machines {
     machineOf = new int[stores.cluster().nodes().size()];
     Arrays.fill(machineOf, NOWHERE);
     load = new int[count];
-    for (int node : nodesOf(-1)) {
-      int machine = stores.node(node).shard();
+    int[] members = nodesOf(-1);
+    for (int machine = 0; machine < members.length; machine++) {
       checkArgument(machine < count, "topology.machines is below the number of authority nodes");
-      machineOf[node] = machine;
+      machineOf[members[machine]] = machine;
       load[machine]++;
     }
     for (int store : stores.all().toArray()) {

@@ -61,6 +61,11 @@ public final class Targets {
 
   private void check(Fault fault, List<Integer> nodes, boolean byRole) {
     checkArgument(
+        fault.action() != Action.SPLIT
+            || stores.primaries().mapToObj(stores::name).anyMatch(fault.target()::equals),
+        "split applies to a store that is no replica, not to %s",
+        fault.target());
+    checkArgument(
         fault.action() != Action.DRAIN || (nodes.size() == 1 && stores.storeOf(nodes.get(0)) >= 0),
         "drain applies to one store node, not to %s",
         fault.target());

@@ -3,7 +3,6 @@ package dev.cenotaph.bench.load;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.workload.Names;
-import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.bench.workload.Values;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.protocol.Limits;
@@ -39,23 +38,29 @@ public final class FinalScan {
 
   public void scan() throws InterruptedException {
     run.tasks.awaitAll(
-        run.shards().stream().map(shard -> run.tasks.start(() -> scan(shard))).toList());
+        run.shards().stream()
+            .flatMap(
+                shard ->
+                    run.finalParts(shard)
+                        .mapToObj(part -> run.tasks.start(() -> scan(shard.store(), part))))
+            .toList());
   }
 
-  private void scan(Shard shard) throws InterruptedException {
-    for (CompletableFuture<RowPage> next = page(shard, ""); next != null; ) {
+  private void scan(int store, int shard) throws InterruptedException {
+    for (CompletableFuture<RowPage> next = page(store, shard, ""); next != null; ) {
       RowPage page = run.tasks.await(next);
-      next = page.getNext().isEmpty() ? null : page(shard, page.getNext());
+      next = page.getNext().isEmpty() ? null : page(store, shard, page.getNext());
       for (Row row : page.getRowsList()) {
-        record(shard.store(), row);
+        record(store, row);
       }
     }
   }
 
-  private CompletableFuture<RowPage> page(Shard shard, String cursor) {
+  private CompletableFuture<RowPage> page(int store, int shard, String cursor) {
     return run.tasks.insist(
-        "scan " + run.stores.name(shard),
-        () -> clients.checking(shard.store()).scan(shard.index(), cursor, Limits.PAGE_ROWS));
+        "scan shard " + shard + " of " + run.stores.name(store),
+        () ->
+            clients.checking(store).scan(shard, run.finalShards(store), cursor, Limits.PAGE_ROWS));
   }
 
   private void record(int store, Row row) throws InterruptedException {

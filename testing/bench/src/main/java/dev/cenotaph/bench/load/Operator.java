@@ -35,7 +35,10 @@ public interface Operator {
   /** Adds an empty node that the cluster's files have, and orders another's copies moved to it. */
   void drain(String node, String to) throws IOException;
 
-  boolean anyMoves() throws IOException;
+  /** Begins to double the shards of a store that has this many. */
+  void split(String store, int fromShards) throws IOException;
+
+  boolean anyMovesOrSplits() throws IOException;
 
   void backup(String node) throws IOException;
 

@@ -7,6 +7,7 @@ import dev.cenotaph.bench.load.Writer.Draft;
 import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Shard;
 import dev.cenotaph.client.Outcome;
+import dev.cenotaph.protocol.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -32,24 +33,28 @@ public final class ReplicaWatch {
   private final int subject;
   private volatile long waitingSinceUs = NEVER;
 
-  private ReplicaWatch(Run run, Clients clients, Writer writer, Shard shard) {
+  private ReplicaWatch(Run run, Clients clients, Writer writer, Shard shard, int part) {
     this.run = run;
     this.clients = clients;
     this.writer = writer;
     this.shard = shard;
     store = shard.store();
     int unused = run.population.count() + run.workload.preload().whales().size();
-    while (!run.owner(store, unused).equals(shard)) {
+    ShardMap table = new ShardMap(run.finalShards(store));
+    while (table.shardOf(run.names.subject(unused)) != part) {
       unused++;
     }
     subject = unused;
   }
 
-  /** One for each replica node. */
+  /** One for each shard that a replica has by the end of the run. */
   public static List<ReplicaWatch> all(Run run, Clients clients, Writer writer) {
     return run.shards().stream()
         .filter(shard -> !run.stores.source(shard).equals(shard))
-        .map(shard -> new ReplicaWatch(run, clients, writer, shard))
+        .flatMap(
+            shard ->
+                run.finalParts(shard)
+                    .mapToObj(part -> new ReplicaWatch(run, clients, writer, shard, part)))
         .toList();
   }
 

@@ -8,6 +8,7 @@ import dev.cenotaph.bench.measure.Failures;
 import dev.cenotaph.bench.measure.Health;
 import dev.cenotaph.bench.measure.Meters;
 import dev.cenotaph.bench.measure.RunClock;
+import dev.cenotaph.bench.workload.Fault;
 import dev.cenotaph.bench.workload.Mix;
 import dev.cenotaph.bench.workload.Names;
 import dev.cenotaph.bench.workload.Plan;
@@ -17,10 +18,10 @@ import dev.cenotaph.bench.workload.Slice;
 import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Values;
 import dev.cenotaph.bench.workload.Workload;
-import dev.cenotaph.protocol.config.ClusterMap;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** What every part of one run shares. */
 public final class Run {
@@ -43,9 +44,9 @@ public final class Run {
   public final Tasks tasks = new Tasks();
   private final SplittableRandom seeds;
 
-  public Run(Workload workload, ClusterMap cluster, int tag, History recordTo) throws IOException {
+  public Run(Workload workload, Stores stores, int tag, History recordTo) throws IOException {
     this.workload = workload;
-    stores = new Stores(cluster);
+    this.stores = stores;
     names = new Names(workload.subjects().ids(), workload.subjects().slice(), tag);
     checkQueuesAreNotShared();
     values = new Values(workload.writes());
@@ -53,7 +54,7 @@ public final class Run {
     plan = Plan.draw(workload);
     population = plan.population();
     health = new Health(stores, clock);
-    meters = new Meters(cluster.stores().size(), workload);
+    meters = new Meters(stores.cluster().stores().size(), workload);
     seeds = new SplittableRandom(~workload.seed());
     setUpRows = Preloader.rows(workload, stores, plan);
     long writes =
@@ -68,6 +69,22 @@ public final class Run {
     return stores.shards().stream()
         .filter(shard -> slice.reaches(shard.index(), stores.shards(shard.store()).size()))
         .toList();
+  }
+
+  /** How many shards the store has once the workload's splits have ended. */
+  int finalShards(int store) {
+    String primary = stores.name(stores.primary(store));
+    return stores.shards(store).size()
+        << workload.faults().stream()
+            .filter(fault -> fault.action() == Fault.Action.SPLIT && fault.target().equals(primary))
+            .count();
+  }
+
+  /** The numbers that a shard and its children have by then. */
+  IntStream finalParts(Shard shard) {
+    int step = stores.shards(shard.store()).size();
+    return IntStream.iterate(
+        shard.index(), part -> part < finalShards(shard.store()), part -> part + step);
   }
 
   public Shard owner(int store, int subject) {

@@ -34,6 +34,11 @@ public record Fault(double atS, @JsonProperty("do") Action action, String target
     @JsonProperty("drain")
     DRAIN;
 
+    /** Whether it takes its target out of service. */
+    public boolean disrupts() {
+      return this != BACKUP && this != COPY_DISK && this != SPLIT && this != DRAIN;
+    }
+
     public String label() {
       return name().toLowerCase(Locale.ROOT);
     }
@@ -41,14 +46,8 @@ public record Fault(double atS, @JsonProperty("do") Action action, String target
 
   public Fault {
     checkArgument(action != null && target != null, "a fault needs \"do\" and \"target\"");
-    checkArgument(
-        action != Action.SPLIT,
-        "the fault %s is not supported, because shards cannot be split",
-        action.label());
     checkArgument(atS >= 0 && forS >= 0, "at_s and for_s cannot be negative");
     checkArgument(
-        forS == 0
-            || (action != Action.BACKUP && action != Action.COPY_DISK && action != Action.DRAIN),
-        "drain, backup and copy_disk take no for_s");
+        forS == 0 || action.disrupts(), "split, drain, backup and copy_disk take no for_s");
   }
 }

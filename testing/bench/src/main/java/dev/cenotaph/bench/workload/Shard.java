@@ -3,7 +3,8 @@ package dev.cenotaph.bench.workload;
 import java.util.List;
 
 /**
- * One shard of one store.
+ * One shard of one store, as it was when the run began. It stands for its children too, which a
+ * split leaves on the same nodes.
  *
  * @param number its position among all the cluster's shards
  * @param index its position in its store

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -12,8 +13,10 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,9 +30,17 @@ public final class Stores {
   private final int[][] withReplicas;
   private final List<Shard> shards = new ArrayList<>();
   private final Shard[][] shardsByStore;
+  private final Set<Integer> firstHolders = new HashSet<>();
   private final BiMap<Integer, Integer> successors = Maps.synchronizedBiMap(HashBiMap.create());
 
   public Stores(ClusterMap cluster) {
+    this(cluster, Map.of());
+  }
+
+  /**
+   * {@code places} has each shard's nodes, by store. A store that it lacks is as it was laid out.
+   */
+  public Stores(ClusterMap cluster, Map<String, List<List<String>>> places) {
     this.cluster = cluster;
     names = cluster.stores().stream().map(StoreSpec::name).toList();
     nodeNumbers =
@@ -45,15 +56,22 @@ public final class Stores {
     shardsByStore = new Shard[names.size()][];
     for (int store = 0; store < names.size(); store++) {
       StoreSpec spec = cluster.stores().get(store);
-      shardsByStore[store] = new Shard[spec.shards()];
-      for (int index = 0; index < spec.shards(); index++) {
-        List<Integer> nodes =
-            spec.nodesOf(index).stream().map(spec::nodeName).map(this::nodeNumber).toList();
+      List<List<String>> table = places.getOrDefault(spec.name(), laidOut(spec));
+      shardsByStore[store] = new Shard[table.size()];
+      for (int index = 0; index < table.size(); index++) {
+        List<Integer> nodes = table.get(index).stream().map(this::nodeNumber).toList();
         shardsByStore[store][index] =
             new Shard(shards.size(), store, index, new CopyOnWriteArrayList<>(nodes));
         shards.add(shardsByStore[store][index]);
+        firstHolders.addAll(nodes);
       }
     }
+  }
+
+  private static List<List<String>> laidOut(StoreSpec spec) {
+    return IntStream.range(0, spec.shards())
+        .mapToObj(shard -> Lists.transform(spec.nodesOf(shard), spec::nodeName))
+        .toList();
   }
 
   public ClusterMap cluster() {
@@ -119,10 +137,11 @@ public final class Stores {
         : shards(store).stream().filter(shard -> shard.nodes().contains(node)).toList();
   }
 
-  /** Whether the node was laid out empty, for a drain. */
+  /** Whether the node was added to its store, and was empty when the run began. */
   public boolean isSpare(int node) {
     return storeOf(node) >= 0
-        && node(node).shard() >= cluster.stores().get(storeOf(node)).nodeCount();
+        && node(node).shard() >= cluster.stores().get(storeOf(node)).nodeCount()
+        && !firstHolders.contains(node);
   }
 
   /** Notes that a drain has moved all of one node's copies to another. */

@@ -36,6 +36,7 @@ import dev.cenotaph.protocol.v1.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The rules that hold with any number of copies, on a cluster with one. */
@@ -301,7 +302,8 @@ class CheckerTest extends TinyHistories {
   @Test
   void aHistoryOfTheFirstFormatIsStillJudged() throws IOException {
     ObjectNode manifest =
-        Json.MAPPER.valueToTree(new Manifest(1, 0, WORKLOAD, STORES.cluster(), outages, List.of()));
+        Json.MAPPER.valueToTree(
+            new Manifest(1, 0, WORKLOAD, STORES.cluster(), Map.of(), outages, List.of()));
     manifest.remove("disturbances");
     manifest
         .withObjectProperty("workload")

@@ -75,7 +75,8 @@ abstract class TinyHistories {
     History history = new History(Files.createTempDirectory(temp, "history"));
     Recorder recorder = new Recorder(history, events.length);
     List.of(events).forEach(recorder::add);
-    recorder.finish(new Manifest(Manifest.FORMAT, 0, WORKLOAD, cluster, outages, disturbances));
+    recorder.finish(
+        new Manifest(Manifest.FORMAT, 0, WORKLOAD, cluster, Map.of(), outages, disturbances));
     Findings findings = Checker.check(history);
     assertThat(findings.events()).isEqualTo(events.length);
     return Maps.filterValues(findings.counts(), count -> count > 0);

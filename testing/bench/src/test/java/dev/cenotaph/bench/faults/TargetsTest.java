@@ -26,7 +26,8 @@ class TargetsTest {
     rejects(COPIED, "destroy", "ledger", "no copy of shard 0 of ledger");
     rejects(COPIED, "kill", "machine-5", "machine-5");
     rejects(COPIED, "kill", "nothing-primary", "No store is named nothing");
-    rejects(COPIED, "split", "ledger", "split is not supported");
+    rejects(COPIED, "split", "ledger-0", "split applies to a store");
+    rejects(COPIED, "split", "authority", "split applies to a store");
     rejects(COPIED, "drain", "ledger", "drain applies to one store node");
     rejects(COPIED, "drain", "authority-leader", "drain applies to one store node");
   }

@@ -3,6 +3,7 @@ package dev.cenotaph.bench.load;
 import dev.cenotaph.bench.Fixtures;
 import dev.cenotaph.bench.faults.Folders;
 import dev.cenotaph.bench.history.History;
+import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.bench.workload.Workload;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.core.FileTrees;
@@ -22,7 +23,7 @@ public final class GeneratorBenchmark {
     Workload workload =
         Workload.read(Path.of(args[0])).with(null, seconds, Double.valueOf(args[1]));
     Path folder = Files.createTempDirectory("cenotaph-generator-");
-    Run run = new Run(workload, Fixtures.cluster(), 0, new History(folder));
+    Run run = new Run(workload, new Stores(Fixtures.cluster()), 0, new History(folder));
     try {
       Writer writer =
           new Writer(run, (client, store, write, to) -> to.accept(new Outcome.Accepted()));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.bench.Fixtures;
 import dev.cenotaph.bench.history.Event;
 import dev.cenotaph.bench.history.History;
+import dev.cenotaph.bench.workload.Stores;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
 import java.io.IOException;
@@ -29,7 +30,7 @@ class WriteTrafficTest {
 
   @BeforeEach
   void open() throws IOException {
-    run = new Run(Fixtures.workload(""), Fixtures.cluster(), 0, new History(temp));
+    run = new Run(Fixtures.workload(""), new Stores(Fixtures.cluster()), 0, new History(temp));
   }
 
   @AfterEach
