@@ -1100,6 +1100,39 @@ paths:
           description: Done
           content: {application/json: {schema: {$ref: "#/components/schemas/Moves"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/splits:
+    get:
+      operationId: listSplits
+      tags: [authority]
+      summary: The shards that are being split
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Splits"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/split:
+    post:
+      operationId: splitStore
+      tags: [authority]
+      summary: "Double the shards of a built-in store and its replicas; repeating the call changes nothing"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                preview: {type: boolean, description: "Only say what would be done"}
+                from_shards: {type: integer, minimum: 1, description: "How many shards it has before the split. Only a preview may leave this out."}
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/SplitPlan"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/nodes:
     post:
       operationId: addNode
@@ -1847,6 +1880,32 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Move"}}
         next: {type: [string, "null"]}
+    Splits:
+      type: object
+      required: [items, next]
+      additionalProperties: false
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [store, shard, child, state]
+            additionalProperties: false
+            properties:
+              store: {type: string}
+              shard: {type: integer}
+              child: {type: integer}
+              state: {type: string, enum: [preparing, cleaning], description: "The child serves once it is cleaning"}
+        next: {type: [string, "null"]}
+    SplitPlan:
+      type: object
+      required: [store, from_shards, to_shards, replicas]
+      additionalProperties: false
+      properties:
+        store: {type: string}
+        from_shards: {type: integer}
+        to_shards: {type: integer}
+        replicas: {type: array, items: {type: string}}
     MovePlan:
       type: object
       required: [store, moves, hand_overs]

@@ -15,6 +15,7 @@ import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.LapseAlarms;
 import dev.cenotaph.authority.moves.MoveRoutes;
 import dev.cenotaph.authority.moves.Rounds;
+import dev.cenotaph.authority.moves.SplitRoutes;
 import dev.cenotaph.authority.proof.ProofApi;
 import dev.cenotaph.authority.recovery.BackupRoute;
 import dev.cenotaph.authority.recovery.SurvivorService;
@@ -137,6 +138,7 @@ public final class AuthorityServer implements AutoCloseable {
                 .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
                 .andThen(nodes)
                 .andThen(new MoveRoutes(config, authority.controls(), nodes::down))
+                .andThen(new SplitRoutes(config, authority.controls()))
                 .andThen(
                     new MemberRoutes(
                         authority.controls(),

@@ -119,6 +119,11 @@ class OpenApiTest {
     post("/v1/nodes/jobs-0/drain", Map.of("preview", true), 409);
     post("/v1/nodes/jobs-7/drain", Map.of("preview", true), 404);
     get("/v1/moves");
+    post("/v1/stores/jobs/split", Map.of("preview", true), 200);
+    post("/v1/stores/jobs/split", Map.of(), 400);
+    post("/v1/stores/jobs/split", Map.of("from_shards", 7), 409);
+    post("/v1/stores/nothing/split", Map.of("from_shards", 1), 404);
+    get("/v1/splits");
   }
 
   private void useStores() {

@@ -40,6 +40,11 @@ public record StoreRoster(Registration store) {
     return nodes().contains(node) && !entry(node).getDraining();
   }
 
+  /** The number of shards in the cluster's files, which no split changes. */
+  public int laidOutShards() {
+    return store.getSplitsCount() == 0 ? store.getShards() : store.getSplits(0).getFromShards();
+  }
+
   /** 0 for never. */
   public int rebuildAfterS() {
     return store.hasRebuildAfterS() ? store.getRebuildAfterS() : DEFAULT_REBUILD_AFTER_S;

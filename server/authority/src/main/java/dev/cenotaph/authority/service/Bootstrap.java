@@ -76,7 +76,7 @@ final class Bootstrap {
   }
 
   private void step(Runnable then) {
-    Optional<List<StoreStatus>> registered = replica.read(View::stores);
+    Optional<Map<String, Integer>> registered = replica.read(Bootstrap::laidOutShards);
     Optional<Membership> members = replica.read(view -> view.controls().members());
     if (registered.isEmpty() || members.isEmpty()) {
       run(then);
@@ -87,8 +87,7 @@ final class Bootstrap {
       run(then);
       return;
     }
-    Map<String, Integer> shards =
-        registered.get().stream().collect(toMap(StoreStatus::name, StoreStatus::shards));
+    Map<String, Integer> shards = registered.get();
     List<CompletableFuture<?>> missing = new ArrayList<>();
 
     for (StoreSpec store : configured) {
@@ -140,6 +139,14 @@ final class Bootstrap {
       CompletableFuture.allOf(missing.toArray(CompletableFuture<?>[]::new))
           .whenComplete((done, failure) -> run(then));
     }
+  }
+
+  private static Map<String, Integer> laidOutShards(View view) {
+    return view.stores().stream()
+        .collect(
+            toMap(
+                StoreStatus::name,
+                store -> view.roster(store.name()).orElseThrow().laidOutShards()));
   }
 
   private void closeIfLeaving() {

@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.MoveOrder;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.core.Loop;
@@ -160,6 +161,14 @@ public final class Controls {
   public CompletableFuture<Void> move(MoveOrder order, Requester caller) {
     return calls
         .send(Change.newBuilder().setMove(order), caller)
+        .thenCompose(this::onceAudited)
+        .thenAccept(outcome -> {});
+  }
+
+  /** Begins a split, and answers once that is audited. */
+  public CompletableFuture<Void> split(SplitStep step, Requester caller) {
+    return calls
+        .send(Change.newBuilder().setSplit(step), caller)
         .thenCompose(this::onceAudited)
         .thenAccept(outcome -> {});
   }

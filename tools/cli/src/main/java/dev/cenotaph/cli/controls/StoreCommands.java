@@ -9,6 +9,7 @@ import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.moves.AbandonMovesCommand;
 import dev.cenotaph.cli.moves.RebalanceCommand;
 import dev.cenotaph.cli.moves.RebuildAfterCommand;
+import dev.cenotaph.cli.moves.SplitCommand;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.launcher.ClusterEdits;
 import dev.cenotaph.launcher.HubFiles;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Parameters;
       LeaseCommand.class,
       AddStoreCommand.class,
       CopiesCommand.class,
+      SplitCommand.class,
       RebalanceCommand.class,
       AbandonMovesCommand.class,
       RebuildAfterCommand.class,

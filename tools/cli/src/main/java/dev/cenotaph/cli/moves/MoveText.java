@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.stream.Stream;
 
-/** Puts moves and plans into words. */
+/** Puts moves, splits and plans into words. */
 public final class MoveText {
   private MoveText() {}
 
@@ -32,6 +32,22 @@ public final class MoveText {
       case "copying" -> doing + ": " + move.path("to").asText() + " is catching up.";
       default -> doing + ": " + move.path("from").asText() + " has yet to delete its files.";
     };
+  }
+
+  /** A line for each shard. */
+  public static String ofSplits(JsonNode splits) {
+    return splits.valueStream().map(MoveText::ofSplit).collect(joining("\n"));
+  }
+
+  static String ofSplit(JsonNode split) {
+    return "Splitting shard %s off shard %s of %s: %s."
+        .formatted(
+            split.path("child").asText(),
+            split.path("shard").asText(),
+            split.path("store").asText(),
+            split.path("state").asText().equals("preparing")
+                ? "it does not serve yet"
+                : "both serve, and each is dropping the other's rows");
   }
 
   private static String passage(String store, JsonNode step) {

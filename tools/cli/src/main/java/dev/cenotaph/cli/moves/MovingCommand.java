@@ -8,9 +8,12 @@ import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -22,7 +25,7 @@ abstract class MovingCommand extends ClusterCommand {
 
   @Option(
       names = "--wait",
-      description = "Show the moves' progress, and return once they have ended.")
+      description = "Show the progress, and return once the change has ended.")
   boolean waits;
 
   Map<String, ?> request(boolean preview) {
@@ -45,16 +48,23 @@ abstract class MovingCommand extends ClusterCommand {
     return order(api, path);
   }
 
-  /** An outage of the authority only delays it, as it does the moves. */
   final void awaitMoves(HttpApi api, String store) throws IOException, InterruptedException {
+    awaitNone(api, "/v1/moves?store=" + HttpApi.encode(store), any -> true, MoveText::line);
+  }
+
+  /** Shows a list's awaited items until it has none. An outage of the authority only delays it. */
+  final void awaitNone(
+      HttpApi api, String list, Predicate<JsonNode> awaited, Function<JsonNode, String> line)
+      throws IOException, InterruptedException {
     Set<String> shown = new HashSet<>();
     while (true) {
       try {
-        JsonNode moves = api.get("/v1/moves?store=" + HttpApi.encode(store)).path("items");
-        if (moves.isEmpty()) {
+        List<String> left =
+            api.get(list).path("items").valueStream().filter(awaited).map(line).toList();
+        if (left.isEmpty()) {
           return;
         }
-        moves.valueStream().map(MoveText::line).filter(shown::add).forEach(progress()::println);
+        left.stream().filter(shown::add).forEach(progress()::println);
       } catch (Failure e) {
         if (e.kind() != Failure.Kind.UNAVAILABLE) {
           throw e;

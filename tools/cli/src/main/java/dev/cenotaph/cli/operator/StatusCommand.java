@@ -90,9 +90,20 @@ public final class StatusCommand extends ClusterCommand {
     Map<String, List<String>> releases =
         byRelease(fromAuthority(probed, () -> api.get("/v1/upgrade").path("nodes")));
     JsonNode moves = fromAuthority(probed, () -> api.get("/v1/moves").path("items"));
+    JsonNode splits = fromAuthority(probed, () -> api.get("/v1/splits").path("items"));
     List<NodeState> nodes = probed.stream().map(node -> withFaults(node, stores)).toList();
     print(
-        Map.of("nodes", nodes, "stores", stores, "releases", releases, "moves", moves),
+        Map.of(
+            "nodes",
+            nodes,
+            "stores",
+            stores,
+            "releases",
+            releases,
+            "moves",
+            moves,
+            "splits",
+            splits),
         nodes.stream()
                 .map(
                     node ->
@@ -105,6 +116,7 @@ public final class StatusCommand extends ClusterCommand {
             + describe(releases)
             + (stores.isEmpty() ? "" : "\n\n" + PatrolText.table(stores))
             + (moves.isEmpty() ? "" : "\n\n" + MoveText.of(moves))
+            + (splits.isEmpty() ? "" : "\n\n" + MoveText.ofSplits(splits))
             + writtenOff(stores)
             + leases(stores));
   }
