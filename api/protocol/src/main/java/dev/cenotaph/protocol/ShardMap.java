@@ -2,7 +2,6 @@ package dev.cenotaph.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Sets;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -19,28 +18,19 @@ import java.util.zip.CRC32;
  * from n shards to 2n: a shard r that has yet to split keeps the modulus n, and shard r + n, which
  * owns nothing until then, has the modulus 0.
  *
- * <p>The shard that owns a subject <em>serves</em> it. The files of r and r + n begin as the same
- * files, so both <em>hold</em> the subjects of either until each has dropped the other's rows.
- *
  * @param unsplit the numbers of the shards that have yet to split
- * @param sharing each r that still holds the same subjects as r + n, which every unsplit one does
  */
-public record ShardMap(int shards, Set<Integer> unsplit, Set<Integer> sharing) {
+public record ShardMap(int shards, Set<Integer> unsplit) {
   public ShardMap {
     checkArgument(shards >= 1, "a store needs at least one shard");
     unsplit = Set.copyOf(unsplit);
-    sharing = Set.copyOf(Sets.union(sharing, unsplit));
-    for (int shard : sharing) {
+    for (int shard : unsplit) {
       checkArgument(
           shards % 2 == 0 && shard >= 0 && shard < shards / 2,
           "shard %s of %s cannot be splitting",
           shard,
           shards);
     }
-  }
-
-  public ShardMap(int shards, Set<Integer> unsplit) {
-    this(shards, unsplit, Set.of());
   }
 
   public ShardMap(int shards) {
@@ -70,22 +60,6 @@ public record ShardMap(int shards, Set<Integer> unsplit, Set<Integer> sharing) {
   public int modulus(int shard) {
     int half = shards / 2;
     return unsplit.contains(shard) ? half : unsplit.contains(shard - half) ? 0 : shards;
-  }
-
-  /** The same owners, with these shards still holding their children's subjects. */
-  public ShardMap sharedBy(Set<Integer> parents) {
-    return new ShardMap(shards, unsplit, parents);
-  }
-
-  /** The modulus of the subjects that a shard holds. */
-  public int heldModulus(int shard) {
-    return !sharing.isEmpty() && sharing.contains(shard % (shards / 2)) ? shards / 2 : shards;
-  }
-
-  /** Whether the shard's files may have rows of the subject, so that it must sweep them. */
-  public boolean holds(int shard, String subject) {
-    int modulus = heldModulus(shard);
-    return shardOf(subject) % modulus == shard % modulus;
   }
 
   public int shardOf(String subject) {

@@ -11,12 +11,13 @@ import java.util.Objects;
 /**
  * Which copy this is: the one of shard number {@code shard} that the named node holds.
  *
- * @param owners the shard table by which the copy runs
+ * @param heldModulus the store's number of shards when the copy's data last held only its own
+ *     shard's subjects. Both halves of a split begin with the number from before it.
  */
-public record Identity(String clusterId, StoreSpec store, int shard, String node, ShardMap owners) {
+public record Identity(String clusterId, StoreSpec store, int shard, String node, int heldModulus) {
   /** A copy in a store that has the shards of its spec. */
   public Identity(String clusterId, StoreSpec store, int shard, String node) {
-    this(clusterId, store, shard, node, store.shardMap());
+    this(clusterId, store, shard, node, store.shards());
   }
 
   /** The copy on the node whose number is the shard's. */
@@ -52,18 +53,13 @@ public record Identity(String clusterId, StoreSpec store, int shard, String node
     return node.equals(store.nodeName(shard));
   }
 
-  /** Whether the copy's shard serves the subject, and so takes its writes and reads. */
-  public boolean owns(String subject) {
-    return owners.shardOf(subject) == shard;
-  }
-
   /** Whether the copy may have rows of the subject. It confirms other erasures without a sweep. */
-  public boolean holds(String subject) {
-    return owners.holds(shard, subject);
+  public boolean owns(String subject) {
+    return new ShardMap(heldModulus).shardOf(subject) == shard % heldModulus;
   }
 
-  /** The number of shards by which {@link #holds} decides. The authority checks it. */
-  public int heldModulus() {
-    return owners.heldModulus(shard);
+  /** The same copy, on data that holds the subjects of another modulus. */
+  public Identity holding(int modulus) {
+    return new Identity(clusterId, store, shard, node, modulus);
   }
 }

@@ -15,7 +15,6 @@ import dev.cenotaph.protocol.v1.SweepReport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +41,7 @@ class SagaTest extends Scenario {
   void halfOfASplitSweepsTheOtherHalfsSubjectsWhileItHoldsThem() {
     write(new Row("ann", 1));
     store = new StoreSpec("ledger", StoreKind.KEY_VALUE, 2, null);
-    splitting = Set.of(0);
+    splitting = true;
     assertThat(store.shardMap().shardOf("ann")).isOne();
     startNode();
 

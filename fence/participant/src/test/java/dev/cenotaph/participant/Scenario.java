@@ -93,7 +93,7 @@ abstract class Scenario {
   int failedSweepsAtFirstCount = -1;
   Positions progress = Positions.NONE;
   Settings settings = Settings.DEFAULT;
-  Set<Integer> splitting = Set.of();
+  boolean splitting;
   StoreSpec store = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null);
   Custody custody;
   ScriptedAuthority authority;
@@ -124,7 +124,7 @@ abstract class Scenario {
             new Random(authority.incarnation),
             new SimpleMeterRegistry());
     Identity identity =
-        new Identity("test", store, 0, store.nodeName(0), store.shardMap().sharedBy(splitting));
+        new Identity("test", store, 0).holding(store.shards() / (splitting ? 2 : 1));
     node =
         Participant.start(
             identity,

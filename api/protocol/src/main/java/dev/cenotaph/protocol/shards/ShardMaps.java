@@ -10,7 +10,6 @@ import dev.cenotaph.protocol.v1.StoreShards;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** Reads and combines what the authority says of one store's shards. */
 public final class ShardMaps {
@@ -41,12 +40,7 @@ public final class ShardMaps {
   public static ShardMap owners(StoreShards store) {
     return store.hasTable()
         ? ShardMap.ofModuli(
-                Lists.transform(store.getTable().getRowsList(), ShardTable.Row::getModulus))
-            .sharedBy(
-                store.getTable().getRowsList().stream()
-                    .filter(ShardTable.Row::getSharesRows)
-                    .map(ShardTable.Row::getResidue)
-                    .collect(Collectors.toSet()))
+            Lists.transform(store.getTable().getRowsList(), ShardTable.Row::getModulus))
         : new ShardMap(store.getShardsCount());
   }
 

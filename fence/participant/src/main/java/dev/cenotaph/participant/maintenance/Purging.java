@@ -7,6 +7,7 @@ import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.DutyCycle;
+import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Purger;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.calls.Worker;
@@ -167,8 +168,9 @@ final class Purging {
     busy = true;
     worker.call(
         () -> {
-          Positions own =
-              Sweep.positionsOf(Sweep.owedBy(context.identity(), context.fences(), positions));
+          // After a split, a certificate may wait for the purges of both halves.
+          Identity unsplit = context.identity().holding(context.identity().store().shards());
+          Positions own = Sweep.positionsOf(Sweep.owedBy(unsplit, context.fences(), positions));
           if (!own.isEmpty()) {
             workNanos = DutyCycle.nanosFor(purger.bytes());
           }

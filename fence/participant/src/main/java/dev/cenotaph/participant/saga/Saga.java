@@ -273,7 +273,7 @@ public final class Saga {
 
   /** Looks at fences that have just been appended. */
   public void fetched(List<Fence> fresh) {
-    if (fresh.stream().anyMatch(fence -> identity.holds(fence.getSubject()))) {
+    if (fresh.stream().anyMatch(fence -> identity.owns(fence.getSubject()))) {
       ownThrough = fences.position();
     }
   }

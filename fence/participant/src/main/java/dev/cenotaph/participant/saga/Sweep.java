@@ -82,7 +82,7 @@ public final class Sweep {
           long position = first;
           for (Fence fence : fences.read(first, last)) {
             if (Generations.isTombstone(fence.getGeneration())
-                && identity.holds(fence.getSubject())) {
+                && identity.owns(fence.getSubject())) {
               sweeps.add(new Sweep(fences, position, fence));
             }
             position++;

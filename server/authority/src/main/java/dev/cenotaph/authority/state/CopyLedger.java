@@ -76,6 +76,9 @@ record CopyLedger(
     for (Member parent : copies.present()) {
       Copy.Builder child = late(copies, parent.copy().getPlace(), NodeState.NEW, stamp).toBuilder();
       child.getPlaceBuilder().setShard(parent.shard() + store.getShards());
+      if (parent.writtenOff()) {
+        child.setWrittenOff(parent.copy().getWrittenOff());
+      }
       store.addCopies(child);
       controls
           .events()

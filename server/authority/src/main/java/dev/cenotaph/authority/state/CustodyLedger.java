@@ -47,6 +47,7 @@ final class CustodyLedger {
     // replayed here.
     if (node.incarnation() == 1
         && request.getShards() != 0
+        && !next.hasLog()
         && !node.disk().record().getMayHaveRun()) {
       next.setLog(LogMark.getDefaultInstance());
     }

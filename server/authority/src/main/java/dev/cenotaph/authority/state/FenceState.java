@@ -18,7 +18,6 @@ import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Relocation;
 import dev.cenotaph.authority.state.v1.Salvage;
-import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.Summary;
 import dev.cenotaph.authority.state.v1.WriteOff;
@@ -196,7 +195,7 @@ public final class FenceState {
               .againstRegistering(change.getRegister())
               .map(FenceState::conflict)
               .orElseGet(() -> register(change.getRegister(), intent));
-      case SPLIT -> split(change.getSplit(), intent);
+      case SPLIT -> splits(intent).order(change.getSplit());
       case ADD_COPIES -> addCopies(change.getAddCopies(), intent);
       case MOVE ->
           moves(change.getMove().getStore(), intent)
@@ -377,6 +376,9 @@ public final class FenceState {
   }
 
   private Outcome.Builder reportPlace(PlaceReport report, Intent intent) {
+    if (report.hasSplit()) {
+      return Outcome.newBuilder().setRuling(splits(intent).report(report));
+    }
     return Outcome.newBuilder()
         .setRuling(
             moves(Registry.storeOf(report.getNode()), intent)
@@ -432,25 +434,8 @@ public final class FenceState {
     return Outcome.newBuilder();
   }
 
-  private Outcome.Builder split(SplitStep step, Intent intent) {
-    Registration store = registry.store(step.getStore());
-    if (store == null || store.hasRetired() || store.hasHosting()) {
-      return conflict("No store with shards is in service as " + step.getStore());
-    }
-    var split =
-        new SplitLedger(
-            registry.copiesOf(store), copies, entry -> registry = registry.with(entry), intent);
-    if (step.hasBegin()) {
-      return split.begin(step.getFromShards());
-    }
-    Incarnation from = step.hasCut() ? step.getCut() : step.getClean();
-    Member caller = registry.member(CopyId.of(from));
-    if (caller == null || !caller.store().equals(store) || standing(from) != Standing.CURRENT) {
-      return conflict("The caller is no current copy of " + step.getStore());
-    }
-    return step.hasCut()
-        ? split.cut(step.getFromShards(), caller, shards.book().state(caller.id()))
-        : split.clean(step.getFromShards(), caller);
+  private SplitLedger splits(Intent intent) {
+    return new SplitLedger(registry, copies, changed -> registry = changed, intent);
   }
 
   private Outcome.Builder addCopies(Register request, Intent intent) {

@@ -86,15 +86,14 @@ final class Registry {
   /**
    * Whether a copy decides which subjects it holds by another number of shards than it must. Such a
    * node would skip some of its own subjects as belonging to other shards, and still confirm them.
-   * Old entries of the Raft log give 0 for the number. After a split a copy may go on by the number
-   * before, which only sweeps more.
+   * Old entries of the Raft log give 0 for the number. After a split a copy goes by the number that
+   * its data was last cleaned for, which only sweeps more.
    */
   boolean disagrees(Member copy, int nodesShards) {
     Registration store = copy.store();
-    boolean asBeforeSplit = store.getSplitsCount() > 0 && nodesShards == store.getShards() / 2;
-    boolean asNow =
-        nodesShards == store.getShards() && copiesOf(store).holdersNow(copy.shard()).size() == 1;
-    return nodesShards != 0 && !asBeforeSplit && !asNow;
+    return nodesShards != 0
+        && nodesShards != store.getShards()
+        && store.getSplitsList().stream().noneMatch(split -> split.getFromShards() == nodesShards);
   }
 
   /** A node's name is its store's, a hyphen and a number. */

@@ -114,11 +114,18 @@ record ResponsibleCopies(
         : List.of();
   }
 
-  /** The copies in service that can hold a byte of the subject. One that never started cannot. */
+  /**
+   * The copies in service that can hold a byte of the subject. One that never started cannot,
+   * unless it is the child of a split, whose files are made first.
+   */
   Stream<Member> holders() {
     return all()
         .filter(member -> !member.writtenOff())
-        .filter(member -> state(member).incarnation() > 0 || !state(member).covers(position));
+        .filter(
+            member ->
+                state(member).incarnation() > 0
+                    || state(member).kept().record().getLog().getOffset() > 0
+                    || !state(member).covers(position));
   }
 
   /** 0 until all the {@link #holders} have purged it. */

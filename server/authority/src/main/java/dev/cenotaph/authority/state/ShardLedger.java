@@ -183,7 +183,7 @@ final class ShardLedger {
       }
     }
     boolean anyLeft = copies.all(shard).stream().anyMatch(member -> member.copy().getLeft());
-    return state.setMoved(state.getMoved() || anyLeft).build();
+    return copies.withSplit(state).setMoved(state.getMoved() || anyLeft).build();
   }
 
   private static boolean sameProcess(CopyProcess one, CopyProcess other) {

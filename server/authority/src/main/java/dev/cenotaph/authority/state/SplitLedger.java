@@ -1,116 +1,282 @@
 package dev.cenotaph.authority.state;
 
 import static dev.cenotaph.authority.state.FenceState.conflict;
+import static dev.cenotaph.protocol.v1.SplitPhase.CLEANING;
+import static dev.cenotaph.protocol.v1.SplitPhase.CUTTING;
+import static dev.cenotaph.protocol.v1.SplitPhase.NOT_SPLITTING;
+import static dev.cenotaph.protocol.v1.SplitPhase.PREPARING;
 
-import com.google.common.collect.Lists;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Split;
+import dev.cenotaph.authority.state.v1.SplitStep;
+import dev.cenotaph.authority.state.v1.Splitting;
 import dev.cenotaph.authority.state.v1.Stamp;
-import dev.cenotaph.protocol.v1.ShardState;
-import java.util.Collections;
+import dev.cenotaph.protocol.shards.Cuts;
+import dev.cenotaph.protocol.v1.Cut;
+import dev.cenotaph.protocol.v1.PlaceReport;
+import dev.cenotaph.protocol.v1.PlaceRuling;
+import dev.cenotaph.protocol.v1.SplitNews;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * The authority's side of splitting one store. {@code models/move.pml} has the rules.
- *
- * <p>This is off: no route or node proposes a step, because store nodes cannot yet seed a child or
- * log a cut. journal/splitting.md lists what must be built before it is turned on.
- *
- * @param save puts the store's new entry in the registry
+ * Takes a store and its replicas through the phases of a split, during one change of the state. A
+ * phase ends once every copy has reported its part, so a split needs no coordinator, and goes on
+ * after any crash. The package {@code store.split} describes the phases.
  */
-record SplitLedger(
-    StoreCopies copies, CopyLedger ledger, Consumer<Registration> save, Intent intent) {
+final class SplitLedger {
   private static final int MAX_SHARDS = 1024;
 
-  /**
-   * The children are registered before they get a byte, so that every open erasure waits for them.
-   */
-  Outcome.Builder begin(int fromShards) {
-    Registration store = copies.store();
-    if (store.getSplitsList().stream().anyMatch(split -> split.getFromShards() == fromShards)) {
+  private final CopyLedger ledger;
+  private final Consumer<Registry> save;
+  private final Intent intent;
+  private Registry registry;
+
+  SplitLedger(Registry registry, CopyLedger ledger, Consumer<Registry> save, Intent intent) {
+    this.registry = registry;
+    this.ledger = ledger;
+    this.save = save;
+    this.intent = intent;
+  }
+
+  Outcome.Builder order(SplitStep step) {
+    Registration store = registry.store(step.getStore());
+    if (store == null || store.hasRetired() || store.hasHosting()) {
+      return conflict("No store with shards is in service as " + step.getStore());
+    }
+    return switch (step.getKindCase()) {
+      case BEGIN -> begin(store, step.getFromShards(), step.getBegin().getReplicasList());
+      case ABANDON -> abandon(store);
+      case FOUND -> found(store, step.getFromShards(), step.getFound());
+      case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
+    };
+  }
+
+  private Outcome.Builder begin(Registration primary, int fromShards, List<String> replicas) {
+    if (primary.getSplitsList().stream().anyMatch(split -> split.getFromShards() == fromShards)
+        || (phase(primary) == PREPARING && primary.getShards() == fromShards)) {
       return Outcome.newBuilder();
     }
-    if (store.getShards() != fromShards || 2 * fromShards > MAX_SHARDS) {
-      return conflict(
-          store.getStore() + " has " + store.getShards() + " shards, and can have " + MAX_SHARDS);
-    }
-    if (copies.splitting()
-        || store.getMovesCount() > 0
-        || !copies.present().equals(copies.counted())) {
-      return conflict(store.getStore() + " is still splitting, moving or rebuilding a copy");
-    }
-    Stamp stamp = ledger.stamps().apply(intent);
-    save.accept(
-        ledger
-            .addChildren(copies, stamp)
-            .setShards(2 * fromShards)
-            .addAllModuli(Collections.nCopies(fromShards, 0))
-            .addSplits(
-                Split.newBuilder()
-                    .setFromShards(fromShards)
-                    .addAllParted(Collections.nCopies(fromShards, Stamp.getDefaultInstance()))
-                    .setChangedIn(stamp.getRevision()))
-            .build());
-    return Outcome.newBuilder();
-  }
-
-  Outcome.Builder cut(int fromShards, Member caller, ShardState state) {
-    int parent = caller.shard();
-    if (!isUnderWay(fromShards)
-        || parent >= fromShards
-        || !state.getPrimary().equals(caller.name())) {
-      return conflict("Only the primary of a shard that is splitting can cut it");
-    }
-    if (!isCut(parent)) {
-      Registration.Builder store =
-          copies.store().toBuilder()
-              .setModuli(parent, 2 * fromShards)
-              .setModuli(parent + fromShards, 2 * fromShards);
-      newest(store).setChangedIn(ledger.stamps().apply(intent).getRevision());
-      save.accept(store.build());
-    }
-    return Outcome.newBuilder();
-  }
-
-  /** Two shards part only when all their copies are clean, since any copy can seed another. */
-  Outcome.Builder clean(int fromShards, Member caller) {
-    if (!isUnderWay(fromShards) || !isCut(caller.shard() % fromShards)) {
-      return conflict("The shard has not been cut");
-    }
-    List<Member> both = copies.counted(copies.holdersNow(caller.shard()));
-    Registration.Builder store = copies.store().toBuilder();
-    Split.Builder split = newest(store);
-    int parent = caller.shard() % fromShards;
-    if (split.getParted(parent).getRevision() == 0) {
-      Set<Integer> clean = new TreeSet<>(split.getCleanCopiesList());
-      List<Integer> numbers = Lists.transform(both, Member::number);
-      clean.add(caller.number());
-      if (clean.containsAll(numbers)) {
-        Stamp stamp = ledger.stamps().apply(intent);
-        numbers.forEach(clean::remove);
-        split.setParted(parent, stamp).setChangedIn(stamp.getRevision());
+    List<String> names = family(primary, replicas);
+    for (Registration store : inService(names)) {
+      StoreCopies copies = registry.copiesOf(store);
+      if (store.getShards() != fromShards || 2 * fromShards > MAX_SHARDS) {
+        return conflict(
+            store.getStore() + " has " + store.getShards() + " shards, and can have " + MAX_SHARDS);
       }
-      split.clearCleanCopies().addAllCleanCopies(clean);
-      save.accept(store.build());
+      if (copies.splitting()
+          || store.getMovesCount() > 0
+          || !copies.present().equals(copies.counted())) {
+        return conflict(store.getStore() + " is still splitting, moving or rebuilding a copy");
+      }
+    }
+    for (Registration store : inService(names)) {
+      enter(store.toBuilder(), PREPARING, names);
+      note("split_begun", store);
     }
     return Outcome.newBuilder();
   }
 
-  private boolean isUnderWay(int fromShards) {
-    return copies.store().getSplitsCount() > 0 && copies.store().getShards() == 2L * fromShards;
+  private Outcome.Builder abandon(Registration asked) {
+    if (asked.hasSplitting() && phase(asked) != PREPARING) {
+      return conflict(
+          "The shards of " + asked.getStore() + " have been doubled, so the split must finish");
+    }
+    for (Registration store : inService(asked.getSplitting().getStoresList())) {
+      boolean parted = store.getSplitsList().stream().allMatch(Split::hasParted);
+      enter(store.toBuilder(), parted ? NOT_SPLITTING : CLEANING, List.of(store.getStore()));
+      note("split_abandoned", store);
+    }
+    return Outcome.newBuilder();
   }
 
-  private boolean isCut(int parent) {
-    return copies.store().getModuli(parent) == copies.store().getShards();
+  /** It never takes a split back, since a copy may have acted on the later phase. */
+  private Outcome.Builder found(Registration primary, int fromShards, SplitStep.Found found) {
+    List<String> names = family(primary, found.getReplicasList());
+    for (Registration store : inService(names)) {
+      if (store.getShards() == fromShards) {
+        enter(doubled(store), CUTTING, names);
+      }
+    }
+    new TreeMap<>(found.getCutsMap())
+        .forEach((parent, cut) -> cut(names, 2 * fromShards, parent, cut));
+    for (Registration store : inService(names)) {
+      if (found.getPhase() != CUTTING && isCutting(store, 2 * fromShards)) {
+        enter(store.toBuilder(), CLEANING, List.of(store.getStore()));
+      }
+    }
+    return Outcome.newBuilder();
   }
 
-  private static Split.Builder newest(Registration.Builder store) {
-    return store.getSplitsBuilder(store.getSplitsCount() - 1);
+  PlaceRuling report(PlaceReport report) {
+    Member member = registry.member(new CopyId(report.getNode(), report.getShard()));
+    if (member == null || member.store().hasRetired() || member.store().getHubs()) {
+      return PlaceRuling.getDefaultInstance();
+    }
+    Registration store = member.store();
+    SplitNews news = report.getSplit();
+    if (news.getShards() == store.getShards()
+        && news.getIncarnation() == ledger.nodes().get(member).incarnation()) {
+      switch (news.getKindCase()) {
+        case DONE -> done(member, news);
+        case CUT -> {
+          List<String> names = store.getSplitting().getStoresList();
+          if (names.indexOf(store.getStore()) == 0) {
+            cut(names, news.getShards(), member.shard(), news.getCut());
+          }
+        }
+        case HOLDS_AGAIN -> rejoin(store, news.getHoldsAgain());
+        case KIND_NOT_SET -> {}
+      }
+    }
+    Registration now = registry.copiesOf(store).store();
+    return PlaceRuling.newBuilder()
+        .setKind(PlaceRuling.Kind.HOLD)
+        .setSplit(phase(now))
+        .setShards(now.getShards())
+        .build();
+  }
+
+  /** The first cut stands. No copy of the child can then lead with a log that begins elsewhere. */
+  private void cut(List<String> names, int shards, int parent, Cut cut) {
+    for (Registration store : inService(names)) {
+      int latest = store.getSplitsCount() - 1;
+      if (!isCutting(store, shards)
+          || parent >= shards / 2
+          || store.getSplits(latest).containsCuts(parent)) {
+        continue;
+      }
+      Registration.Builder next = store.toBuilder();
+      next.getSplitsBuilder(latest).putCuts(parent, cut);
+      publish(next);
+      if (store.getStore().equals(names.get(0))) {
+        for (Member child : registry.copiesOf(store).present(parent + shards / 2)) {
+          NodeState node = ledger.nodes().get(child);
+          ledger
+              .nodes()
+              .set(
+                  child,
+                  node.keeping(node.kept().record().toBuilder().setLog(Cuts.childStart(cut))));
+        }
+      }
+    }
+  }
+
+  private void done(Member member, SplitNews news) {
+    Splitting now = member.store().getSplitting();
+    if (now.getPhase() == NOT_SPLITTING || news.getDone() != now.getPhase()) {
+      return;
+    }
+    Splitting noted = now.toBuilder().putDone(member.number(), news.getIncarnation()).build();
+    if (!noted.equals(now)) {
+      put(member.store().toBuilder().setSplitting(noted));
+    }
+    List<Registration> stores = inService(now.getStoresList());
+    if (stores.stream().allMatch(this::isDone)) {
+      stores.forEach(this::advance);
+    }
+  }
+
+  /** A copy that has started again may be on other data, so it must report again. */
+  private boolean isDone(Registration store) {
+    return registry.copiesOf(store).counted().stream()
+        .allMatch(
+            copy ->
+                store.getSplitting().getDoneOrDefault(copy.number(), -1)
+                    == ledger.nodes().get(copy).incarnation());
+  }
+
+  private void advance(Registration store) {
+    List<String> names = store.getSplitting().getStoresList();
+    switch (phase(store)) {
+      case PREPARING -> enter(doubled(store), CUTTING, names);
+      case CUTTING -> enter(store.toBuilder(), CLEANING, names);
+      default -> end(store);
+    }
+  }
+
+  /** The children are registered before they get a byte, so every open erasure waits for them. */
+  private Registration.Builder doubled(Registration store) {
+    return ledger
+        .addChildren(registry.copiesOf(store), stamp())
+        .setShards(2 * store.getShards())
+        .addSplits(Split.newBuilder().setFromShards(store.getShards()));
+  }
+
+  private void end(Registration store) {
+    Stamp stamp = stamp();
+    Registration.Builder next = store.toBuilder();
+    next.getSplitsBuilderList().stream()
+        .filter(split -> !split.hasParted())
+        .forEach(split -> split.setParted(stamp));
+    enter(next, NOT_SPLITTING, List.of());
+    // No earlier erasure counts as purged until the children have reported a purge of their own.
+    ledger.orders().change(store.getStore(), orders -> orders.setPurgeThrough(stamp.getPosition()));
+    note("split_ended", store);
+  }
+
+  /** Old data has been put back, so both halves answer for erasures until it is clean again. */
+  private void rejoin(Registration store, int heldModulus) {
+    Registration.Builder next = store.toBuilder();
+    next.getSplitsBuilderList().stream()
+        .filter(split -> split.getFromShards() >= heldModulus)
+        .forEach(Split.Builder::clearParted);
+    if (store.hasSplitting()) {
+      put(next);
+    } else if (!next.build().equals(store)) {
+      enter(next, CLEANING, List.of(store.getStore()));
+    }
+  }
+
+  private void enter(Registration.Builder store, SplitPhase phase, List<String> names) {
+    publish(
+        phase == NOT_SPLITTING
+            ? store.clearSplitting()
+            : store.setSplitting(Splitting.newBuilder().setPhase(phase).addAllStores(names)));
+  }
+
+  private void publish(Registration.Builder store) {
+    put(store.setPlacedIn(stamp().getRevision()));
+  }
+
+  private void put(Registration.Builder store) {
+    registry = registry.with(store.build());
+    save.accept(registry);
+  }
+
+  private Stamp stamp() {
+    return ledger.stamps().apply(intent);
+  }
+
+  private void note(String type, Registration store) {
+    ledger
+        .controls()
+        .events()
+        .add(
+            Events.of(type, intent)
+                .setStore(store.getStore())
+                .putDetails("shards", Integer.toString(store.getShards())));
+  }
+
+  private List<Registration> inService(List<String> names) {
+    return registry.active().filter(store -> names.contains(store.getStore())).toList();
+  }
+
+  private static List<String> family(Registration primary, List<String> replicas) {
+    return Stream.concat(Stream.of(primary.getStore()), replicas.stream()).toList();
+  }
+
+  private static boolean isCutting(Registration store, int shards) {
+    return phase(store) == CUTTING && store.getShards() == shards;
+  }
+
+  private static SplitPhase phase(Registration store) {
+    return store.getSplitting().getPhase();
   }
 }

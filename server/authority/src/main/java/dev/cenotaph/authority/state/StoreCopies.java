@@ -8,17 +8,18 @@ import dev.cenotaph.authority.state.v1.Move.Phase;
 import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Split;
-import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.protocol.ShardMap;
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.ShardTable;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,11 +39,8 @@ final class StoreCopies {
     if (saved.getCopiesCount() == 0) {
       whole.addAllCopies(numbered(onePerShard(saved.getShards()), saved.getFirstNode()));
     }
-    if (saved.getModuliCount() == 0) {
-      whole.addAllModuli(new ShardMap(saved.getShards()).moduli());
-    }
     store = whole.build();
-    map = ShardMap.ofModuli(store.getModuliList());
+    map = new ShardMap(store.getShards(), uncut(store));
     all = store.getCopiesList().stream().map(copy -> new Member(store, copy)).toList();
     Map<Place, Member> newest = new LinkedHashMap<>();
     all.forEach(member -> newest.put(member.copy().getPlace(), member));
@@ -51,6 +49,17 @@ final class StoreCopies {
     allByShard = byShard(all);
     presentByShard = byShard(present);
     countedByShard = byShard(counted);
+  }
+
+  private static Set<Integer> uncut(Registration store) {
+    if (store.getSplitting().getPhase() != SplitPhase.CUTTING) {
+      return Set.of();
+    }
+    Split split = store.getSplits(store.getSplitsCount() - 1);
+    return IntStream.range(0, split.getFromShards())
+        .filter(parent -> !split.containsCuts(parent))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   static List<Place> onePerShard(int shards) {
@@ -84,8 +93,7 @@ final class StoreCopies {
     Set<Integer> shards = new TreeSet<>(List.of(owner));
     for (Split split : store.getSplitsList()) {
       int parent = owner % split.getFromShards();
-      Stamp parted = split.getParted(parent);
-      if (parted.getRevision() == 0 || position <= parted.getPosition()) {
+      if (!split.hasParted() || position <= split.getParted().getPosition()) {
         shards.addAll(List.of(parent, parent + split.getFromShards()));
       }
     }
@@ -108,7 +116,7 @@ final class StoreCopies {
     for (Split split : store.getSplitsList()) {
       int parent = owner % split.getFromShards();
       boolean half = member.shard() == parent || member.shard() == parent + split.getFromShards();
-      if (half && leftIn < split.getParted(parent).getRevision()) {
+      if (half && leftIn < split.getParted().getRevision()) {
         return true;
       }
     }
@@ -116,7 +124,19 @@ final class StoreCopies {
   }
 
   boolean splitting() {
-    return IntStream.range(0, store.getShards()).anyMatch(shard -> holdersNow(shard).size() > 1);
+    return store.hasSplitting();
+  }
+
+  /** Adds what a shard's copies must know of the store's splits. */
+  ShardState.Builder withSplit(ShardState.Builder state) {
+    state.setSplit(store.getSplitting().getPhase()).clearCut();
+    if (store.getSplitsCount() > 0) {
+      Split latest = store.getSplits(store.getSplitsCount() - 1);
+      state.setModulus(store.getShards());
+      Optional.ofNullable(latest.getCutsMap().get(state.getShard() % latest.getFromShards()))
+          .ifPresent(state::setCut);
+    }
+    return state;
   }
 
   /** The last copy that a place has had, which may have left it. */
@@ -137,16 +157,13 @@ final class StoreCopies {
     all.forEach(
         member ->
             table.setVersion(Math.max(table.getVersion(), member.registered().getRevision())));
-    store
-        .getSplitsList()
-        .forEach(split -> table.setVersion(Math.max(table.getVersion(), split.getChangedIn())));
+    table.setSplit(store.getSplitting().getPhase());
     List<Integer> moduli = map.moduli();
     for (int shard = 0; shard < moduli.size(); shard++) {
       table
           .addRowsBuilder()
           .setResidue(shard)
           .setModulus(moduli.get(shard))
-          .setSharesRows(Collections.max(holdersNow(shard)) > shard)
           .addAllNodes(present(shard).stream().map(Member::name).toList());
     }
     return table.build();

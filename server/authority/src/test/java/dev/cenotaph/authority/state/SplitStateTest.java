@@ -1,19 +1,25 @@
 package dev.cenotaph.authority.state;
 
+import static dev.cenotaph.protocol.v1.SplitPhase.CLEANING;
+import static dev.cenotaph.protocol.v1.SplitPhase.CUTTING;
+import static dev.cenotaph.protocol.v1.SplitPhase.NOT_SPLITTING;
+import static dev.cenotaph.protocol.v1.SplitPhase.PREPARING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.protocol.ShardMap;
+import dev.cenotaph.protocol.shards.Cuts;
 import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.v1.Aftermath;
-import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
-import dev.cenotaph.protocol.v1.ShardChange;
-import dev.cenotaph.protocol.v1.ShardChangeRequest;
+import dev.cenotaph.protocol.v1.PlaceReport;
 import dev.cenotaph.protocol.v1.ShardTable;
+import dev.cenotaph.protocol.v1.SplitNews;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StoreProgress;
@@ -21,6 +27,7 @@ import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +35,9 @@ import org.junit.jupiter.api.Test;
 /** Who answers for an erasure at each step of splitting a store with one shard and three copies. */
 class SplitStateTest extends CopiesFixture {
   private static final List<Integer> NODES = List.of(0, 1, 2);
+
+  private static final Cut CUT =
+      Cut.newBuilder().setOffset(40).setEpochId(5).setChildEpochId(6).build();
 
   private int subjects;
 
@@ -41,8 +51,7 @@ class SplitStateTest extends CopiesFixture {
     long done = eraseFor(1, 2);
     confirmAll(0);
     long open = eraseFor(0, 2);
-    begin(1);
-    startAll(1, 1);
+    doubleShards(1);
     confirmAll(0);
     assertThat(waitsFor(done)).isEmpty();
     assertThat(waitsFor(open)).as("the child is being seeded with its rows").isNotEmpty();
@@ -53,8 +62,8 @@ class SplitStateTest extends CopiesFixture {
     assertThat(waitsFor(open)).isEmpty();
     assertThat(waitsFor(childs)).as("the parent still has its rows").isNotEmpty();
 
-    cleanAll(1, 0);
-    cleanAll(1, 1);
+    finish(CUTTING);
+    finish(CLEANING);
     long later = eraseFor(1, 2);
     confirmAll(1);
     assertThat(waitsFor(later)).isEmpty();
@@ -79,21 +88,60 @@ class SplitStateTest extends CopiesFixture {
   }
 
   @Test
-  void aCopyThatSkipsTheOtherHalfIsNotHeardUntilAllAreClean() {
+  void aSplitCanBeAbandonedOnlyUntilItsShardsAreDoubled() {
     begin(1);
-    assertThat(startCopy(0, 1, 2).getStanding()).isEqualTo(Standing.MISCONFIGURED);
-    startAll(1, 1);
-    assertThat(step(1).setClean(copy(0, 1))).matches(this::isRefused);
-    assertThat(step(1).setCut(copy(1, 0))).matches(this::isRefused);
-    assertThat(step(2).setBegin(true)).matches(this::isRefused);
+    done(0, 0, PREPARING);
+    accept(step(1).setAbandon(true));
+    finish(PREPARING);
+    assertThat(table().getSplit()).isEqualTo(NOT_SPLITTING);
+    assertThat(table().getRowsCount()).isOne();
+
+    doubleShards(1);
+    assertThat(step(1).setAbandon(true)).matches(this::isRefused);
+    assertThat(step(2).setBegin(SplitStep.Begin.getDefaultInstance())).matches(this::isRefused);
+  }
+
+  @Test
+  void aCopyThatRestartsMustSayAgainThatItIsClean() {
+    doubleShards(1);
     cut(1, 0);
-    cleanAll(1, 0);
-    accept(step(1).setClean(copy(0, 1)));
-    assertThat(standingBy(2)).isEqualTo(Standing.MISCONFIGURED);
+    finish(CUTTING);
+    NODES.forEach(node -> done(node, 1, CLEANING));
+    apply(
+        Change.newBuilder()
+            .setStart(onDisk(0, 1001).setShard(1).setBootId(77).setReplaces(1).setShards(1)));
+    NODES.forEach(node -> done(node, 0, CLEANING));
+    done(0, 1, CLEANING);
+    assertThat(table().getSplit()).isEqualTo(CLEANING);
 
-    cleanAll(1, 1);
+    tell(0, 1, news(0, 1).setIncarnation(2).setDone(CLEANING));
+    assertThat(table().getSplit()).isEqualTo(NOT_SPLITTING);
+  }
 
-    assertThat(List.of(standingBy(1), standingBy(2))).containsOnly(Standing.CURRENT);
+  @Test
+  void theFirstCutStandsAndIsWhereEveryChildsLogMustBegin() {
+    begin(1);
+    finish(PREPARING);
+    cut(1, 0);
+    tell(1, 0, news(1, 0).setCut(CUT.toBuilder().setOffset(99)));
+
+    StartReply child = startCopy(2, 1, 1);
+    assertThat(child.getShard().getCut()).isEqualTo(CUT);
+    assertThat(child.getCustody().getLog()).isEqualTo(Cuts.childStart(CUT));
+  }
+
+  @Test
+  void aCopyOnDataFromBeforeTheSplitIsWaitedForUntilItIsCleanAgain() {
+    splitWholly(1);
+    tell(0, 0, news(0, 0).setHoldsAgain(1));
+    long childs = eraseFor(1, 2);
+    confirmAll(1);
+    assertThat(waitsFor(childs)).isNotEmpty();
+
+    finish(CLEANING);
+    long later = eraseFor(1, 2);
+    confirmAll(1);
+    assertThat(waitsFor(later)).isEmpty();
   }
 
   @Test
@@ -107,67 +155,72 @@ class SplitStateTest extends CopiesFixture {
   }
 
   @Test
-  void theTableSaysWhoServesAndWhoHoldsUnderARisingVersion() {
+  void theTableSaysWhoServesUnderARisingVersion() {
     List<ShardTable> tables = new ArrayList<>(List.of(table()));
-    begin(1);
-    begin(1);
-    startAll(1, 1);
-    tables.add(table());
-    cut(1, 0);
-    tables.add(table());
-    cleanAll(1, 0);
-    cleanAll(1, 1);
-    tables.add(table());
+    List<Runnable> steps =
+        List.of(
+            () -> begin(1),
+            () -> doubleShards(1),
+            () -> cut(1, 0),
+            () -> finish(CUTTING),
+            () -> finish(CLEANING));
+    for (Runnable step : steps) {
+      step.run();
+      tables.add(table());
+    }
 
     assertThat(Lists.transform(tables, ShardTable::getVersion)).isSorted().doesNotHaveDuplicates();
+    assertThat(tables)
+        .extracting(ShardTable::getSplit)
+        .containsExactly(NOT_SPLITTING, PREPARING, CUTTING, CUTTING, CLEANING, NOT_SPLITTING);
     String subject = subjectFor(1, 2);
-    List<ShardMap> maps =
-        Lists.transform(
-            tables, table -> ShardMaps.owners(StoreShards.newBuilder().setTable(table).build()));
-    assertThat(maps).extracting(map -> map.shardOf(subject)).containsExactly(0, 0, 1, 1);
-    assertThat(maps)
-        .extracting(map -> map.holds(0, subject))
-        .containsExactly(true, true, true, false);
+    assertThat(tables)
+        .map(table -> ShardMaps.owners(StoreShards.newBuilder().setTable(table).build()))
+        .map(map -> map.shardOf(subject))
+        .containsExactly(0, 0, 0, 1, 1, 1);
   }
 
   private void splitWholly(int from) {
-    begin(from);
-    for (int parent = 0; parent < from; parent++) {
-      startAll(parent + from, from);
-      cut(from, parent);
-      cleanAll(from, parent);
-      cleanAll(from, parent + from);
-    }
+    doubleShards(from);
+    IntStream.range(0, from).forEach(parent -> cut(from, parent));
+    finish(CUTTING);
+    finish(CLEANING);
   }
 
   private void begin(int from) {
-    accept(step(from).setBegin(true));
+    accept(step(from).setBegin(SplitStep.Begin.getDefaultInstance()));
   }
 
-  /** Makes node 0 the shard's primary first. */
+  private void doubleShards(int from) {
+    begin(from);
+    finish(PREPARING);
+    IntStream.range(from, 2 * from).forEach(child -> startAll(child, from));
+  }
+
   private void cut(int from, int parent) {
-    CopyId id = new CopyId("kv-0", parent);
-    CopyProcess process =
-        CopyProcess.newBuilder()
-            .setNode(id.node())
-            .setBootId(read(view -> view.bootId(id)))
-            .build();
-    for (ShardChange.Builder change :
-        List.of(
-            ShardChange.newBuilder().setClaim(ShardChange.Claim.newBuilder().setBy(process)),
-            ShardChange.newBuilder()
-                .setInSync(ShardChange.InSyncSet.newBuilder().addMembers(process)))) {
-      change.setVersion(read(view -> view.shards().state(id).getVersion()));
-      apply(
-          Change.newBuilder()
-              .setChangeShard(
-                  ShardChangeRequest.newBuilder().setFrom(copy(0, parent)).setChange(change)));
-    }
-    accept(step(from).setCut(copy(0, parent)));
+    tell(0, parent, news(0, parent).setShards(2 * from).setCut(CUT));
   }
 
-  private void cleanAll(int from, int shard) {
-    NODES.forEach(node -> accept(step(from).setClean(copy(node, shard))));
+  private void finish(SplitPhase phase) {
+    IntStream.range(0, table().getRowsCount())
+        .forEach(shard -> NODES.forEach(node -> done(node, shard, phase)));
+  }
+
+  private void done(int node, int shard, SplitPhase phase) {
+    tell(node, shard, news(node, shard).setDone(phase));
+  }
+
+  private SplitNews.Builder news(int node, int shard) {
+    return SplitNews.newBuilder()
+        .setShards(table().getRowsCount())
+        .setIncarnation(copy(node, shard).getNumber());
+  }
+
+  private void tell(int node, int shard, SplitNews.Builder news) {
+    apply(
+        Change.newBuilder()
+            .setReportPlace(
+                PlaceReport.newBuilder().setNode("kv-" + node).setShard(shard).setSplit(news)));
   }
 
   private void startAll(int shard, int heldModulus) {
@@ -181,7 +234,10 @@ class SplitStateTest extends CopiesFixture {
     return apply(
             Change.newBuilder()
                 .setStart(
-                    onDisk(node, 1000 + now).setShard(shard).setReplaces(0).setShards(heldModulus)))
+                    onDisk(node, 1000 + shard)
+                        .setShard(shard)
+                        .setReplaces(0)
+                        .setShards(heldModulus)))
         .getStarted();
   }
 
@@ -192,13 +248,6 @@ class SplitStateTest extends CopiesFixture {
                 Change.newBuilder()
                     .setReceipt(
                         receipt(node).setFrom(copy(node, shard)).setVerified(all().toMessage()))));
-  }
-
-  private Standing standingBy(int heldModulus) {
-    return apply(
-            Change.newBuilder().setReceipt(receipt(0).setFrom(copy(0, 0).setShards(heldModulus))))
-        .getConfirmed()
-        .getStanding();
   }
 
   private Incarnation.Builder copy(int node, int shard) {

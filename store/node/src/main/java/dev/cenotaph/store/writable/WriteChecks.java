@@ -22,7 +22,7 @@ record WriteChecks(Identity identity) {
 
   /** Answers the flawed writes, and returns the rest. */
   Batch sound(Batch writes, Answers answers) {
-    ShardMap map = identity.owners();
+    ShardMap map = identity.store().shardMap();
     BitSet flawed = new BitSet(0);
     for (int i = 0; i < writes.size(); i++) {
       Flaw flaw = flaw(writes, i, map);
