@@ -1,17 +1,14 @@
 package dev.cenotaph.authority.api;
 
+import dev.cenotaph.authority.moves.StoreClients;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.StoreMaps;
-import dev.cenotaph.client.CenotaphClient;
-import dev.cenotaph.client.ClientOptions;
 import dev.cenotaph.client.StoreClient;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Channels;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Where each store is: in this node's configuration, or else as it was registered while the cluster
@@ -22,13 +19,14 @@ final class StoreDirectory implements AutoCloseable {
   private final Controls controls;
   private final StoreMaps maps;
   private final HubReads hubs;
-  private final Map<ClusterMap, CenotaphClient> clients = new ConcurrentHashMap<>();
+  private final StoreClients clients;
 
   StoreDirectory(NodeConfig config, Controls controls) {
     this.config = config;
     this.controls = controls;
     maps = new StoreMaps(config.cluster());
     hubs = new HubReads(config);
+    clients = new StoreClients(at -> Channels.peer(config, at.rpc()));
   }
 
   Optional<StoreSpec> spec(String store) {
@@ -46,18 +44,12 @@ final class StoreDirectory implements AutoCloseable {
   }
 
   private StoreClient client(String store) {
-    return clients
-        .computeIfAbsent(
-            mapOf(store).orElse(config.cluster()),
-            map ->
-                new CenotaphClient(
-                    map, at -> Channels.peer(config, at.rpc()), ClientOptions.DEFAULT))
-        .store(store);
+    return clients.of(store, mapOf(store).orElse(config.cluster()));
   }
 
   @Override
   public void close() {
-    clients.values().forEach(CenotaphClient::close);
+    clients.close();
     hubs.close();
   }
 
