@@ -18,14 +18,17 @@ public record ClusterMap(String id, List<StoreSpec> stores, List<NodeSpec> nodes
   }
 
   /**
-   * Where to look for a shard without the authority: on the nodes that were laid out with it,
-   * beginning with the one that first leads it, or on any node once the store's have changed.
+   * Where to look for a shard without the authority: on the nodes that were laid out with it or
+   * with the shard that it was split from, beginning with the one that first leads it, or on any
+   * node once the store's have changed.
    */
   public List<NodeSpec> copiesOf(String store, int shard) {
     StoreSpec spec = store(store);
     return spec.roster() != null
         ? nodesOf(store)
-        : spec.nodesOf(shard).stream().map(number -> node(spec.nodeName(number))).toList();
+        : spec.nodesOf(shard % spec.shards()).stream()
+            .map(number -> node(spec.nodeName(number)))
+            .toList();
   }
 
   /** The node, and then its standby if it has one. */

@@ -90,10 +90,12 @@ final class MoveLedger {
       return PlaceRuling.getDefaultInstance();
     }
     if (!member.copy().getLeft() && !copies.isShedding(member)) {
+      // A recovery leaves a moving shard with no primary, and a replica elects none.
+      boolean leaderless = shards.book().state(member.id()).getPrimary().isEmpty();
       if (report.getCaughtUp()
           && copies
               .moves(member.shard(), Phase.COPYING)
-              .anyMatch(move -> move.getReplica() && move.getTo() == node)) {
+              .anyMatch(move -> move.getReplica() && (leaderless || move.getTo() == node))) {
         shards.appoint(member.id());
         advance();
       }

@@ -5,10 +5,12 @@ import static java.util.Comparator.comparingLong;
 import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
+import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -65,12 +67,16 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
   /**
    * Whether a raise had yet to bring a second copy in, given that no known set names one. A
    * takeover needs both of the others, so every copy must have answered, and the first must
-   * remember the raise.
+   * remember the raise. A move's target takes over by itself, and may not have saved that. So it
+   * must be a process that has heard from the lost authority.
    */
   private boolean stillAlone(String first, ShardState held) {
     List<FenceCopyReply> answers =
         running.stream().filter(answer -> answer.getFrom().getShard() == held.getShard()).toList();
-    return held.getCopiesList().stream()
+    Predicate<Incarnation> remembers =
+        copy -> !held.getMoved() || copy.getNode().equals(first) || copy.getNumber() > 0;
+    return answers.stream().map(FenceCopyReply::getFrom).allMatch(remembers)
+        && held.getCopiesList().stream()
             .allMatch(
                 place ->
                     answers.stream().anyMatch(a -> a.getFrom().getNode().equals(place.getNode())))

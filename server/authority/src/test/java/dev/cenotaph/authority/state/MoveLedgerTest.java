@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.MoveOrder;
 import dev.cenotaph.authority.state.v1.MovePlan;
+import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.CopyProcess;
@@ -201,5 +202,21 @@ class MoveLedgerTest extends CopiesFixture {
 
     lead(0, 1, 3);
     assertThat(ShardMaps.arriving(state()).orElseThrow().getNode()).isEqualTo("kv-4");
+  }
+
+  @Test
+  void theSourceOfAReplicasMoveServesAgainAfterARecovery() {
+    register(1, 1);
+    addNode(1, "a");
+    MovePlan.Builder plan = plan(0, 1);
+    plan.getMovesBuilder(0).setReplica(true);
+    move(plan);
+    apply(Change.newBuilder().setRecover(Recover.newBuilder().setRevision(1L << 40)));
+
+    apply(
+        Change.newBuilder()
+            .setReportPlace(PlaceReport.newBuilder().setNode("kv-0").setCaughtUp(true)));
+    assertThat(state().getPrimary()).isEqualTo("kv-0");
+    assertThat(ask(0).getKind()).isEqualTo(PlaceRuling.Kind.HOLD);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.authority.state.v1.Relocation;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.CopyProcess;
@@ -91,6 +92,28 @@ class ShardRecoveryTest {
 
     apply(Change.newBuilder().setRecover(recover.setRevision(2 * LEAP).removeRunning(2)));
     assertThat(book().state("bank", 0).getInSyncList()).hasSize(3);
+  }
+
+  @Test
+  void theSourceOfAnOnlyCopysMoveStaysAloneOnlyIfTheTargetCannotHaveForgottenLeading() {
+    ShardState.Builder moving = known(5, process("notes-0", 1)).toBuilder().setMoved(true);
+    moving.addCopiesBuilder().setNode("notes-0");
+    moving.addCopiesBuilder().setNode("notes-1").setReplaces("notes-0");
+    apply(
+        Change.newBuilder()
+            .setRelocate(Relocation.newBuilder().setStore("notes").setNewest(moving)));
+    Recover.Builder recover = Recover.newBuilder().setRevision(LEAP).addKnownShards(moving);
+    recover.addRunningBuilder().getFromBuilder().setNode("notes-0").setShard(0).setNumber(1);
+    recover.addRunningBuilder().getFromBuilder().setNode("notes-1").setShard(0).setNumber(1);
+    recover.getRunningBuilder(0).getKnownBuilder().addStates(moving);
+
+    apply(Change.newBuilder().setRecover(recover));
+    assertThat(book().state("notes", 0).getInSyncList()).containsExactly(process("notes-0", 1));
+
+    recover.getRunningBuilder(1).getFromBuilder().clearNumber();
+    apply(Change.newBuilder().setRecover(recover.setRevision(2 * LEAP)));
+    assertThat(book().state("notes", 0).getInSyncList()).hasSize(2);
+    assertThat(book().state("notes", 0).getAnyPair()).isTrue();
   }
 
   @Test

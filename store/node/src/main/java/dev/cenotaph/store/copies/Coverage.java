@@ -24,10 +24,8 @@ record Coverage(ShardState state, Collection<CopyProcess> heard) {
     if (set.size() == 1 && !answers(set.get(0))) {
       return "Only " + set.get(0).getNode() + " has held this shard";
     }
-    // An only copy was moving. The lost state may have let either of the two commit alone.
-    if (state.getAnyPair() && set.size() == 2 && !set.stream().allMatch(this::answers)) {
-      return "The authority was recovered during a move, so both %s and %s must answer"
-          .formatted(set.get(0).getNode(), set.get(1).getNode());
+    if (state.getAnyPair() && set.size() == 2) {
+      return gapInRecoveredMove();
     }
     int firsts = state.getAnyPair() ? set.size() : Math.min(1, set.size());
     for (int i = 0; i < firsts; i++) {
@@ -40,6 +38,18 @@ record Coverage(ShardState state, Collection<CopyProcess> heard) {
       }
     }
     return null;
+  }
+
+  /** An only copy was moving. The lost state may have let either of the two commit alone. */
+  private @Nullable String gapInRecoveredMove() {
+    return state.getInSyncList().stream()
+        .filter(end -> !(end.getLogId() == 0 ? answers(end) : hasLog(end)))
+        .map(
+            end ->
+                "The authority was recovered during a move. Confirmed writes may be only with %s, which %s"
+                    .formatted(end.getNode(), fate(end)))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean hasLog(CopyProcess member) {

@@ -23,4 +23,23 @@ class CoverageTest {
     assertThat(new Coverage(recovered, List.of(TARGET)).gap()).contains("ledger-0");
     assertThat(new Coverage(recovered, List.of(SOURCE, TARGET)).gap()).isNull();
   }
+
+  @Test
+  void anEndThatHasLostItsLogCannotSayWhatItCommittedAlone() {
+    ShardState recovered =
+        ShardState.newBuilder().addInSync(SOURCE).addInSync(TARGET).setAnyPair(true).build();
+    CopyProcess emptied = TARGET.toBuilder().setBootId(7).setLogId(9).build();
+
+    assertThat(new Coverage(recovered, List.of(SOURCE, emptied)).gap()).contains("lost its log");
+  }
+
+  @Test
+  void bothEndsMayHaveRestartedAndTheTargetNeedNotBeKnown() {
+    CopyProcess unknown = TARGET.toBuilder().clearLogId().build();
+    ShardState recovered =
+        ShardState.newBuilder().addInSync(SOURCE).addInSync(unknown).setAnyPair(true).build();
+    CopyProcess restarted = SOURCE.toBuilder().setBootId(7).build();
+
+    assertThat(new Coverage(recovered, List.of(restarted, TARGET)).gap()).isNull();
+  }
 }
