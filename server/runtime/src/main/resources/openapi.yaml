@@ -1104,7 +1104,7 @@ paths:
     get:
       operationId: listSplits
       tags: [authority]
-      summary: The shards that are being split
+      summary: The stores that are being split
       security: [{token: [operator]}, {token: [auditor]}]
       responses:
         "200":
@@ -1132,6 +1132,18 @@ paths:
         "200":
           description: Done
           content: {application/json: {schema: {$ref: "#/components/schemas/SplitPlan"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/abandon-split:
+    post:
+      operationId: abandonSplit
+      tags: [authority]
+      summary: "Stop a split that is still preparing; a later one is a 409"
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200":
+          description: Done
+          content: {application/json: {schema: {$ref: "#/components/schemas/Splits"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/nodes:
     post:
@@ -1889,13 +1901,13 @@ components:
           type: array
           items:
             type: object
-            required: [store, shard, child, state]
+            required: [store, from_shards, to_shards, state]
             additionalProperties: false
             properties:
               store: {type: string}
-              shard: {type: integer}
-              child: {type: integer}
-              state: {type: string, enum: [preparing, cleaning], description: "The child serves once it is cleaning"}
+              from_shards: {type: integer}
+              to_shards: {type: integer}
+              state: {type: string, enum: [preparing, cutting, cleaning]}
         next: {type: [string, "null"]}
     SplitPlan:
       type: object

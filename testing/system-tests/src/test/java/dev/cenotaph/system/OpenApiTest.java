@@ -123,6 +123,7 @@ class OpenApiTest {
     post("/v1/stores/jobs/split", Map.of(), 400);
     post("/v1/stores/jobs/split", Map.of("from_shards", 7), 409);
     post("/v1/stores/nothing/split", Map.of("from_shards", 1), 404);
+    post("/v1/stores/jobs/abandon-split", Map.of(), 200);
     get("/v1/splits");
   }
 

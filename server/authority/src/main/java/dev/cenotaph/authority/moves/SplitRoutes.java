@@ -17,19 +17,25 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.ShardTable;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Begins a split, and shows those that have not ended. The store's nodes take the other steps. */
+/**
+ * Begins or abandons a split, and shows those that have not ended. The store's nodes take the other
+ * steps.
+ */
 public final class SplitRoutes implements Consumer<Routes> {
-  /** {@code state} is {@code preparing} until the child serves, and then {@code cleaning}. */
-  record SplitView(String store, int shard, int child, String state) {}
+  /** {@code state} is {@code preparing}, {@code cutting} or {@code cleaning}. */
+  record SplitView(String store, int fromShards, int toShards, String state) {}
 
   /** {@code fromShards} names the split, so that a repeated call cannot begin a second one. */
   record SplitRequest(boolean preview, @Nullable Integer fromShards) {}
@@ -48,6 +54,7 @@ public final class SplitRoutes implements Consumer<Routes> {
   public void accept(Routes routes) {
     routes.get("/v1/splits", this::list, Role.OPERATOR, Role.AUDITOR);
     routes.post("/v1/stores/{store}/split", this::split, Role.OPERATOR);
+    routes.post("/v1/stores/{store}/abandon-split", this::abandon, Role.OPERATOR);
   }
 
   private void list(Context context) {
@@ -62,16 +69,21 @@ public final class SplitRoutes implements Consumer<Routes> {
     Bodies.write(context, new Listing<>(splits, null));
   }
 
-  static Stream<SplitView> underWay(String store, ShardTable table) {
-    return table.getRowsList().stream()
-        .filter(ShardTable.Row::getSharesRows)
-        .map(
-            parent -> {
-              int child = parent.getResidue() + table.getRowsCount() / 2;
-              boolean serves = table.getRows(child).getModulus() > 0;
-              return new SplitView(
-                  store, parent.getResidue(), child, serves ? "cleaning" : "preparing");
-            });
+  private static Stream<SplitView> underWay(String store, ShardTable table) {
+    SplitPhase phase = table.getSplit();
+    int from = phase == SplitPhase.PREPARING ? table.getRowsCount() : table.getRowsCount() / 2;
+    return phase == SplitPhase.NOT_SPLITTING
+        ? Stream.empty()
+        : Stream.of(new SplitView(store, from, 2 * from, phase.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private void abandon(Context context) {
+    String store = plan(context.pathParam("store"), null).store;
+    Calls.await(
+        controls.split(
+            SplitStep.newBuilder().setStore(store).setAbandon(true).build(),
+            Calls.caller(context)));
+    list(context);
   }
 
   private void split(Context context) throws IOException {
@@ -86,7 +98,8 @@ public final class SplitRoutes implements Consumer<Routes> {
     if (!request.preview) {
       SplitStep.Builder step =
           SplitStep.newBuilder().setStore(store).setFromShards(plan.fromShards);
-      Calls.await(controls.split(step.setBegin(true).build(), Calls.caller(context)));
+      step.getBeginBuilder().addAllReplicas(plan.replicas);
+      Calls.await(controls.split(step.build(), Calls.caller(context)));
     }
     Bodies.write(context, plan);
   }
@@ -104,9 +117,9 @@ public final class SplitRoutes implements Consumer<Routes> {
     }
     stores.keySet().removeIf(other -> !other.equals(spec) && !store.equals(other.primary()));
     int shards = requireNonNull(stores.get(spec)).getRowsCount();
-    boolean begun =
-        stores.values().stream().flatMap(table -> underWay(store, table)).findAny().isPresent();
-    int from = requireNonNullElse(fromShards, begun ? shards / 2 : shards);
+    Optional<SplitView> begun =
+        stores.values().stream().flatMap(table -> underWay(store, table)).findFirst();
+    int from = requireNonNullElse(fromShards, begun.map(SplitView::fromShards).orElse(shards));
     stores.remove(spec);
     return new SplitPlan(
         store, from, 2 * from, stores.keySet().stream().map(StoreSpec::name).toList());

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.moves.AbandonMovesCommand;
+import dev.cenotaph.cli.moves.AbandonSplitCommand;
 import dev.cenotaph.cli.moves.RebalanceCommand;
 import dev.cenotaph.cli.moves.RebuildAfterCommand;
 import dev.cenotaph.cli.moves.SplitCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Parameters;
       AddStoreCommand.class,
       CopiesCommand.class,
       SplitCommand.class,
+      AbandonSplitCommand.class,
       RebalanceCommand.class,
       AbandonMovesCommand.class,
       RebuildAfterCommand.class,

@@ -34,20 +34,22 @@ public final class MoveText {
     };
   }
 
-  /** A line for each shard. */
+  /** A line for each store. */
   public static String ofSplits(JsonNode splits) {
     return splits.valueStream().map(MoveText::ofSplit).collect(joining("\n"));
   }
 
   static String ofSplit(JsonNode split) {
-    return "Splitting shard %s off shard %s of %s: %s."
+    return "Splitting %s from %s to %s shards: %s."
         .formatted(
-            split.path("child").asText(),
-            split.path("shard").asText(),
             split.path("store").asText(),
-            split.path("state").asText().equals("preparing")
-                ? "it does not serve yet"
-                : "both serve, and each is dropping the other's rows");
+            split.path("from_shards").asText(),
+            split.path("to_shards").asText(),
+            switch (split.path("state").asText()) {
+              case "preparing" -> "waiting until every copy and replica is ready";
+              case "cutting" -> "its nodes are opening the new shards";
+              default -> "all serve, and each is dropping its other half's rows";
+            });
   }
 
   private static String passage(String store, JsonNode step) {
