@@ -48,4 +48,8 @@ replayed from before it, and served the tables with no fence. No lease can help 
 warn until the replica's minimum recovery point has passed the newest table's attach. With the two checkpoints first, a run with three crashes
 had no wrong answer in 13,263 reads.
 
+A warning left the wrong answer to the operator, and its position was one inside the attach's transaction, before the commit. The agent now runs the
+checkpoints itself, compares with a position after the commit, and confirms nothing until each replica has passed it. It notes that in the database, so
+a replica that is down later holds up nothing. Making `attach` wait was rejected, because the agent attaches declared tables with nobody watching.
+
 A replica's cost is not measured.

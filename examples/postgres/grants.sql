@@ -5,3 +5,4 @@ CREATE EXTENSION dblink;
 CREATE ROLE cenotaph LOGIN BYPASSRLS CREATEROLE IN ROLE ledger;
 GRANT CREATE ON DATABASE bank TO cenotaph;
 GRANT SET ON PARAMETER session_replication_role TO cenotaph;
+GRANT pg_checkpoint TO cenotaph;

@@ -67,7 +67,12 @@ public final class PostgresStore implements SharedStore {
     Unnameable unnameable = new Unnameable();
     verifier =
         new PostgresVerifier(
-            database, config, unnameable, rules, parts.register(new DeclaredTables(config)));
+            database,
+            config,
+            unnameable,
+            rules,
+            parts.register(new DeclaredTables(config)),
+            parts.register(new StandbyCheckpoints(config)));
     engine =
         new PostgresEngine(
             database, record, verifier, parts.register(new Standbys(config.standbys())));

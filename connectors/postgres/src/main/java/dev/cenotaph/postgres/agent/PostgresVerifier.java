@@ -41,11 +41,14 @@ public final class PostgresVerifier implements Inspector {
       PostgresConfig config,
       Unnameable unnameable,
       KnownRules rules,
-      DeclaredTables declared)
+      DeclaredTables declared,
+      StandbyCheckpoints checkpoints)
       throws IOException {
     checks = database.patientLink("verifier");
     questions = database.link("previews");
-    surveyor = new Surveyor(database.yieldingLink("survey"), config, unnameable, rules, declared);
+    surveyor =
+        new Surveyor(
+            database.yieldingLink("survey"), config, unnameable, rules, declared, checkpoints);
   }
 
   @Override

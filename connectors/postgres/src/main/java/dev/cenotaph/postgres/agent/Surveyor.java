@@ -55,6 +55,7 @@ final class Surveyor {
   private final Unnameable unnameable;
   private final KnownRules rules;
   private final DeclaredTables declared;
+  private final StandbyCheckpoints checkpoints;
   private volatile Map<String, String> awaitingAttach = Map.of();
   private final CatalogCache<List<String>> mended = new CatalogCache<>();
   private final CatalogCache<List<String>> repaired = new CatalogCache<>();
@@ -65,7 +66,9 @@ final class Surveyor {
       PostgresConfig config,
       Unnameable unnameable,
       KnownRules rules,
-      DeclaredTables declared) {
+      DeclaredTables declared,
+      StandbyCheckpoints checkpoints) {
+    this.checkpoints = checkpoints;
     this.declared = declared;
     this.rules = rules;
     this.link = link;
@@ -140,6 +143,7 @@ final class Surveyor {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNDATED_ROWS, table.getKey(), table.getValue(), false));
     }
+    survey.addAllFaults(checkpoints.follow(sql));
     declared.follow(awaitingAttach, survey);
     // This comes last, so that a survey which misses a mended fault sees its repair.
     return sql.one(

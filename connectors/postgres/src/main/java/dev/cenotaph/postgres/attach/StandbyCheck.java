@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Names the read replicas whose personal tables the fence closes. */
-final class StandbyCheck {
+public final class StandbyCheck {
   private static final int PATIENCE_S = 10;
 
   /** Only a role that may read all statistics is shown the address. */
@@ -18,36 +18,21 @@ final class StandbyCheck {
       WHERE application_name NOT IN ('pg_basebackup', 'pg_receivewal')
         AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical') ORDER BY pid""";
 
-  /** A dump can bring the position of another server's WAL. */
-  private static final String FENCED_AT =
+  /**
+   * The last attach, unless every standby has written it out. A dump can bring the position of
+   * another server's WAL.
+   */
+  public static final String FENCED_AT =
       "SELECT fenced_at::text FROM cenotaph.state WHERE fenced_at <= pg_current_wal_insert_lsn()";
-
-  private static final String CAN_GO_BACK =
-      "SELECT min_recovery_end_lsn <= ?::pg_lsn FROM pg_control_recovery() WHERE pg_is_in_recovery()";
 
   private StandbyCheck() {}
 
-  /**
-   * After a crash, a standby answers queries while it replays again what it had not written out.
-   */
   static List<Doctor.Finding> unsettled(Sql primary, PostgresConfig config) throws SQLException {
-    List<Doctor.Finding> findings = new ArrayList<>();
-    for (String position : primary.texts(FENCED_AT)) {
-      for (String url : config.standbys()) {
-        try (Sql standby = Sql.connect(url, "doctor", PATIENCE_S)) {
-          if (standby.holds(CAN_GO_BACK, position)) {
-            findings.add(
-                new Doctor.Finding(
-                    false,
-                    Sql.address(url),
-                    "would briefly show its tables with no fence if it crashed now; have an administrator run CHECKPOINT on the primary and then on it"));
-          }
-        } catch (IOException unreachable) {
-          // That is a finding of closed().
-        }
-      }
-    }
-    return findings;
+    String problem =
+        "could lose a new table's fence in a crash. No erasure completes until the agent has seen a checkpoint on each";
+    return config.standbys().isEmpty() || primary.texts(FENCED_AT).isEmpty()
+        ? List.of()
+        : List.of(new Doctor.Finding(false, "standbys", problem));
   }
 
   static List<Doctor.Finding> closed(Sql primary, PostgresConfig config) throws SQLException {

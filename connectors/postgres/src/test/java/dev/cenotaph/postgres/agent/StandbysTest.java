@@ -42,17 +42,6 @@ class StandbysTest extends AttachedBank {
       await().atMost(LONG).until(() -> other.sql(ticket).equals(server.sql(ticket)));
       assertFails("CE002", stranger, NOTES);
 
-      add("CREATE TABLE cards (who text)", "{\"name\": \"public.cards\", \"subject\": \"who\"}");
-      assertThat(new Doctor(config).examine().toString()).contains("run CHECKPOINT");
-      server.sql("CHECKPOINT");
-      await()
-          .atMost(LONG)
-          .until(
-              () -> {
-                listed.sql("CHECKPOINT");
-                return !new Doctor(config).examine().toString().contains("run CHECKPOINT");
-              });
-
       listed.promote();
       assertFails("CE002", reader, NOTES);
     }
@@ -81,6 +70,30 @@ class StandbysTest extends AttachedBank {
         lease(again, LONG);
         assertThat(sql(again, NOTES)).containsExactly("bo");
       }
+    }
+  }
+
+  @Test
+  void aNewTableIsAFaultUntilNoCrashCanTakeAStandbyBackToBeforeItsFence() throws Exception {
+    try (TestServer standby = server.newStandby()) {
+      list(standby);
+      await().atMost(LONG).until(() -> faultDetails().isEmpty());
+      pause(standby);
+
+      add("CREATE TABLE cards (who text)", "{\"name\": \"public.cards\", \"subject\": \"who\"}");
+      String fencedAt = server.sql("SELECT fenced_at FROM cenotaph.state").get(0);
+
+      await().atMost(LONG).until(() -> faultDetails().toString().contains("has had none yet"));
+      assertThat(new Doctor(config).examine().toString()).contains("a checkpoint on each");
+
+      standby.sql("SELECT pg_wal_replay_resume()");
+      await().atMost(LONG).until(() -> faultDetails().isEmpty());
+
+      assertThat(
+              standby.sql(
+                  "SELECT min_recovery_end_lsn > '" + fencedAt + "' FROM pg_control_recovery()"))
+          .containsExactly("t");
+      assertThat(new Doctor(config).examine().toString()).doesNotContain("a checkpoint on each");
     }
   }
 
