@@ -24,8 +24,10 @@ None of these was measured against another. The choice rests on how much new cod
 
 **An empty authority must not prune the archive.** After a total loss it is easy to start every node. They form a new, empty authority, and two backups later the real state would be gone. So each shipment names the node's mark and the head of its fence log. A node that lacks them writes nothing, and raises the alarm that a store node raises for old disks.
 
+**The archive is asked before serving.** At first only the shipper compared the marks, a second or two after the authority was ready. In that time an empty authority could let restored stores serve. Now the last archived mark is one more condition of `RollbackCheck`. An archive that cannot be read makes a whole start wait. Passing it over when the stores vouch was rejected, because a snapshot of every machine is the case in which they all vouch wrongly.
+
 **No erasure waits.** Acknowledging only after the archive has synced would close the last second, but would make a network share part of every erasure.
 
 ## Not done
 
-The stores' backups are not copied to the archive. The alarm of an empty authority comes up to a second or two after it is ready, not before. The archive was tried only on a local file system.
+The stores' backups are not copied to the archive. The archive was tried only on a local file system.

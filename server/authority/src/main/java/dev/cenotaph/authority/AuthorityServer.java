@@ -48,6 +48,7 @@ import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.members.KnownMembers;
 import dev.cenotaph.protocol.rpc.Servers;
+import dev.cenotaph.protocol.v1.Mark;
 import io.grpc.Server;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,12 +87,14 @@ public final class AuthorityServer implements AutoCloseable {
 
     Replica replica = new Replica(replication.fence(), fences);
     RemoteMembers members = own(new RemoteMembers(config, known, replication));
+    CompletableFuture<Mark> archived = new CompletableFuture<>();
     AuthorityNode logic =
         new AuthorityNode(
             config.cluster(),
             SealKey.configured(config),
             replica,
             members,
+            archived,
             new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));
     Authority authority = logic.operations();
     AuditLog audit =
@@ -151,7 +154,9 @@ public final class AuthorityServer implements AutoCloseable {
     ErasureMeters.bind(authority, fences, node.meters());
     replication.start();
     if (archiver != null) {
-      archiver.start();
+      archiver.start(archived);
+    } else {
+      archived.complete(Mark.getDefaultInstance());
     }
     new Rounds(
             own(new ThreadLoop("caretaker")),

@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.config.ArchiveSettings;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -78,9 +79,9 @@ public final class Archiver implements AutoCloseable {
     this.backups = backups;
   }
 
-  /** For when the groups have started. */
-  public void start() {
-    var unused = threads.scheduleWithFixedDelay(this::tryStep, 0, 1, SECONDS);
+  /** For when the groups have started. It gives {@code lastMark} once it has read the archive. */
+  public void start(CompletableFuture<Mark> lastMark) {
+    var unused = threads.scheduleWithFixedDelay(() -> tryStep(lastMark), 0, 1, SECONDS);
   }
 
   Path folder() {
@@ -97,8 +98,11 @@ public final class Archiver implements AutoCloseable {
     return problem;
   }
 
-  private void tryStep() {
+  private void tryStep(CompletableFuture<Mark> lastMark) {
     try {
+      if (!lastMark.isDone()) {
+        lastMark.complete(lastShipment().orElseGet(Shipment::getDefaultInstance).getMark());
+      }
       if (replication.fence().caughtUp() && replication.audit().caughtUp()) {
         problem = step();
       }
@@ -135,12 +139,16 @@ public final class Archiver implements AutoCloseable {
     return backupFailed ? BACKUP_FAILED : null;
   }
 
-  private Shipper open() throws IOException {
+  private Optional<Shipment> lastShipment() throws IOException {
     if (!Files.isDirectory(root)) {
       throw new IOException("The folder " + root + " does not exist");
     }
     DurableFiles.createFolder(folder.path());
-    Optional<Shipment> shipped = folder.lastShipment();
+    return folder.lastShipment();
+  }
+
+  private Shipper open() throws IOException {
+    Optional<Shipment> shipped = lastShipment();
     if (shipped.isPresent()) {
       checkStateHas(shipped.get());
     }

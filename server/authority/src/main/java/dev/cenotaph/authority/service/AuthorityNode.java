@@ -5,6 +5,7 @@ import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.v1.Mark;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,8 +29,14 @@ public final class AuthorityNode {
   private final Replica replica;
   private final RollbackCheck check;
 
+  /** {@code archived} gives the last mark in this node's archive, or an empty one. */
   public AuthorityNode(
-      ClusterMap cluster, SealKey configuredKey, Replica replica, MemberLinks links, Loops loops) {
+      ClusterMap cluster,
+      SealKey configuredKey,
+      Replica replica,
+      MemberLinks links,
+      CompletableFuture<Mark> archived,
+      Loops loops) {
     this.replica = replica;
     Leases leases = new Leases(loops.changes);
     disclosure = new Disclosure(loops.changes, replica, links, leases);
@@ -38,7 +45,7 @@ public final class AuthorityNode {
     Bootstrap bootstrap =
         new Bootstrap(loops.changes, replica, links, proposer, cluster, configuredKey);
     presence = new Presence(loops.changes);
-    check = new RollbackCheck(loops.changes, replica, links);
+    check = new RollbackCheck(loops.changes, replica, links, archived);
     barriers = new Barriers(loops.changes, replica, check, leases, presence, disclosure::refresh);
     witnesses = new Witnesses(loops.changes, replica, check, presence, cluster.id());
     access =

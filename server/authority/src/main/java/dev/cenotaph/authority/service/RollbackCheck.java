@@ -26,7 +26,8 @@ import java.util.function.Supplier;
  *
  * <ul>
  *   <li>More than half of the store nodes, and of the {@link Electorate}, vouch for its history.
- *       One of them is in any half that has {@link Witnesses witnessed} a change.
+ *       One of them is in any half that has {@link Witnesses witnessed} a change. The archive must
+ *       have no later mark, since the store nodes' disks may be old or lost too.
  *   <li>So many other members are cleared that the rest make no majority, or one of them has been
  *       cleared since this process asked it. The start-up gate lets no member fall behind a running
  *       one. But a single running member may have been cut off while all the others were replaced.
@@ -43,8 +44,13 @@ final class RollbackCheck {
 
   private static final String WAITING =
       "The whole authority has started, and serves nothing until more than half of the store"
-          + " nodes have shown that its disks are not old. Start them. If you cannot, and you"
+          + " nodes have shown that its disks are not old. Start them, and mount any archive."
+          + " If you cannot, and you"
           + " know that no disk was put back, run \"cenotaph hold confirm\"";
+
+  private static final String WAITING_FOR_ARCHIVE =
+      "The whole authority has started, and serves nothing until its archive has shown that its"
+          + " disks are not old. \"cenotaph archive status\" says what is wrong with the archive";
 
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_WAITING_BYTES = 32 << 20;
@@ -53,6 +59,7 @@ final class RollbackCheck {
   private final Loop loop;
   private final Replica replica;
   private final MemberLinks links;
+  private final CompletableFuture<Mark> archived;
   private final Watermark settled;
   private final Budget waiting =
       new Budget(MAX_WAITING_BYTES, () -> UnavailableException.tooMany("calls"));
@@ -72,7 +79,8 @@ final class RollbackCheck {
   private boolean contactDue;
   private volatile boolean cleared;
 
-  RollbackCheck(Loop loop, Replica replica, MemberLinks links) {
+  RollbackCheck(Loop loop, Replica replica, MemberLinks links, CompletableFuture<Mark> archived) {
+    this.archived = archived;
     this.loop = loop;
     this.replica = replica;
     this.links = links;
@@ -114,7 +122,9 @@ final class RollbackCheck {
   /** Why nothing may be served from a state, if that is so. Any thread may call. */
   Optional<String> objection(View view) {
     Optional<String> rollback = view.controls().holds().rollback();
-    return cleared ? rollback : rollback.or(() -> Optional.of(WAITING));
+    return cleared
+        ? rollback
+        : rollback.or(() -> Optional.of(archiveAgrees(view) ? WAITING : WAITING_FOR_ARCHIVE));
   }
 
   /** Proposes a change at once, or once it is safe to. Any thread may call. */
@@ -187,7 +197,14 @@ final class RollbackCheck {
     }
   }
 
+  private boolean archiveAgrees(View view) {
+    return archived.isDone() && view.controls().remembers(archived.join());
+  }
+
   private boolean vouchedFor(View view) {
+    if (!archiveAgrees(view)) {
+      return false;
+    }
     Set<String> started = view.startedNodes();
     if (started.isEmpty()) {
       // The cluster is new, or its disks were wiped and the nodes that are up will expose that.

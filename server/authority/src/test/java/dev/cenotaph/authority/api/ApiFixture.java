@@ -27,6 +27,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.SweepReport;
@@ -42,6 +43,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The HTTP API on a real authority of one node, with two scripted stores. */
 final class ApiFixture implements AutoCloseable {
@@ -92,6 +94,7 @@ final class ApiFixture implements AutoCloseable {
             SealKey.NONE,
             new Replica(fenceGroup, fences),
             new FixedMembers("authority-0", Map.of()),
+            CompletableFuture.completedFuture(Mark.getDefaultInstance()),
             new AuthorityNode.Loops(loop, loop));
     audit = new AuditLog(refusals, auditGroup, loop, authority::checkCurrent);
     AuthorityApi api = own(new AuthorityApi(node.config(), authority.operations(), audit));

@@ -39,6 +39,8 @@ final class MemoryCluster implements AutoCloseable {
   /** As in the configuration of the nodes that start from now on. */
   SealKey configuredKey = new SealKey(ByteString.copyFromUtf8("key"));
 
+  CompletableFuture<Mark> archived = CompletableFuture.completedFuture(Mark.getDefaultInstance());
+
   /**
    * Commits a command, as a submit or as a late duplicate of one, and gives the leader's answer.
    */
@@ -100,7 +102,7 @@ final class MemoryCluster implements AutoCloseable {
       var peers = new FixedMembers(name.apply(this), Maps.uniqueIndex(members, name::apply));
       node =
           new AuthorityNode(
-              map, configuredKey, replica(), peers, new AuthorityNode.Loops(loop, loop));
+              map, configuredKey, replica(), peers, archived, new AuthorityNode.Loops(loop, loop));
     }
 
     Replica replica() {

@@ -279,6 +279,35 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
+  void storeNodesThatAreAsOldDoNotOutvoteTheArchive(@TempDir Path folder) {
+    enrol();
+    List<ByteString> snapshot = List.copyOf(cluster.committed);
+    settled(hold());
+    Mark lost = greet("search-0", NONE).getNewest();
+
+    putBack(snapshot, folder);
+    restartWith(CompletableFuture.completedFuture(lost));
+    enrol();
+    loop.pass(Duration.ofSeconds(6));
+
+    assertThat(cluster.members.get(0).node.notServing().orElseThrow()).contains("its archive");
+  }
+
+  @Test
+  void aStartWaitsUntilTheArchiveHasBeenRead() {
+    Mark mark = enrol();
+    restartWith(new CompletableFuture<>());
+    enrol();
+    loop.pass(Duration.ofSeconds(1));
+    assertThat(cluster.members.get(0).node.notServing()).isPresent();
+
+    cluster.archived.complete(mark);
+    loop.pass(Duration.ofSeconds(1));
+
+    assertThat(cluster.members.get(0).node.notServing()).isEmpty();
+  }
+
+  @Test
   void marksUnderAnotherKeyVouchForNothing() {
     Mark mark = restartWithElectors();
     Mark foreign = new SealKey(MacKey.newSecret()).sealed(MADE_UP);
@@ -342,6 +371,12 @@ class WitnessesTest extends AuthorityFixture {
     cluster = new MemoryCluster(MAP, 3, loop, folder);
 
     authority = node(0).operations();
+    loop.pass(Duration.ofSeconds(1));
+  }
+
+  private void restartWith(CompletableFuture<Mark> archived) {
+    cluster.archived = archived;
+    cluster.members.forEach(member -> member.start(MAP));
     loop.pass(Duration.ofSeconds(1));
   }
 

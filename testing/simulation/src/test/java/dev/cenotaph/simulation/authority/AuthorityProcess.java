@@ -24,6 +24,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.simulation.world.Endpoint;
 import dev.cenotaph.simulation.world.Network;
@@ -84,6 +85,7 @@ public final class AuthorityProcess implements Endpoint, MemberLinks {
             new SealKey(ByteString.copyFromUtf8("key")),
             new Replica(fenceGroup, fences),
             this,
+            CompletableFuture.completedFuture(Mark.getDefaultInstance()),
             loops);
 
     AuditState events = new AuditState(new MemoryTable());
