@@ -26,8 +26,10 @@ None of these was measured against another. The choice rests on how much new cod
 
 **The archive is asked before serving.** At first only the shipper compared the marks, a second or two after the authority was ready. In that time an empty authority could let restored stores serve. Now the last archived mark is one more condition of `RollbackCheck`. An archive that cannot be read makes a whole start wait. Passing it over when the stores vouch was rejected, because a snapshot of every machine is the case in which they all vouch wrongly.
 
+**Stores' backups are taken off site, not copied there.** A copy in the archive would hold erased rows that no certificate lists, no scrub reaches and no expiry deletes. A mirror that follows all three would be a second catalogue. `backup_dir` could already be another mount, so only a schedule was missing: a store that wrote under 256 MiB was never backed up at all.
+
 **No erasure waits.** Acknowledging only after the archive has synced would close the last second, but would make a network share part of every erasure.
 
 ## Not done
 
-The stores' backups are not copied to the archive. The archive was tried only on a local file system.
+The archive was tried only on a local file system.

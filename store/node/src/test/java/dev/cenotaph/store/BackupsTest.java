@@ -26,10 +26,13 @@ import dev.cenotaph.store.data.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +101,25 @@ class BackupsTest {
           }
           return method.invoke(real, arguments);
         });
+  }
+
+  @Test
+  void aQuietStoreIsBackedUpDailyAndSoIsOneThatHasNoBackup() throws Exception {
+    TestNode node = new TestNode(dir, StoreKind.APPEND_LOG);
+    var now = new AtomicReference<>(Instant.now().plus(Duration.ofHours(23)));
+    var backups = new Backups(node.config().cluster().store("main"), node.layout(), now::get);
+    assertThat(backups.anotherIsDue()).isFalse();
+
+    Files.setLastModifiedTime(
+        node.layout().backups(), FileTime.from(Instant.now().minus(Duration.ofHours(2))));
+    assertThat(backups.anotherIsDue()).isTrue();
+
+    try (var engine = JournaledEngine.open(dir.resolve("data"), Engines.of(StoreKind.APPEND_LOG))) {
+      backups.take(engine, LogMarker.NONE);
+    }
+    assertThat(backups.anotherIsDue()).isFalse();
+    now.set(Instant.now().plus(Duration.ofHours(25)));
+    assertThat(backups.anotherIsDue()).isTrue();
   }
 
   @Test

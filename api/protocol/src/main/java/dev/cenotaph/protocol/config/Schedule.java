@@ -2,29 +2,41 @@ package dev.cenotaph.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long a store may keep the bytes of erased rows, and how it is patrolled. A null field has its
- * default.
+ * How long a store may keep the bytes of erased rows, and how it is backed up and patrolled. A null
+ * field has its default.
  */
 public record Schedule(
     @Nullable Integer purgeDeadlineS,
     @Nullable Integer backupRetentionS,
     @Nullable Integer patrolEveryS,
-    @Nullable Integer patrolPercent) {
+    @Nullable Integer patrolPercent,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer backupEveryS) {
   public static final Schedule DEFAULT = new Schedule(null, null, null, null);
 
   public Schedule {
     checkPositive(purgeDeadlineS, "purge_deadline_s");
     checkPositive(backupRetentionS, "backup_retention_s");
+    checkPositive(backupEveryS, "backup_every_s");
     checkPositive(patrolEveryS, "patrol_every_s");
     checkPositive(patrolPercent, "patrol_percent");
     checkArgument(
         patrolPercent == null || patrolPercent <= 100,
         "patrol_percent is at most 100, not %s",
         patrolPercent);
+  }
+
+  public Schedule(
+      @Nullable Integer purgeDeadlineS,
+      @Nullable Integer backupRetentionS,
+      @Nullable Integer patrolEveryS,
+      @Nullable Integer patrolPercent) {
+    this(purgeDeadlineS, backupRetentionS, patrolEveryS, patrolPercent, null);
   }
 
   /**
@@ -38,6 +50,12 @@ public record Schedule(
   /** The longest time for which a backup is kept. */
   public Duration backupRetention() {
     return orElse(backupRetentionS, Duration.ofDays(7));
+  }
+
+  /** The age at which a copy's newest backup is followed by another, well before it expires. */
+  public Duration backupEvery() {
+    return Comparators.min(
+        orElse(backupEveryS, Duration.ofDays(1)), backupRetention().dividedBy(2));
   }
 
   /** The least time from the start of one pass of the patrol to the start of the next. */

@@ -63,6 +63,7 @@ public final class Backups implements BackupCatalog {
 
   private final Path root;
   private final Duration retention;
+  private final Duration every;
   private final boolean blobs;
 
   /** A primary's log reaches back only to its backups, so it never deletes its last. */
@@ -92,12 +93,13 @@ public final class Backups implements BackupCatalog {
     this(store, layout, InstantSource.system());
   }
 
-  /** The clock says when a backup has expired. */
+  /** The clock says when a backup is due, and when it has expired. */
   public Backups(StoreSpec store, Layout layout, InstantSource clock) throws IOException {
     this.clock = clock;
     setAsideClock = new SetAsideClock(clock);
     root = layout.backups();
     retention = store.schedule().backupRetention();
+    every = store.schedule().backupEvery();
     blobs = store.kind() == StoreKind.BLOB;
     needsOne = store.primary() == null;
     DurableFiles.createFolder(root);
@@ -202,10 +204,14 @@ public final class Backups implements BackupCatalog {
     return List.copyOf(byId.values());
   }
 
-  /** Whether the newest backup is halfway to expiring, so that another is due. */
-  public boolean newestIsAgeing() {
-    long halfAgoMs = System.currentTimeMillis() - retention.toMillis() / 2;
-    return newest().filter(backup -> backup.entry().takenAtMs() <= halfAgoMs).isPresent();
+  /** Whether the schedule calls for another. The first is timed from the making of the folder. */
+  public boolean anotherIsDue() throws IOException {
+    Optional<Backup> newest = newest();
+    long sinceMs =
+        newest.isPresent()
+            ? newest.get().entry().takenAtMs()
+            : Files.getLastModifiedTime(root).toMillis();
+    return sinceMs + every.toMillis() <= clock.millis();
   }
 
   /**

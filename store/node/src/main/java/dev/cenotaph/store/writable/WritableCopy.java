@@ -259,7 +259,7 @@ public final class WritableCopy implements NodeRole {
             .map(Backup::snapshot)
             .toList();
     retention.trim(log, backups, store.checkpointOffset());
-    if (retention.backupIsDue(log, backups) || context.backups().newestIsAgeing()) {
+    if (retention.backupIsDue(log, backups) || context.backups().anotherIsDue()) {
       store.backup();
     }
   }
