@@ -1273,6 +1273,37 @@ paths:
                   node: {type: string}
                   written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{node}/destroyed:
+    post:
+      operationId: recordDestroyedDisk
+      tags: [authority]
+      summary: "Record your word that a written-off disk was destroyed"
+      security: [{token: [operator]}]
+      parameters: [{name: node, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [reason]
+              additionalProperties: false
+              properties:
+                reason: {type: string}
+                disk_id: {type: string, description: "Needed if several of the node's disks were written off"}
+      responses:
+        "200":
+          description: Done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, written_off_disks]
+                additionalProperties: false
+                properties:
+                  node: {type: string}
+                  written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/alerts:
     get:
       operationId: listAlerts
@@ -1946,6 +1977,15 @@ components:
         by: {type: string, description: "The operator's token, or the node if it started on another disk"}
         reason: {type: string}
         wiped_at: {type: [string, "null"], format: date-time, description: "When the node said that it had wiped the disk"}
+        destroyed:
+          type: [object, "null"]
+          description: "An operator's word, which nothing checks"
+          required: [at, by, reason]
+          additionalProperties: false
+          properties:
+            at: {type: string, format: date-time}
+            by: {type: string}
+            reason: {type: string}
     Progress:
       type: object
       required: [rows_removed, count_exact, attempts, last_error, retry_at, verified_at, purged_at, lapses, retired, rows_kept, stored_as, level, waiting, not_checked, reference, attested_by]

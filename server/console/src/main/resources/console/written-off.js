@@ -5,14 +5,15 @@ import { moment } from "./format.js";
  *
  * @param {WrittenOffDisk} writtenOffDisk
  */
-export function writtenOffWords({ node, shard, by, at, reason, wiped_at }) {
+export function writtenOffWords({ node, shard, by, at, reason, wiped_at, destroyed }) {
+  const unwiped = destroyed
+    ? `${destroyed.by} stated that it was destroyed (${destroyed.reason}), which is not checked.`
+    : "It is not checked, and may still hold data.";
   return [
     `The disk of ${node} with shard ${shard} was written off by ${by} at `,
     moment(at),
     ` (${reason}). `,
-    wiped_at
-      ? ["The node reported at ", moment(wiped_at), " that it had wiped it."]
-      : "It is not checked, and may still hold data.",
+    wiped_at ? ["The node reported at ", moment(wiped_at), " that it had wiped it."] : unwiped,
   ];
 }
 

@@ -146,7 +146,15 @@ public record CertificateWords(JsonNode certificate) {
         disk.path("reason"),
         disk.hasNonNull("wiped_at")
             ? say("The node reported at %s that it had wiped it.", disk.path("wiped_at"))
-            : "It is NOT covered, and may still hold data.");
+            : unwiped(disk.path("destroyed")));
+  }
+
+  private static String unwiped(JsonNode destroyed) {
+    return destroyed.isObject()
+        ? say(
+            "%s stated at %s that it was destroyed (%s), which Cenotaph has NOT checked.",
+            destroyed.path("by"), destroyed.path("at"), destroyed.path("reason"))
+        : "It is NOT covered, and may still hold data.";
   }
 
   /** A line for each copy, in the stores that have had more than one. */

@@ -98,6 +98,11 @@ class LostCopyTest {
           .containsExactly("Fire");
       cluster.processes.awaitReady(lost);
       assertThat(cluster.firstCount(lost, "bob")).isZero();
+
+      cli("node", "destroyed", lost, "--reason", "Shredded", "--yes");
+      new ApiFile(cluster)
+          .checkPost(cluster, "/v1/nodes/" + lost + "/destroyed", Map.of("reason", "Said twice"));
+      assertThat(cli("status", "bob")).contains("destroyed (Shredded)");
     }
   }
 

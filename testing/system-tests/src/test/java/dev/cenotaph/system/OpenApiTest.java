@@ -100,6 +100,7 @@ class OpenApiTest {
             "POST /v1/erasures/{id}/delete-newer-rows",
             "POST /v1/erasures/{id}/other-subjects",
             "POST /v1/erasures/{id}/reopened-rows",
+            "POST /v1/nodes/{node}/destroyed",
             "POST /v1/nodes/{node}/drain",
             "POST /v1/nodes/{node}/write-off",
             "POST /v1/resolve",

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
@@ -11,6 +13,7 @@ import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.Role;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +21,35 @@ import org.jspecify.annotations.Nullable;
 record WriteOffRoute(Controls controls) {
   record Request(@Nullable String reason) {}
 
+  record Destruction(@Nullable String reason, @Nullable String diskId) {}
+
   /** Every disk of the node that has been written off, now or earlier. */
   record Answer(String node, List<WrittenOffView> writtenOffDisks) {}
 
   void addTo(Routes routes) {
     routes.post("/v1/nodes/{node}/write-off", this::writeOff, Role.OPERATOR);
+    routes.post("/v1/nodes/{node}/destroyed", this::recordDestruction, Role.OPERATOR);
+  }
+
+  private void recordDestruction(Context context) throws IOException {
+    String node = context.pathParam("node");
+    Destruction word = Bodies.read(context, Destruction.class);
+    String reason = Fields.reason(word.reason);
+    List<String> ids =
+        Calls.await(controls.read(view -> disks(view, node))).stream()
+            .map(disk -> requireNonNullElse(disk.diskId(), "0"))
+            .filter(id -> word.diskId == null || id.equalsIgnoreCase(word.diskId))
+            .distinct()
+            .toList();
+    if (ids.isEmpty()) {
+      throw new Problem(404, "No such disk of this node has been written off");
+    }
+    if (ids.size() > 1) {
+      throw new Problem(
+          409, "Name one of this node's written-off disks: " + String.join(", ", ids));
+    }
+    long id = HexFormat.fromHexDigitsToLong(ids.get(0));
+    carryOut(context, WriteOff.newBuilder().setNode(node).setReason(reason).setDestroyedDiskId(id));
   }
 
   private void writeOff(Context context) throws IOException {
@@ -31,8 +58,12 @@ record WriteOffRoute(Controls controls) {
     if (!Calls.await(controls.read(view -> holdsCopies(view, node)))) {
       throw new Problem(404, "No store node has this name");
     }
-    WriteOff.Builder order =
-        WriteOff.newBuilder().setNode(node).setReason(reason).setSparesLastInSync(true);
+    carryOut(
+        context, WriteOff.newBuilder().setNode(node).setReason(reason).setSparesLastInSync(true));
+  }
+
+  private void carryOut(Context context, WriteOff.Builder order) throws IOException {
+    String node = order.getNode();
     Calls.await(controls.change(Control.newBuilder().setWriteOff(order), Calls.caller(context)));
     Bodies.write(context, new Answer(node, Calls.await(controls.read(view -> disks(view, node)))));
   }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.api;
 
+import dev.cenotaph.protocol.v1.Destruction;
 import dev.cenotaph.protocol.v1.WrittenOffDisk;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,12 +21,18 @@ public record WrittenOffView(
     @Nullable String at,
     String by,
     String reason,
-    @Nullable String wipedAt) {
+    @Nullable String wipedAt,
+    @Nullable Destroyed destroyed) {
+
+  /** An operator's word, which nothing checks. */
+  public record Destroyed(@Nullable String at, String by, String reason) {}
+
   public static List<WrittenOffView> of(List<WrittenOffDisk> disks) {
     return disks.stream().map(WrittenOffView::of).toList();
   }
 
   private static WrittenOffView of(WrittenOffDisk disk) {
+    Destruction word = disk.getDestroyed();
     return new WrittenOffView(
         disk.getStore(),
         disk.getNode(),
@@ -34,6 +41,9 @@ public record WrittenOffView(
         Calls.time(disk.getAtMs()),
         disk.getBy(),
         disk.getReason(),
-        Calls.time(disk.getWipedAtMs()));
+        Calls.time(disk.getWipedAtMs()),
+        disk.hasDestroyed()
+            ? new Destroyed(Calls.time(word.getAtMs()), word.getBy(), word.getReason())
+            : null);
   }
 }

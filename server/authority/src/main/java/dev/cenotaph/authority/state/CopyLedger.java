@@ -279,6 +279,34 @@ record CopyLedger(
     return store.build();
   }
 
+  /** Notes an operator's word that a written-off disk is gone. The first such word stands. */
+  Optional<Registration> destroyed(Registry registry, WriteOff order, Intent intent) {
+    for (StoreCopies copies : registry.copies()) {
+      Registration.Builder store = copies.store().toBuilder();
+      for (Member member : copies.all()) {
+        if (member.name().equals(order.getNode())
+            && member.writtenOff()
+            && !member.deleted()
+            && !member.copy().getWrittenOff().hasDestroyed()
+            && nodes.get(member).disk().id() == order.getDestroyedDiskId()) {
+          entry(copies, member, store)
+              .getWrittenOffBuilder()
+              .getDestroyedBuilder()
+              .setAtMs(intent.getAtMs())
+              .setBy(intent.getBy())
+              .setReason(order.getReason());
+          controls
+              .events()
+              .add(event("disk_destroyed", member, intent).putDetails("reason", order.getReason()));
+        }
+      }
+      if (!store.build().equals(copies.store())) {
+        return Optional.of(store.build());
+      }
+    }
+    return Optional.empty();
+  }
+
   private Copy late(StoreCopies copies, Place place, NodeState state, Stamp stamp) {
     Positions inherited = Positions.range(1, stamp.getPosition());
     Positions exempt = inherited;

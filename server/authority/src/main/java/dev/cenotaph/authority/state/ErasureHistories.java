@@ -101,8 +101,11 @@ final class ErasureHistories {
   /** Only for a copy that is written off. */
   static WrittenOffDisk disk(Member member, NodeState node) {
     WrittenOff off = member.copy().getWrittenOff();
-    return WrittenOffDisk.newBuilder()
-        .setStore(member.store().getStore())
+    WrittenOffDisk.Builder disk = WrittenOffDisk.newBuilder();
+    if (off.hasDestroyed()) {
+      disk.setDestroyed(off.getDestroyed());
+    }
+    return disk.setStore(member.store().getStore())
         .setNode(member.name())
         .setShard(member.shard())
         .setDiskId(node.disk().id())

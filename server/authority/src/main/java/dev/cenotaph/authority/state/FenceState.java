@@ -461,6 +461,10 @@ public final class FenceState {
   }
 
   private Outcome.Builder writeOff(WriteOff order, Intent intent) {
+    if (order.hasDestroyedDiskId()) {
+      copies.destroyed(registry, order, intent).ifPresent(store -> registry = registry.with(store));
+      return Outcome.newBuilder();
+    }
     List<Member> members = registry.membersOn(order.getNode());
     if (members.isEmpty() || members.get(0).store().hasRetired()) {
       return conflict("No node in service is named " + order.getNode());

@@ -61,6 +61,25 @@ class WriteOffRouteTest extends ApiTest {
   }
 
   @Test
+  void aDestroyedDiskStaysOnTheCertificateWithTheFirstWordForIt() throws Exception {
+    String destroyed = "/v1/nodes/crm-2/destroyed";
+    assertThat(api.post(destroyed, "{'reason': 'Early'}").status()).isEqualTo(404);
+    api.post(WRITE_OFF, "{'reason': 'Fire'}");
+    assertThat(api.post(destroyed, "{'reason': 'Other', 'disk_id': 'ab'}").status()).isEqualTo(404);
+    assertThat(api.call(Role.AUDITOR, "POST", destroyed, "{'reason': 'No'}").status())
+        .isEqualTo(403);
+
+    assertThat(api.post(destroyed, "{'reason': '<i>Shredded'}").status()).isEqualTo(200);
+    api.post(destroyed, "{'reason': 'Said twice'}");
+
+    assertThat(api.get(CERTIFICATE).json().at("/written_off_disks/0/destroyed/reason").asText())
+        .isEqualTo("<i>Shredded");
+    assertThat(api.get(CERTIFICATE + "?format=html").text())
+        .contains("destroyed (&lt;i&gt;Shredded)");
+    assertThat(api.items("/v1/audit?type=disk_destroyed")).hasSize(1);
+  }
+
+  @Test
   void aBadRequestWritesNothingOff() throws Exception {
     String body = "{'reason': 'Fire'}";
     assertThat(api.call(Role.AUDITOR, "POST", WRITE_OFF, body).status()).isEqualTo(403);

@@ -7,7 +7,9 @@ import dev.cenotaph.cli.moves.AddNodeCommand;
 import dev.cenotaph.cli.moves.DrainCommand;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,7 +25,12 @@ import picocli.CommandLine.Parameters;
       "  cenotaph node drain ledger-0 --wait --dir run",
       "  cenotaph node write-off ledger-2 --reason 'Machine destroyed, INC-412' --dir run"
     },
-    subcommands = {AddNodeCommand.class, DrainCommand.class, NodeCommands.WriteOff.class})
+    subcommands = {
+      AddNodeCommand.class,
+      DrainCommand.class,
+      NodeCommands.WriteOff.class,
+      NodeCommands.Destroyed.class
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class NodeCommands {
   @Command(
@@ -61,6 +68,46 @@ public final class NodeCommands {
           node
               + " is written off, and erasures no longer wait for it. Destroy its disk if you can,"
               + " and start the node on a new one to rebuild its copies.");
+    }
+  }
+
+  @Command(
+      name = "destroyed",
+      description =
+          "Record that a node's written-off disk was destroyed. Certificates then give your word for it.",
+      footer = "  cenotaph node destroyed ledger-2 --reason 'Shredded, receipt 8812' --dir run")
+  static final class Destroyed extends ClusterCommand {
+    @Parameters(paramLabel = "NODE", description = "A store node's name.")
+    String node;
+
+    @Option(
+        names = "--reason",
+        required = true,
+        paramLabel = "TEXT",
+        description = "How you know, for the audit log and for certificates.")
+    String reason;
+
+    @Option(
+        names = "--disk",
+        paramLabel = "ID",
+        description = "Which disk, if several of the node's were written off.")
+    Optional<String> disk = Optional.empty();
+
+    @Mixin Consent consent = new Consent();
+
+    @Override
+    protected void run() throws IOException {
+      if (!consent.given()) {
+        confirm(
+            "State that the written-off disk of "
+                + node
+                + " was destroyed? This cannot be undone.");
+      }
+      Map<String, String> word = new HashMap<>(Map.of("reason", reason));
+      disk.ifPresent(id -> word.put("disk_id", id));
+      print(
+          httpApi().post("/v1/nodes/" + HttpApi.encode(node) + "/destroyed", word),
+          "Recorded. New certificates give your word beside that disk.");
     }
   }
 }
