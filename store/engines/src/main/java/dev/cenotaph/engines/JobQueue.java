@@ -4,6 +4,7 @@ import dev.cenotaph.participant.ReadFilter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 
 /** An engine whose rows are jobs: waiting, taken or dead. Each is delivered at least once. */
@@ -43,6 +44,9 @@ public interface JobQueue extends RowEngine {
    * log, because an earlier release made them. The caller is to log each. On the engine loop.
    */
   List<Long> unloggedDeadLetters(long after) throws IOException;
+
+  /** The subjects of those jobs at these offsets that are still there. On the engine loop. */
+  Map<Long, String> subjectsOf(List<Long> offsets) throws IOException;
 
   Page deadLetters(String cursor, int limit, ReadFilter filter, WorkBudget budget)
       throws IOException;

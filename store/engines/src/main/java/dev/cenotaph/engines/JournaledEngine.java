@@ -224,6 +224,7 @@ public final class JournaledEngine implements Engine, Closeable {
     var start = new SweepJournal.Cut(ResumePoint.NONE.cut().nextFile(), journal.progress());
     DurableFiles.createFolder(backup);
     new PurgeMark(backup).write(purged());
+    new HeldModulus(backup).write(new HeldModulus(folder).read());
     stamps.saveAfter(() -> rows.snapshot(backup.resolve(ROWS)), backup);
     new ResumePoint(applied, start).write(backup);
   }
@@ -259,6 +260,11 @@ public final class JournaledEngine implements Engine, Closeable {
       Io.checked(() -> stamps.purge(tombstones));
     }
     new PurgeMark(folder).write(swept);
+  }
+
+  /** Sets the folder's {@link HeldModulus}. */
+  public void holdOnly(int modulus) throws IOException {
+    new HeldModulus(folder).write(modulus);
   }
 
   /** Closes without a checkpoint. */

@@ -1,5 +1,6 @@
 package dev.cenotaph.store;
 
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.util.List;
@@ -15,6 +16,12 @@ public interface NodeCopies {
 
   /** Whether the authority has yet to say where the store's shards are. */
   boolean awaitsMap();
+
+  /** See {@link dev.cenotaph.store.data.Peers#shardMap}. */
+  ShardMap shardMap();
+
+  /** Whether a split may have made shards of which the node has yet to hear. */
+  boolean mayLackShards();
 
   @Nullable Store copy(int shard);
 

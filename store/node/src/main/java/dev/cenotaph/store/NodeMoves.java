@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.v1.IdleRequest;
 import dev.cenotaph.protocol.v1.MovesGrpc;
 import dev.cenotaph.protocol.v1.PlaceReport;
 import dev.cenotaph.protocol.v1.PlaceRuling;
+import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.LeftShard;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -41,13 +43,13 @@ final class NodeMoves implements Closeable {
   private final Supplier<List<ManagedChannel>> authority;
   private final BooleanSupplier spoolIsEmpty;
   private final ThreadLoop loop = new ThreadLoop("moves");
+  private final AtomicInteger member = new AtomicInteger();
   private final AtomicBoolean prompted = new AtomicBoolean();
 
   // These belong to the loop.
   private final Set<Integer> marked = new HashSet<>();
   private final Set<Integer> reported = new HashSet<>();
   private final Set<Integer> warned = new HashSet<>();
-  private int member;
 
   NodeMoves(
       NodeConfig config,
@@ -57,13 +59,16 @@ final class NodeMoves implements Closeable {
     this.node = node;
     this.authority = authority;
     this.spoolIsEmpty = spoolIsEmpty;
-    shards().filter(shard -> new LeftShard(config, shard).isMarked()).forEach(marked::add);
+    IntStream.rangeClosed(0, Layout.highestShardOnDisk(config))
+        .filter(shard -> new LeftShard(config, shard).isMarked())
+        .forEach(marked::add);
+    node.reportTo(this::send);
     node.peers().listen(this::prompt);
     loop.execute(this::tick);
   }
 
   private IntStream shards() {
-    return IntStream.range(0, node.spec().shards());
+    return IntStream.range(0, node.shardMap().shards());
   }
 
   private void tick() {
@@ -92,7 +97,7 @@ final class NodeMoves implements Closeable {
     try {
       review(shard);
     } catch (StatusRuntimeException e) {
-      member++;
+      LOG.debug("The authority has not ruled on shard {}: {}", shard, e.toString());
     } catch (IOException e) {
       Fatal.halt("Cannot delete or open the copy of shard " + shard, e);
     }
@@ -154,10 +159,21 @@ final class NodeMoves implements Closeable {
   }
 
   private PlaceRuling report(PlaceReport.Builder report) {
+    return send(report.build());
+  }
+
+  /** Any thread may call. After a failure, the next call goes to another member. */
+  private PlaceRuling send(PlaceReport report) {
     List<ManagedChannel> members = authority.get();
-    return MovesGrpc.newBlockingStub(members.get(Math.floorMod(member, members.size())))
-        .withDeadlineAfter(DEADLINE)
-        .report(report.build());
+    int asked = member.get();
+    try {
+      return MovesGrpc.newBlockingStub(members.get(Math.floorMod(asked, members.size())))
+          .withDeadlineAfter(DEADLINE)
+          .report(report);
+    } catch (StatusRuntimeException e) {
+      member.compareAndSet(asked, asked + 1);
+      throw e;
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
@@ -20,6 +21,9 @@ import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.Scrubber;
 import dev.cenotaph.store.data.StagedUpload;
 import dev.cenotaph.store.replication.NotPrimaryException;
+import dev.cenotaph.store.split.CopySplit;
+import dev.cenotaph.store.split.Portion;
+import dev.cenotaph.store.split.SplitHost;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,17 +54,19 @@ public final class ShardCopy implements Store, Closeable {
   private final StoreSpec spec;
   private final Scrubber scrubber;
   private final NodeRole role;
+  private final CopySplit split;
   private @Nullable CompletableFuture<BackupInfo> nextBackup;
   private List<Backup> scrubbedFor = List.of();
   private boolean scrubbing;
 
   /** It closes the role and the context's upkeep thread. */
-  ShardCopy(CopyContext context, NodeRole role, ThreadLoop upkeep) {
+  ShardCopy(CopyContext context, NodeRole role, ThreadLoop upkeep, SplitHost node) {
     this.context = context;
     this.role = role;
     this.upkeep = upkeep;
     spec = context.identity().store();
     scrubber = new Scrubber(context);
+    split = new CopySplit(context, role, node);
     upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
     upkeep.schedule(UPKEEP_INTERVAL, this::watch);
   }
@@ -68,6 +74,26 @@ public final class ShardCopy implements Store, Closeable {
   @Override
   public int shard() {
     return context.identity().shard();
+  }
+
+  @Override
+  public Portion portion() {
+    return context.ownership().portion();
+  }
+
+  /**
+   * Whether a child that this node lacks, from a split of so many shards, must wait for its rows.
+   */
+  boolean mayHoldChildOf(int fromShards) {
+    Portion portion = portion();
+    boolean cutting = portion.split() == SplitPhase.CUTTING && portion.modulus() == 2 * fromShards;
+    return role.incarnation().heldModulus() <= fromShards
+        && (cutting || status().durableOffset() > 0);
+  }
+
+  @Override
+  public List<Long> inherited(List<Long> jobIds) {
+    return role.inherited(jobIds);
   }
 
   @Override
@@ -277,6 +303,7 @@ public final class ShardCopy implements Store, Closeable {
     if (role.incarnation().fencing().condition() == Condition.SUPERSEDED) {
       throw new IllegalStateException("Another process has started as " + context.config().name());
     }
+    split.prompt();
     role.incarnation().checkpointIfDue();
     upkeep.schedule(UPKEEP_INTERVAL, this::watch);
   }
@@ -316,9 +343,14 @@ public final class ShardCopy implements Store, Closeable {
     }
   }
 
+  void stopSplitting() {
+    split.close();
+  }
+
   /** Stops with a checkpoint, so that the next start has little to replay. */
   @Override
   public void close() throws IOException {
+    split.close();
     scrubber.close();
     upkeep.close();
     role.close();

@@ -6,6 +6,7 @@ import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.store.split.Portion;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,9 @@ import java.util.function.BooleanSupplier;
  */
 public interface Store {
   int shard();
+
+  /** The subjects that it serves. It only narrows, so a read checks it after it has run. */
+  Portion portion();
 
   /** Whether it is the shard's primary, as far as it knows. No answer relies on that. */
   boolean leads();
@@ -79,9 +83,12 @@ public interface Store {
   /**
    * Finishes jobs durably. A job that is no longer in the queue is not an error.
    *
-   * @return the ids that this shard never handed out, which finish nothing
+   * @return the ids that this shard never handed out or has lost to a split, which finish nothing
    */
   CompletableFuture<List<Long>> ack(List<Long> jobIds);
+
+  /** Those of these jobs that are from before a split, so that another shard may have them. */
+  List<Long> inherited(List<Long> jobIds);
 
   /** Takes a backup while the node serves. */
   CompletableFuture<BackupInfo> backup();

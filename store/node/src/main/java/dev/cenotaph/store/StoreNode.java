@@ -2,11 +2,15 @@ package dev.cenotaph.store;
 
 import com.google.common.io.Closer;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.participant.Identity;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.PlaceReport;
+import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.CopyContext;
@@ -20,25 +24,32 @@ import dev.cenotaph.store.data.Staging;
 import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.replica.Replica;
 import dev.cenotaph.store.replication.Replayer;
+import dev.cenotaph.store.split.Portion;
+import dev.cenotaph.store.split.SplitHost;
 import dev.cenotaph.store.writable.SeedSwap;
 import dev.cenotaph.store.writable.WritableCopies;
 import dev.cenotaph.store.writable.WritableCopy;
 import io.grpc.BindableService;
+import io.grpc.Status;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A built-in store's node without its servers: its copies of the store's shards. */
-public final class StoreNode implements NodeCopies, Closeable {
+public final class StoreNode implements NodeCopies, SplitHost, Closeable {
   private final NodeConfig config;
   private final StoreSpec spec;
   private final Tuning tuning;
@@ -46,9 +57,18 @@ public final class StoreNode implements NodeCopies, Closeable {
   private final LongConsumer logSyncNanos;
   private final Peers peers;
   private final WritableCopies primaries = new WritableCopies();
-  private final AtomicReferenceArray<@Nullable ShardCopy> byShard;
+  private final Map<Integer, ShardCopy> byShard = new ConcurrentHashMap<>();
+  private final Semaphore cleaning = new Semaphore(1);
+
+  /** The children that their parents are opening, which they do side by side. */
+  private final Set<Integer> newborn = new HashSet<>();
+
   private final ThreadLoop opener = new ThreadLoop("open-copies");
   private volatile List<Store> copies = List.of();
+  private volatile Function<PlaceReport, PlaceRuling> authority =
+      report -> {
+        throw Status.UNAVAILABLE.withDescription("The node is starting").asRuntimeException();
+      };
   private Consumer<Store> onOpened = copy -> {};
 
   /** Opens the node's folders, which the caller has locked, and starts catching up. */
@@ -61,7 +81,7 @@ public final class StoreNode implements NodeCopies, Closeable {
     this.logSyncNanos = logSyncNanos;
     spec = Peers.storeOf(config);
     peers = new Peers(config);
-    byShard = new AtomicReferenceArray<>(spec.shards());
+
     try {
       open(Layout.shardsOf(config));
     } catch (IOException | RuntimeException e) {
@@ -94,32 +114,96 @@ public final class StoreNode implements NodeCopies, Closeable {
 
   private synchronized void open(Collection<Integer> shards) throws IOException {
     for (int shard : shards) {
-      if (copy(shard) == null && !new LeftShard(config, shard).isMarked()) {
-        ShardCopy opened = open(shard);
-        byShard.set(shard, opened);
-        onOpened.accept(opened);
-        listCopies();
+      if (isUnopened(shard) && !awaitsParent(shard)) {
+        add(open(shard));
       }
     }
   }
 
+  private synchronized boolean isUnopened(int shard) {
+    return copy(shard) == null
+        && !newborn.contains(shard)
+        && !new LeftShard(config, shard).isMarked();
+  }
+
+  /** Whether the shard is a split's child, whose folders its parent's copy has yet to fill. */
+  private boolean awaitsParent(int shard) {
+    Portion born = Portion.first(shard, spec.shards());
+    if (!born.isChild() || !lacks(shard) || !peers.ownShards().contains(born.otherHalf())) {
+      return false;
+    }
+    ShardCopy parent = copy(born.otherHalf());
+    return parent == null
+        ? newborn.contains(born.otherHalf()) || awaitsParent(born.otherHalf())
+        : parent.mayHoldChildOf(born.modulus() / 2);
+  }
+
+  private boolean lacks(int shard) {
+    return peers.ownShards().contains(shard)
+        && isUnopened(shard)
+        && !Layout.hasChild(config, shard);
+  }
+
+  @Override
+  public boolean makeIfMissing(int shard, Io.Action fill) throws IOException {
+    synchronized (this) {
+      if (!lacks(shard)) {
+        return false;
+      }
+      newborn.add(shard);
+    }
+    try {
+      fill.run();
+      add(open(shard));
+      return true;
+    } finally {
+      synchronized (this) {
+        newborn.remove(shard);
+      }
+      opener.execute(this::openNewCopies);
+    }
+  }
+
+  @Override
+  public Semaphore cleaning() {
+    return cleaning;
+  }
+
+  @Override
+  public PlaceRuling report(PlaceReport report) {
+    return authority.apply(report);
+  }
+
+  void reportTo(Function<PlaceReport, PlaceRuling> ruler) {
+    authority = ruler;
+  }
+
+  private synchronized void add(ShardCopy opened) {
+    byShard.put(opened.shard(), opened);
+    onOpened.accept(opened);
+    listCopies();
+  }
+
   private void listCopies() {
-    copies =
-        IntStream.range(0, spec.shards())
-            .<Store>mapToObj(this::copy)
-            .filter(Objects::nonNull)
-            .toList();
+    copies = List.copyOf(new TreeMap<>(byShard).values());
   }
 
   /** Closes a copy if it is open, deletes its files, and gives the id of their disk. */
-  synchronized long delete(int shard) throws IOException {
-    ShardCopy copy = byShard.getAndSet(shard, null);
-    if (copy != null) {
-      listCopies();
-      primaries.remove(shard);
-      copy.close();
+  long delete(int shard) throws IOException {
+    ShardCopy splitting = copy(shard);
+    if (splitting != null) {
+      // Its split may be waiting for this node's lock.
+      splitting.stopSplitting();
     }
-    return new LeftShard(config, shard).delete();
+    synchronized (this) {
+      ShardCopy copy = byShard.remove(shard);
+      if (copy != null) {
+        listCopies();
+        primaries.remove(shard);
+        copy.close();
+      }
+      return new LeftShard(config, shard).delete();
+    }
   }
 
   /** Opens an empty copy of a shard that had moved away. */
@@ -153,7 +237,7 @@ public final class StoreNode implements NodeCopies, Closeable {
     if (role instanceof WritableCopy primary) {
       primaries.add(shard, primary);
     }
-    return new ShardCopy(context, role, upkeep);
+    return new ShardCopy(context, role, upkeep, this);
   }
 
   @Override
@@ -174,6 +258,16 @@ public final class StoreNode implements NodeCopies, Closeable {
   @Override
   public boolean awaitsMap() {
     return peers.awaitsMap();
+  }
+
+  @Override
+  public ShardMap shardMap() {
+    return peers.shardMap();
+  }
+
+  @Override
+  public boolean mayLackShards() {
+    return peers.mayLackShards();
   }
 
   @Override
@@ -213,8 +307,10 @@ public final class StoreNode implements NodeCopies, Closeable {
   @Override
   public void close() throws IOException {
     opener.close();
+    // No copy may be making a child while they close.
+    byShard.values().forEach(ShardCopy::stopSplitting);
     try (Closer closer = Closer.create()) {
-      IntStream.range(0, spec.shards()).forEach(shard -> closer.register(copy(shard)));
+      new TreeMap<>(byShard).values().forEach(closer::register);
     }
   }
 }

@@ -5,6 +5,9 @@ import dev.cenotaph.protocol.v1.LogMark;
 
 /** Where the log of a split's child begins. */
 public final class Cuts {
+  /** No split gives a store more. */
+  public static final int MAX_SHARDS = 1024;
+
   /**
    * A child's files may have rows that its parent wrote after the cut, so its own offsets begin
    * this far beyond. Every split that a store can have, together, skips less than one accepted

@@ -292,6 +292,11 @@ public final class FenceState {
     }
     if (nodes.accepts(member, request)) {
       controls.levels().started(member.id(), request);
+      if (nodes.restartsWithRows(member, request)) {
+        splits(intent).started(member.store(), request.getShards());
+        member = Objects.requireNonNull(registry.member(member.id()));
+        shards.follow(registry, epoch);
+      }
       if (request.hasAddress()) {
         controls.startedAt(request.getAddress(), revision + 1);
       }

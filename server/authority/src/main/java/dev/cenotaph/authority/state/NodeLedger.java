@@ -83,6 +83,16 @@ final class NodeLedger {
     return isCurrent(node, request) || request.getReplaces() == node.incarnation();
   }
 
+  /**
+   * Whether a new process may have rows. One that is new to its disk and has swept nothing is
+   * empty.
+   */
+  boolean restartsWithRows(Member member, StartRequest request) {
+    NodeState node = get(member);
+    return !isCurrent(node, request)
+        && (node.disk().id() == request.getDiskId() || !progress(request).isEmpty());
+  }
+
   private static boolean isCurrent(NodeState node, StartRequest request) {
     return node.incarnation() > 0 && node.bootId() == request.getBootId();
   }

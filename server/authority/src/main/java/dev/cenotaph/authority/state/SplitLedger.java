@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.state;
 
 import static dev.cenotaph.authority.state.FenceState.conflict;
+import static dev.cenotaph.protocol.shards.Cuts.MAX_SHARDS;
 import static dev.cenotaph.protocol.v1.SplitPhase.CLEANING;
 import static dev.cenotaph.protocol.v1.SplitPhase.CUTTING;
 import static dev.cenotaph.protocol.v1.SplitPhase.NOT_SPLITTING;
@@ -31,7 +32,6 @@ import java.util.stream.Stream;
  * after any crash. The package {@code store.split} describes the phases.
  */
 final class SplitLedger {
-  private static final int MAX_SHARDS = 1024;
 
   private final CopyLedger ledger;
   private final Consumer<Registry> save;
@@ -131,7 +131,7 @@ final class SplitLedger {
             cut(names, news.getShards(), member.shard(), news.getCut());
           }
         }
-        case HOLDS_AGAIN -> rejoin(store, news.getHoldsAgain());
+
         case KIND_NOT_SET -> {}
       }
     }
@@ -221,8 +221,14 @@ final class SplitLedger {
     note("split_ended", store);
   }
 
-  /** Old data has been put back, so both halves answer for erasures until it is clean again. */
-  private void rejoin(Registration store, int heldModulus) {
+  /**
+   * Takes in the modulus that a starting copy's data holds. If that is from before a split, the
+   * data has been put back, and both halves answer for erasures until it is clean again.
+   */
+  void started(Registration store, int heldModulus) {
+    if (store.getSplitsCount() == 0 || heldModulus == store.getShards()) {
+      return;
+    }
     Registration.Builder next = store.toBuilder();
     next.getSplitsBuilderList().stream()
         .filter(split -> split.getFromShards() >= heldModulus)

@@ -133,7 +133,7 @@ class SplitStateTest extends CopiesFixture {
   @Test
   void aCopyOnDataFromBeforeTheSplitIsWaitedForUntilItIsCleanAgain() {
     splitWholly(1);
-    tell(0, 0, news(0, 0).setHoldsAgain(1));
+    start(onDisk(0, 100).setShards(1));
     long childs = eraseFor(1, 2);
     confirmAll(1);
     assertThat(waitsFor(childs)).isNotEmpty();

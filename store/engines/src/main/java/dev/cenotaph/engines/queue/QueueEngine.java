@@ -25,7 +25,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
@@ -113,6 +115,21 @@ public final class QueueEngine implements JobQueue {
   @Override
   public List<Long> unloggedDeadLetters(long after) throws IOException {
     return rocks.call(() -> dispatcher.unlogged(after));
+  }
+
+  @Override
+  public Map<Long, String> subjectsOf(List<Long> offsets) throws IOException {
+    return rocks.call(
+        () -> {
+          Map<Long, String> subjects = new HashMap<>();
+          for (long offset : offsets) {
+            Job job = tables.job(offset);
+            if (job != null) {
+              subjects.put(offset, job.row().subject());
+            }
+          }
+          return subjects;
+        });
   }
 
   @Override

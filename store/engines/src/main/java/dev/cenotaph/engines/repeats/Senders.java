@@ -42,6 +42,10 @@ final class Senders {
     return perhapsForgotten(sender) ? SenderIds.judgeUnknown(sender) : Verdict.NEW;
   }
 
+  boolean knows(Sender sender) {
+    return find(sender) != null;
+  }
+
   boolean isSettled(Sender sender, long id) {
     SenderIds ids = find(sender);
     return ids != null && ids.isSettled(id);

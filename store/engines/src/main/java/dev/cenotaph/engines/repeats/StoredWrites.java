@@ -170,4 +170,9 @@ public final class StoredWrites {
     refusals.save(head);
     return out -> new SavedTable(head.build(), saved.iterator()).writeTo(out);
   }
+
+  /** Whether it has an entry for the sender. */
+  public boolean knows(Sender sender) {
+    return senders.knows(sender);
+  }
 }

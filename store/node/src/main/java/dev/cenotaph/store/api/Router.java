@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.shards.Cuts;
 import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.MisdirectedException;
@@ -14,6 +15,7 @@ import dev.cenotaph.store.ShardWriter;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Peers;
+import dev.cenotaph.store.split.Portion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Router(NodeCopies node) {
   ShardMap shardMap() {
-    return node.spec().shardMap();
+    return node.shardMap();
   }
 
   int shardOf(String subject) {
@@ -36,7 +38,7 @@ record Router(NodeCopies node) {
 
   /** A call may leave the shard out only where a node stands for one shard. */
   Store byShard(@Nullable Long shard) {
-    int shards = node.spec().shards();
+    int shards = shardMap().shards();
     if (shard == null) {
       checkArgument(
           !needsShard(),
@@ -45,8 +47,23 @@ record Router(NodeCopies node) {
           shards - 1);
       return require(onlyShard(), "The shard");
     }
-    checkArgument(shard >= 0 && shard < shards, "The shard must be from 0 to %s", shards - 1);
+    checkArgument(mayHave(shard), "The shard must be from 0 to %s", shards - 1);
     return require(shard.intValue(), "Shard " + shard);
+  }
+
+  boolean mayHave(long shard) {
+    return shard >= 0
+        && (shard < shardMap().shards() || (shard < Cuts.MAX_SHARDS && node.mayLackShards()));
+  }
+
+  /**
+   * For a query that has run. A split may have taken the subject, and its rows were then hidden.
+   */
+  void requireOwner(Store copy, String subject) {
+    Portion portion = copy.portion();
+    if (portion.hasSplit() && !portion.owns(subject)) {
+      throw misdirected(portion.map().shardOf(subject), "This subject");
+    }
   }
 
   /** Only for a node that does not {@link #needsShard need} one to be named. */
@@ -55,7 +72,7 @@ record Router(NodeCopies node) {
   }
 
   boolean needsShard() {
-    return node.replicated() && node.spec().shards() > 1;
+    return node.replicated() && shardMap().shards() > 1;
   }
 
   /** Why a large value for this subject is not worth receiving, if that is so. */
@@ -139,7 +156,7 @@ record Router(NodeCopies node) {
   /** A node on a new disk may be given copies of which its configuration knows nothing. */
   private MisdirectedException misdirected(int shard, String what) {
     NodeSpec primary = node.primaryOf(shard);
-    return node.replicated() || node.awaitsMap()
+    return node.replicated() || node.mayLackShards()
         ? MisdirectedException.notPrimary(shard, primary)
         : MisdirectedException.wrongShard(
             what + " belongs to " + node.spec().nodeName(shard), primary);

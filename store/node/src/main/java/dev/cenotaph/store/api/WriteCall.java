@@ -145,7 +145,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       writers.route(writes).forEach(this::submit);
     } else if (!batch.getSender().getRestarts()) {
       reject(writes, Messages.OLD_SENDER);
-    } else if (toUnsignedLong(batch.getShard()) >= map.shards()) {
+    } else if (!requests.router().mayHave(toUnsignedLong(batch.getShard()))) {
       reject(writes, NO_SUCH_SHARD);
     } else {
       // A sender writes to one shard, whose copy turns away any write that is not its own.

@@ -90,10 +90,18 @@ final class CopyRole implements Election.Owner {
 
   private Duration patienceAtStart() {
     String self = peers.self().getNode();
+    if (isNewChild()) {
+      return state.getCut().getPrimary().equals(self) ? Duration.ZERO : PrimaryWatch.SILENCE;
+    }
     if (state.getInSyncCount() == 0) {
       return state.getCopies(0).getNode().equals(self) ? Duration.ZERO : FIRST_COPY_PATIENCE;
     }
     return state.getInSync(0).getNode().equals(self) ? Duration.ZERO : PrimaryWatch.SILENCE;
+  }
+
+  /** Whether a split has made the shard, and it has never had a primary. No copy is then behind. */
+  private boolean isNewChild() {
+    return state.getInSyncCount() == 0 && state.hasCut();
   }
 
   /** The term in which this copy takes requests, or null. Any thread may call. */
@@ -247,7 +255,7 @@ final class CopyRole implements Election.Owner {
   private void consider() {
     boolean eager =
         keeper != null
-            && keeper.isReady()
+            && (keeper.isReady() || isNewChild())
             && !host.isQuarantined()
             && !Messenger.isWrittenOff(state, peers.self().getNode());
     if (!standsAside() && term == null && watch.leaderlessFor(eager ? Duration.ZERO : RELUCTANCE)) {

@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.HeldModulus;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.PurgeMark;
@@ -19,9 +20,15 @@ import java.time.Duration;
  * One finished backup: a manifest, and the snapshot that it names, which opens as a data folder.
  *
  * @param scrubs how many times the snapshot has been replaced by a scrubbed copy
+ * @param heldModulus see {@link HeldModulus}
  */
 public record Backup(
-    Path folder, int scrubs, LogMarker marker, long bytes, BackupCatalog.Entry entry) {
+    Path folder,
+    int scrubs,
+    LogMarker marker,
+    long bytes,
+    BackupCatalog.Entry entry,
+    int heldModulus) {
   static final String MANIFEST = "backup.json";
 
   record Manifest(int format, long takenAtMs, long bytes, int scrubs, long scrubbedAtMs) {
@@ -48,7 +55,12 @@ public record Backup(
             new PurgeMark(data).read(),
             manifest.scrubbedAtMs());
     return new Backup(
-        folder, manifest.scrubs(), JournaledEngine.markerOf(data), manifest.bytes(), entry);
+        folder,
+        manifest.scrubs(),
+        JournaledEngine.markerOf(data),
+        manifest.bytes(),
+        entry,
+        new HeldModulus(data).read());
   }
 
   /** One of the small files of a backup that no other thread is changing. */

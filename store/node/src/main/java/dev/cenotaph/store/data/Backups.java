@@ -407,7 +407,7 @@ public final class Backups implements BackupCatalog {
   }
 
   /** Whether {@link #prune} has yet to delete something. */
-  synchronized boolean isDeleting() {
+  public synchronized boolean isDeleting() {
     return !leaving.isEmpty();
   }
 

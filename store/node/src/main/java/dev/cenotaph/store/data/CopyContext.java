@@ -2,12 +2,14 @@ package dev.cenotaph.store.data;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Engines;
+import dev.cenotaph.engines.HeldModulus;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.store.replication.Replayer;
+import dev.cenotaph.store.split.Ownership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,6 +38,31 @@ public record CopyContext(
     AtomicReference<List<StoreFault>> warnings,
     Loop upkeep,
     LongConsumer logSyncNanos) {
+  public Ownership ownership() {
+    return peers.ownership(identity.shard());
+  }
+
+  /** The modulus by which the data folder, as it is on the disk, must be swept. */
+  int heldModulus() throws IOException {
+    return Math.max(identity.store().shards(), new HeldModulus(data().current()).read());
+  }
+
+  CopyContext holding(int modulus) {
+    return new CopyContext(
+        config,
+        identity.holding(modulus),
+        layout,
+        peers,
+        tuning,
+        fencing,
+        backups,
+        staging,
+        counts,
+        warnings,
+        upkeep,
+        logSyncNanos);
+  }
+
   public DataFolder data() {
     return new DataFolder(layout.data());
   }

@@ -48,6 +48,10 @@ public record FolderOwner(int format, String store, int shard) {
     }
   }
 
+  static boolean isClaimed(Layout layout) {
+    return Files.exists(layout.data().resolve(FILE)) || Files.exists(layout.log().resolve(FILE));
+  }
+
   private static FolderOwner read(Path folder) {
     try {
       return JsonFiles.upgrade(new FolderDisk(folder), FILE, FolderOwner.class).orElseThrow();

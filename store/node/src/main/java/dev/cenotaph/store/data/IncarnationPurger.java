@@ -1,19 +1,28 @@
 package dev.cenotaph.store.data;
 
 import com.google.common.io.Files;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.Purger;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.store.split.Portion;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Purges one incarnation's engine, and the files that feed it. */
 final class IncarnationPurger implements Purger {
+  /** Writes wait for the engine loop while it removes half of these. */
+  private static final int STRETCH_ROWS = 512;
+
   private final StoreIncarnation incarnation;
   private final JournaledEngine engine;
   private final InboundFiles inbound;
@@ -43,6 +52,30 @@ final class IncarnationPurger implements Purger {
     incarnation.checkpoint();
     inbound.purge(incarnation.checkpointOffset(), swept, tombstones, throttle);
     engine.purge(swept, tombstones, throttle);
+  }
+
+  /**
+   * Removes the rows of every subject that a split has given to another shard, and then purges
+   * their bytes. A purge of erased rows may run between its steps.
+   */
+  void dropOthers(Portion portion, Executor engineLoop, Throttle pace) throws IOException {
+    RowScan scan = engine.rows().rawScan();
+    String cursor = "";
+    do {
+      pace.rest();
+      synchronized (this) {
+        checkRunning();
+        RowScan.Stretch stretch = scan.scan(cursor, STRETCH_ROWS);
+        List<RowScan.Row> others =
+            stretch.rows().stream().filter(row -> !portion.owns(row.subject())).toList();
+        CompletableFuture.runAsync(() -> Io.call(() -> scan.remove(others)), engineLoop).join();
+        cursor = stretch.next();
+      }
+    } while (!cursor.isEmpty());
+    synchronized (this) {
+      purge(purged(), portion.others(), pace);
+      engine.holdOnly(portion.modulus());
+    }
   }
 
   @Override

@@ -10,6 +10,8 @@ import dev.cenotaph.store.log.ValueFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
  */
 public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   static final String SUBFOLDER = "shard-";
+  private static final Pattern OF_SHARD = Pattern.compile(SUBFOLDER + "([0-9]{1,4})");
 
   public static Layout of(NodeConfig config, int shard) {
     Layout node = of(config);
@@ -40,11 +43,32 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   public static List<Integer> shardsOf(NodeConfig config) {
     StoreSpec store = Peers.storeOf(config);
     List<Integer> configured = store.shardsOn(config.self().shard());
-    return IntStream.range(0, store.shards())
-        .filter(shard -> configured.contains(shard) || of(config, shard).exists())
+    return IntStream.rangeClosed(0, Math.max(store.shards() - 1, highestShardOnDisk(config)))
+        .filter(
+            shard ->
+                shard < store.shards()
+                    ? configured.contains(shard) || of(config, shard).exists()
+                    : hasChild(config, shard))
         .filter(shard -> !new LeftShard(config, shard).isMarked())
         .boxed()
         .toList();
+  }
+
+  /** Whether the node has a copy of a shard that a split made. Half-filled folders are none. */
+  public static boolean hasChild(NodeConfig config, int shard) {
+    return FolderOwner.isClaimed(of(config, shard));
+  }
+
+  /** No folder or mark on the node is for a higher shard. */
+  public static int highestShardOnDisk(NodeConfig config) {
+    Layout node = of(config);
+    return Stream.of(node.data, node.log)
+        .filter(Files::isDirectory)
+        .flatMap(folder -> new FolderDisk(folder).list().stream())
+        .map(OF_SHARD::matcher)
+        .filter(Matcher::lookingAt)
+        .mapToInt(name -> Integer.parseInt(name.group(1)))
+        .reduce(config.self().shard(), Math::max);
   }
 
   private boolean exists() {

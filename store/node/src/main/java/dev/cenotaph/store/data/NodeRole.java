@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
@@ -8,6 +9,7 @@ import dev.cenotaph.store.StoreStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,15 @@ public interface NodeRole extends Closeable {
   @Nullable String primary();
 
   CompletableFuture<List<Long>> ack(List<Long> jobIds);
+
+  default List<Long> inherited(List<Long> jobIds) {
+    return List.of();
+  }
+
+  /** Commits a split's cut, if this copy takes the shard's writes. It blocks. */
+  default Optional<Cut> cut() {
+    return Optional.empty();
+  }
 
   /** On the upkeep thread. */
   RepairReport acceptLoss(RepairOptions options) throws IOException;

@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import dev.cenotaph.participant.Identity;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -12,7 +13,9 @@ import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.StoreShards;
+import dev.cenotaph.store.split.Ownership;
 import io.grpc.Status;
 import java.util.Collection;
 import java.util.List;
@@ -37,6 +40,8 @@ public final class Peers {
   private final StoreSpec store;
   private final Map<String, StoreShards> heard = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
+  private volatile ShardMap shardMap;
   private volatile boolean replicated;
   private volatile Supplier<CompletableFuture<Collection<StoreShards>>> allStores =
       () -> CompletableFuture.failedFuture(new IllegalStateException("The node is starting"));
@@ -44,6 +49,7 @@ public final class Peers {
   public Peers(NodeConfig config) {
     this.config = config;
     store = storeOf(config);
+    shardMap = store.shardMap();
     replicated = store.copies() > 1 || store.roster() != null || Layout.shardsOf(config).size() > 1;
   }
 
@@ -68,6 +74,9 @@ public final class Peers {
     heard.put(shards.getStore(), shards);
     if (shards.getStore().equals(store.name())) {
       shards.getShardsList().forEach(this::learnOwn);
+      if (shards.hasTable()) {
+        shardMap = ShardMaps.owners(shards);
+      }
     }
     listeners.forEach(Runnable::run);
   }
@@ -77,9 +86,30 @@ public final class Peers {
    * and stop writing alone, before the map says so.
    */
   public void learnOwn(ShardState shard) {
-    if (shard.getCopiesCount() > 1 || shard.getMoved()) {
+    if (shard.getCopiesCount() > 1 || shard.getMoved() || shard.getModulus() != 0) {
       replicated = true;
     }
+    ownership(shard.getShard()).heard(shard);
+  }
+
+  public Ownership ownership(int shard) {
+    return ownerships.computeIfAbsent(shard, first -> new Ownership(shard, store.shards()));
+  }
+
+  /**
+   * Who serves each subject. It may be behind, so each copy also goes by its {@link #ownership}.
+   */
+  public ShardMap shardMap() {
+    return shardMap;
+  }
+
+  /** Whether a client may know of shards that the {@link #shardMap} lacks. */
+  public boolean mayLackShards() {
+    return awaitsMap()
+        || ownerships.values().stream()
+            .map(Ownership::portion)
+            .anyMatch(
+                own -> own.split() == SplitPhase.PREPARING || own.modulus() > shardMap.shards());
   }
 
   /** Runs the listener, which must not block, after each change. The result removes it. */
@@ -123,12 +153,13 @@ public final class Peers {
   public List<String> copiesOf(int shard) {
     return state(store.name(), shard)
         .map(state -> state.getCopiesList().stream().map(CopyPlace::getNode).toList())
-        .orElseGet(() -> store.nodesOf(shard).stream().map(store::nodeName).toList());
+        .orElseGet(
+            () -> store.nodesOf(shard % store.shards()).stream().map(store::nodeName).toList());
   }
 
   /** The shards of which this node is to hold a copy. */
   public List<Integer> ownShards() {
-    return IntStream.range(0, store.shards())
+    return IntStream.range(0, shardMap.shards())
         .filter(shard -> copiesOf(shard).contains(config.name()))
         .boxed()
         .toList();
@@ -149,7 +180,7 @@ public final class Peers {
     }
     StoreSpec spec = config.cluster().store(storeName);
     return spec.copies() == 1 && spec.roster() == null && !(replicated && spec.equals(store))
-        ? spec.nodeName(shard)
+        ? spec.nodeName(shard % spec.shards())
         : null;
   }
 
@@ -193,7 +224,7 @@ public final class Peers {
             .filter(other -> store.name().equals(other.primary()))
             .filter(
                 other -> stores.stream().noneMatch(known -> known.getStore().equals(other.name())))
-            .map(other -> other.nodeName(shard));
+            .map(other -> other.nodeName(shard % other.shards()));
     Stream<String> registered =
         stores.stream()
             .filter(other -> store.name().equals(other.getFollows()))
@@ -216,7 +247,9 @@ public final class Peers {
             || config.cluster().stores().stream()
                 .anyMatch(
                     other -> other.name().equals(its) && store.name().equals(other.primary()));
-    return follows && !its.equals(store.name()) && (number == shard || number >= store.shards());
+    return follows
+        && !its.equals(store.name())
+        && (number == shard % store.shards() || number >= store.shards());
   }
 
   /**

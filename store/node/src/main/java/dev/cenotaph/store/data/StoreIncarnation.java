@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.JournaledEngine;
@@ -15,18 +16,22 @@ import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.replication.Applier;
 import dev.cenotaph.store.replication.OpenData;
 import dev.cenotaph.store.replication.Replayer;
+import dev.cenotaph.store.split.Portion;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,6 +61,8 @@ public final class StoreIncarnation implements OpenData, Closeable {
   private final Fencing fencing;
   private final Replayer replayer;
   private final IncarnationPurger purger;
+
+  private volatile int heldModulus;
   private volatile long epochId;
   private volatile boolean opened;
   private volatile boolean closed;
@@ -68,6 +75,8 @@ public final class StoreIncarnation implements OpenData, Closeable {
     RowEngine rows = engine.rows();
     LogMarker marker = engine.marker();
     epochId = marker.logId();
+
+    heldModulus = context.heldModulus();
     jobs = rows instanceof JobQueue queue ? new JobDispatch(queue, engineLoop, this::gated) : null;
     applier =
         new Applier(
@@ -79,7 +88,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
         context
             .fencing()
             .start(
-                context,
+                context.holding(heldModulus),
                 new LiveParticipant.Store(
                     engine,
                     rows.verifier(),
@@ -94,6 +103,32 @@ public final class StoreIncarnation implements OpenData, Closeable {
 
   public Fencing fencing() {
     return fencing;
+  }
+
+  /** See {@link dev.cenotaph.participant.Identity#heldModulus}. */
+  public int heldModulus() {
+    return heldModulus;
+  }
+
+  /** Rids the data and the log of other shards' rows. It blocks, perhaps for hours. */
+  public void keepOnly(Portion portion, Throttle pace) throws IOException {
+    purger.dropOthers(portion, engineLoop, pace);
+    heldModulus = portion.modulus();
+  }
+
+  /** Fills a new data folder with the rows, and gives it this marker. */
+  public synchronized void snapshot(Path folder, LogMarker marker) throws IOException {
+    if (closed) {
+      throw new CancellationException("The node is closing its data");
+    }
+    engine.snapshot(folder, marker);
+  }
+
+  /** See {@link JobQueue#subjectsOf}. */
+  public CompletableFuture<Map<Long, String>> subjectsOfJobs(List<Long> offsets) {
+    JobQueue queue = (JobQueue) engine.rows();
+    return untilClosed(
+        CompletableFuture.supplyAsync(() -> Io.call(() -> queue.subjectsOf(offsets)), engineLoop));
   }
 
   public Applier applier() {
@@ -146,7 +181,8 @@ public final class StoreIncarnation implements OpenData, Closeable {
                         .thenCompose(
                             ready ->
                                 readers.submit(
-                                    budget -> query.run(engine.rows(), filter, budget), wanted))));
+                                    budget -> query.run(engine.rows(), narrow(filter), budget),
+                                    wanted))));
   }
 
   /** Completes once both the gate and {@code leads} allow a call. It waits for no reader. */
@@ -176,7 +212,11 @@ public final class StoreIncarnation implements OpenData, Closeable {
             filter ->
                 leads
                     .thenCompose(confirmed -> applier.caughtUp())
-                    .thenApplyAsync(ready -> work.apply(filter), engineLoop)));
+                    .thenApplyAsync(ready -> work.apply(narrow(filter)), engineLoop)));
+  }
+
+  private ReadFilter narrow(ReadFilter filter) {
+    return context.ownership().portion().narrow(filter);
   }
 
   private <T> CompletableFuture<T> behindGate(

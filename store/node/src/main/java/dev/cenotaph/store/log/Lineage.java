@@ -121,6 +121,11 @@ public record Lineage(int format, List<Span> spans) {
     return of(Stream.concat(spans.stream(), Stream.of(empty)).toList());
   }
 
+  /** The same epochs, as a shard that has never had a takeover would list them. */
+  public Lineage unnumbered() {
+    return of(spans.stream().map(s -> new Span(s.epochId(), s.after(), s.last(), 0)).toList());
+  }
+
   public Span newest() {
     return spans.get(spans.size() - 1);
   }

@@ -70,6 +70,8 @@ record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel
   private void donate(@Nullable Backup offered) throws IOException {
     BlockingClientCall<BackupPiece, DonateReply> call =
         ReplicationGrpc.newBlockingV2Stub(channel).donate();
+    unchecked(
+        () -> call.write(BackupPiece.newBuilder().setShard(context.identity().shard()).build()));
     Path folder = (offered == null ? backUp() : offered).folder();
     Backup backup = context.backups().pinFirst(each -> each.folder().equals(folder));
     if (backup == null) {

@@ -28,6 +28,7 @@ final class ReplicaIncarnation implements Closeable {
     store =
         new StoreIncarnation(
             context, new ReceivedFiles(received, files, context.data(), this::store));
+    store.fencing().shard().listen(context.peers()::learnOwn);
     link = new GrpcPrimaryLink(context, store, loop);
     follower =
         new Follower(

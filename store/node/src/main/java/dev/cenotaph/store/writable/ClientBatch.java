@@ -15,6 +15,7 @@ import dev.cenotaph.store.log.Append;
 import dev.cenotaph.store.log.FrameBuilder;
 import dev.cenotaph.store.log.GroupCommit;
 import dev.cenotaph.store.replication.NotPrimaryException;
+import dev.cenotaph.store.split.SenderNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
@@ -74,7 +75,10 @@ public record ClientBatch(
       answers.turnAway(admitted, TurnedAway.Cause.INVALID, "The token was revoked");
       return CompletableFuture.completedFuture(null);
     }
-    Repeats.Sorted sorted = repeats.sort(admitted);
+    return repeats.ownership().appending(portion -> append(repeats.sort(admitted), fencePosition));
+  }
+
+  private CompletionStage<?> append(Repeats.Sorted sorted, long fencePosition) {
     sorted.turnedAway().forEach((why, those) -> answers.turnAway(those, why));
     if (sorted.writes().isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -83,7 +87,8 @@ public record ClientBatch(
     for (int i = repeated.nextSetBit(0); i >= 0; i = repeated.nextSetBit(i + 1)) {
       answers.discard(sorted.writes().object(i));
     }
-    var append = new Admitted(sorted, fencePosition, answers, new CompletableFuture<>());
+    var append =
+        new Admitted(sorted, fencePosition, answers, new SenderNames(), new CompletableFuture<>());
     log.append(append);
     return append.stored();
   }
@@ -132,7 +137,11 @@ public record ClientBatch(
   }
 
   private record Admitted(
-      Repeats.Sorted sorted, long fencePosition, Answers answers, CompletableFuture<Void> stored)
+      Repeats.Sorted sorted,
+      long fencePosition,
+      Answers answers,
+      SenderNames names,
+      CompletableFuture<Void> stored)
       implements Append {
     @Override
     public int size() {
@@ -143,7 +152,8 @@ public record ClientBatch(
     public void encode(int index, FrameBuilder frame) throws IOException {
       Batch writes = sorted.writes();
       Write write = writes.object(index);
-      Sender sender = writes.sender(index);
+      Sender given = writes.sender(index);
+      Sender sender = given == null ? null : names.of(given, sorted.portion()).get(0);
       long id = sender == null ? 0 : writes.id(index);
       boolean continues = writes.continues(index, index - 1);
       if (sorted.repeated().get(index)) {

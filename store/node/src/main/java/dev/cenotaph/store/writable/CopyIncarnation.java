@@ -64,7 +64,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   private final CheckedShard shard;
   private final StoreIncarnation store;
-  private final Acks acks = new Acks();
+  private final Acks acks;
   private final Map<GroupCommit, Repeats> repeats = new MapMaker().weakKeys().makeMap();
   private final GrpcCopyLink link;
   private final Reseed reseed;
@@ -92,6 +92,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
         new CopyLog(
             context.identity(), recovered, new CopyLoops(control, feed, apply, env), this::apply);
     store = new StoreIncarnation(context, new CopyFiles(context, log));
+    acks = new Acks(context.ownership(), store::subjectsOfJobs);
     link = new GrpcCopyLink(context, network, threads.network(), log);
     reseed = new Reseed(context, store.fencing());
     seedCheck = new SeedCheck(context, store, log);
@@ -209,7 +210,8 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   /** The table of one epoch's writer, which lasts as long as that does. */
   Repeats repeats(GroupCommit writer) {
-    return repeats.computeIfAbsent(writer, first -> new Repeats(store::storedWrites));
+    return repeats.computeIfAbsent(
+        writer, first -> new Repeats(store::storedWrites, context.ownership()));
   }
 
   Reseed reseed() {

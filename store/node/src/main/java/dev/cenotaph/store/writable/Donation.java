@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's backup on its way to a repair. It arrives no faster than it is written. */
@@ -28,12 +29,17 @@ final class Donation implements StreamObserver<BackupPiece> {
   /** One permit for each piece, and one for the end. */
   private final Semaphore arrivals = new Semaphore(0);
 
+  private final BiPredicate<Integer, Donation> repair;
+  private boolean taken;
   private volatile @Nullable Throwable failure;
 
-  Donation(ServerCallStreamObserver<DonateReply> call) {
+  /** {@code repair} says whether a repair of the shard that the first piece names takes it. */
+  Donation(ServerCallStreamObserver<DonateReply> call, BiPredicate<Integer, Donation> repair) {
     this.call = call;
+    this.repair = repair;
     call.disableAutoRequest();
     call.setOnCancelHandler(() -> {});
+    call.request(1);
   }
 
   /** Blocks until the whole backup is in the folder. */
@@ -65,6 +71,14 @@ final class Donation implements StreamObserver<BackupPiece> {
 
   @Override
   public void onNext(BackupPiece piece) {
+    if (!taken) {
+      taken = repair.test(piece.getShard(), this);
+      if (!taken) {
+        call.onError(
+            Status.ABORTED.withDescription("No repair waits for this copy").asRuntimeException());
+      }
+      return;
+    }
     pieces.add(piece);
     arrivals.release();
   }

@@ -6,6 +6,7 @@ import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.engines.repeats.Verdict;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
@@ -13,6 +14,9 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.protocol.v1.TurnedAway.Cause;
 import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Write;
+import dev.cenotaph.store.split.Ownership;
+import dev.cenotaph.store.split.Portion;
+import dev.cenotaph.store.split.SenderNames;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * and with it every write that may never have been committed.
  */
 public final class Repeats {
+  static final TurnedAway OTHER_HALF =
+      because(Cause.NOT_PRIMARY, "A split has given this subject to another shard");
   private static final TurnedAway TOO_LATE =
       because(
           Cause.OUTCOME_UNKNOWN,
@@ -59,30 +65,47 @@ public final class Repeats {
    *
    * @param repeated which of those to be logged are stored already
    * @param turnedAway in the order of each answer's first write
+   * @param portion what the copy served when they were judged
    */
-  record Sorted(Batch writes, BitSet repeated, Map<TurnedAway, Batch> turnedAway) {}
+  record Sorted(
+      Batch writes, BitSet repeated, Map<TurnedAway, Batch> turnedAway, Portion portion) {}
 
   private final Supplier<StoredWrites> logged;
+  private final Ownership ownership;
+  private final SenderNames names = new SenderNames();
 
   /**
    * @param applied gives a copy of the engine's table. It is first asked when the gate admits a
    *     write, by which time the engine must hold all of the earlier epochs.
    */
-  public Repeats(Supplier<StoredWrites> applied) {
+  public Repeats(Supplier<StoredWrites> applied, Ownership ownership) {
     logged = Suppliers.memoize(applied::get);
+    this.ownership = ownership;
+  }
+
+  Ownership ownership() {
+    return ownership;
   }
 
   /** The caller must queue the result for the log before it calls again. */
   Sorted sort(List<Write> admitted) {
     Batch writes = Batch.of(admitted);
     StoredWrites table = logged.get();
+    Portion portion = ownership.portion();
+    ShardMap halves = portion.hasSplit() ? portion.map() : null;
     BitSet repeated = new BitSet(0);
     Map<TurnedAway, BitSet> turnedAway = new LinkedHashMap<>();
     for (int i = 0, kept = 0; i < writes.size(); i++) {
-      Sender sender = writes.sender(i);
+      Sender sender = filed(writes.sender(i));
       Write write = writes.object(i);
-      Verdict verdict = write == null ? table.judge(sender, writes.id(i)) : judge(table, write);
-      TurnedAway why = objection(verdict, table, sender);
+      Verdict verdict = halves == null ? Verdict.NEW : beforeSplits(writes.sender(i), writes.id(i));
+      if (verdict == Verdict.NEW) {
+        verdict = write == null ? table.judge(sender, writes.id(i)) : judge(table, write);
+      }
+      TurnedAway why =
+          halves != null && writes.shard(i, halves) != portion.shard()
+              ? OTHER_HALF
+              : objection(verdict, table, writes.sender(i));
       if (why != null) {
         turnedAway.computeIfAbsent(why, first -> new BitSet()).set(i);
         continue;
@@ -98,23 +121,56 @@ public final class Repeats {
       kept++;
     }
     if (turnedAway.isEmpty()) {
-      return new Sorted(writes, repeated, Map.of());
+      return new Sorted(writes, repeated, Map.of(), portion);
     }
     BitSet gone = new BitSet();
     turnedAway.values().forEach(gone::or);
     return new Sorted(
-        writes.without(gone), repeated, Maps.transformValues(turnedAway, writes::only));
+        writes.without(gone), repeated, Maps.transformValues(turnedAway, writes::only), portion);
+  }
+
+  /** See {@link SenderNames}. */
+  private List<Sender> namesOf(Sender sender) {
+    return names.of(sender, ownership.portion());
+  }
+
+  private @Nullable Sender filed(@Nullable Sender sender) {
+    return sender == null ? null : namesOf(sender).get(0);
+  }
+
+  /** What the sender's earlier names say of a write. An unknown one speaks only for a resending. */
+  private Verdict beforeSplits(@Nullable Sender sender, long id) {
+    List<Sender> all = sender == null ? List.of() : namesOf(sender);
+    for (int i = 1; i < all.size(); i++) {
+      Sender earlier = all.get(i);
+      if (earlier.getResent() || logged.get().knows(earlier)) {
+        Verdict verdict = logged.get().judge(earlier, id);
+        if (verdict != Verdict.NEW) {
+          return verdict;
+        }
+      }
+    }
+    return Verdict.NEW;
+  }
+
+  private @Nullable Refused refusalOf(Sender sender, long id) {
+    List<Sender> all = namesOf(sender);
+    Refused found = null;
+    for (int i = 0; i < all.size() && found == null; i++) {
+      found = logged.get().refusalOf(all.get(i), id);
+    }
+    return found;
   }
 
   /** Whether any sending of this write is remembered to have been refused. */
   boolean wasRefused(Sender sender, long id) {
-    return logged.get().refusalOf(sender, id) != null;
+    return refusalOf(sender, id) != null;
   }
 
   /** See {@link dev.cenotaph.participant.Writes#refusedBefore}. */
   @Nullable Refused refusedBefore(Write write, @Nullable Reason now) {
     Sender sender = write.sender();
-    Refused earlier = sender == null ? null : logged.get().refusalOf(sender, write.id());
+    Refused earlier = sender == null ? null : refusalOf(sender, write.id());
     if (earlier == null) {
       return null;
     }
@@ -132,7 +188,7 @@ public final class Repeats {
     if (sender == null) {
       return null;
     }
-    if (logged.get().isSettled(sender, write.id())) {
+    if (namesOf(sender).stream().anyMatch(name -> logged.get().isSettled(name, write.id()))) {
       return TOO_LATE;
     }
     return now == Reason.UNVERIFIED && verdictOn(write) == Verdict.STORED ? NOT_YET : null;
@@ -142,12 +198,13 @@ public final class Repeats {
   boolean hasRoomToRefuse(Write write, int others) {
     Sender sender = write.sender();
     return sender == null
-        || logged.get().refusalOf(sender, write.id()) != null
-        || logged.get().makeRoomForRefusals(others + 1, sender, write.id());
+        || refusalOf(sender, write.id()) != null
+        || logged.get().makeRoomForRefusals(others + 1, namesOf(sender).get(0), write.id());
   }
 
   private Verdict verdictOn(Write write) {
-    return logged.get().judge(write.sender(), write.id());
+    Verdict earlier = beforeSplits(write.sender(), write.id());
+    return earlier == Verdict.NEW ? logged.get().judge(filed(write.sender()), write.id()) : earlier;
   }
 
   /** Whether the write has a sender, and no sending of it is stored. */
@@ -163,12 +220,12 @@ public final class Repeats {
   Stamp refuse(Write write, Refused event) {
     Refused.Builder kept = event.toBuilder();
     kept.getRefusalBuilder().clearSubject();
-    var stamp = new Stamp(write.sender(), write.id(), false, null, kept.build());
+    var stamp = new Stamp(filed(write.sender()), write.id(), false, null, kept.build());
     logged.get().add(stamp);
     return stamp;
   }
 
-  private static @Nullable TurnedAway objection(
+  private @Nullable TurnedAway objection(
       Verdict verdict, StoredWrites table, @Nullable Sender sender) {
     return switch (verdict) {
       case NEW, STORED -> null;
@@ -177,7 +234,11 @@ public final class Repeats {
       case FORGOTTEN, OVERTAKEN -> TOO_LATE;
       case DOUBTED ->
           TOO_LATE.toBuilder()
-              .setRestartAtMs(table.restartAtMs(Objects.requireNonNull(sender)))
+              .setRestartAtMs(
+                  namesOf(Objects.requireNonNull(sender)).stream()
+                      .mapToLong(table::restartAtMs)
+                      .max()
+                      .orElseThrow())
               .build();
     };
   }
@@ -189,7 +250,7 @@ public final class Repeats {
   /**
    * Release 0.2.0 stored a key's name alone, so any write under such a name counts as its repeat.
    */
-  private static Verdict judge(StoredWrites table, Write write) {
+  private Verdict judge(StoredWrites table, Write write) {
     Verdict verdict = table.judge(stampOf(write));
     return verdict == Verdict.KEY_REUSED
         ? table.judge(new Stamp(null, 0, false, nameOf(write)))
@@ -201,7 +262,7 @@ public final class Repeats {
     return text == null ? null : IdempotencyKey.of(write.subject(), write.generation(), text);
   }
 
-  private static Stamp stampOf(Write write) {
-    return new Stamp(write.sender(), write.id(), false, write.keyHash());
+  private Stamp stampOf(Write write) {
+    return new Stamp(filed(write.sender()), write.id(), false, write.keyHash());
   }
 }

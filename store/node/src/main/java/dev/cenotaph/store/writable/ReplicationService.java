@@ -9,7 +9,6 @@ import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
-import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.ReplicationWire;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.LogFeed;
@@ -179,13 +178,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   @Override
   public StreamObserver<BackupPiece> donate(StreamObserver<DonateReply> reply) {
     String caller = Callers.require(Role.NODE).name();
-    // The first piece may be long in coming. A replica's number is its shard's.
-    Survivors survivors = forReplica(Peers.numberOf(caller)).survivors();
-    var donation = new Donation((ServerCallStreamObserver<DonateReply>) reply);
-    if (!survivors.donating(caller, donation)) {
-      throw Status.ABORTED.withDescription("No repair waits for this copy").asRuntimeException();
-    }
-    return donation;
+    primaries.requireReplicaOfAny();
+    // A repair waits only for a node that was let make an offer for its shard.
+    return new Donation(
+        (ServerCallStreamObserver<DonateReply>) reply,
+        (shard, donation) -> primaries.of(shard).survivors().donating(caller, donation));
   }
 
   /**

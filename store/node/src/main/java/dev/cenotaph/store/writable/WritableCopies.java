@@ -1,5 +1,8 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Callers;
 import io.grpc.BindableService;
 import io.grpc.Status;
 import java.util.List;
@@ -35,6 +38,17 @@ public final class WritableCopies {
     return CompletableFuture.allOf(
             byShard.values().stream().map(WritableCopy::leave).toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, LEAVE_PATIENCE_S, TimeUnit.SECONDS);
+  }
+
+  /** Throws PERMISSION_DENIED unless the caller is a replica of one of these shards. */
+  void requireReplicaOfAny() {
+    Grant caller = Callers.require(Role.NODE);
+    if (byShard.entrySet().stream()
+        .noneMatch(copy -> copy.getValue().context().peers().isReplica(caller, copy.getKey()))) {
+      throw Status.PERMISSION_DENIED
+          .withDescription(caller.name() + " is no replica of this node's shards")
+          .asRuntimeException();
+    }
   }
 
   /** Throws UNAVAILABLE if the node has no copy of the shard, which it may yet be given. */

@@ -9,6 +9,7 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.GateClosedException;
+import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
@@ -23,19 +24,24 @@ import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.GroupCommit;
+import dev.cenotaph.store.log.JobIds;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.replication.Retention;
 import dev.cenotaph.store.replication.Snapshot;
+import dev.cenotaph.store.split.ChildStart;
+import dev.cenotaph.store.split.Portion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +61,7 @@ public final class WritableCopy implements NodeRole {
 
   public WritableCopy(CopyContext context) throws IOException {
     this.context = context;
-    checks = new WriteChecks(context.identity());
+    checks = new WriteChecks(context.identity(), context.ownership());
     current = new CopyIncarnation(context);
   }
 
@@ -149,6 +155,20 @@ public final class WritableCopy implements NodeRole {
         : now.acks().log(jobIds, log, writer).thenCompose(this::onceConfirmed);
   }
 
+  @Override
+  public List<Long> inherited(List<Long> jobIds) {
+    Portion portion = context.ownership().portion();
+    WriteLog log = current.log().log();
+    if (!portion.hasSplit() || log == null) {
+      return portion.hasSplit() ? jobIds : List.of();
+    }
+    JobIds ids = new JobIds(log.lineage());
+    LongPredicate shared = offset -> offset > 0 && portion.inherited(offset);
+    return jobIds.stream()
+        .filter(id -> shared.test(ids.offsetOf(id, log.durableOffset())))
+        .toList();
+  }
+
   /** A primary that has been replaced does not know the jobs that its successor has handed out. */
   private CompletableFuture<List<Long>> onceConfirmed(List<Long> unknownIds) {
     return unknownIds.isEmpty()
@@ -158,6 +178,22 @@ public final class WritableCopy implements NodeRole {
 
   private static String whyOut(CopyIncarnation now) {
     return Objects.requireNonNullElse(now.log().loss(), "The node is starting or stopping");
+  }
+
+  @Override
+  public Optional<Cut> cut() {
+    CopyIncarnation now = current;
+    WriteLog log = now.log().log();
+    GroupCommit writer = now.log().writer();
+    if (log == null || writer == null || !now.store().opened()) {
+      return Optional.empty();
+    }
+    String node = context.identity().node();
+    return Acks.blank(writer)
+        .thenApply(at -> Optional.of(ChildStart.cutAt(log.lineage(), at, node, new SecureRandom())))
+        .orTimeout(CONFIRM_PATIENCE_S, TimeUnit.SECONDS)
+        .exceptionally(replaced -> Optional.empty())
+        .join();
   }
 
   @Override
@@ -277,7 +313,7 @@ public final class WritableCopy implements NodeRole {
       store.backup();
       log.dropThrough(end + 1, 0);
     } else if (end == Long.MAX_VALUE && writer != null) {
-      current.acks().blank(writer);
+      var unused = Acks.blank(writer);
     }
   }
 

@@ -11,18 +11,19 @@ import dev.cenotaph.protocol.v1.TurnedAway.Cause;
 import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.store.split.Ownership;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Turns away the writes that the gate need not judge. */
-record WriteChecks(Identity identity) {
+record WriteChecks(Identity identity, Ownership ownership) {
   private record Flaw(Cause cause, String detail) {}
 
   /** Answers the flawed writes, and returns the rest. */
   Batch sound(Batch writes, Answers answers) {
-    ShardMap map = identity.store().shardMap();
+    ShardMap map = ownership.portion().map();
     BitSet flawed = new BitSet(0);
     for (int i = 0; i < writes.size(); i++) {
       Flaw flaw = flaw(writes, i, map);
@@ -47,8 +48,12 @@ record WriteChecks(Identity identity) {
           "A sender needs an id other than 0, and a start below 2^62. Its writes need ids from settled_below up to 2^63");
     }
     int shard = writes.shard(index, map);
-    return shard == identity.shard()
-        ? null
+    if (shard == identity.shard()) {
+      return null;
+    }
+    // After a split the client may only be behind, so the answer must not be final.
+    return map.shards() > identity.store().shards()
+        ? new Flaw(Cause.NOT_PRIMARY, Repeats.OTHER_HALF.getDetail())
         : new Flaw(
             Cause.WRONG_SHARD, "This subject belongs to " + identity.store().nodeName(shard));
   }

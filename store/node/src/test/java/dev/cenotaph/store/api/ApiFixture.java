@@ -4,6 +4,7 @@ import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -72,6 +73,16 @@ final class ApiFixture implements NodeCopies, AutoCloseable {
     api = new StoreApi(this, node, (action, by) -> {});
     rpc = Servers.start(node.config(), node.grants(), List.of(api.service()));
     http = HttpServer.start(node, () -> true, api::routes);
+  }
+
+  @Override
+  public ShardMap shardMap() {
+    return spec.shardMap();
+  }
+
+  @Override
+  public boolean mayLackShards() {
+    return awaitsMap();
   }
 
   @Override

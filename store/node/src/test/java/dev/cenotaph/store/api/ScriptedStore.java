@@ -29,6 +29,7 @@ import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.Upload;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.data.Answers;
+import dev.cenotaph.store.split.Portion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,16 @@ final class ScriptedStore implements Store {
     this.shard = shard;
     this.spec = spec;
     this.engine = engine;
+  }
+
+  @Override
+  public Portion portion() {
+    return Portion.first(shard, spec.shards());
+  }
+
+  @Override
+  public List<Long> inherited(List<Long> jobIds) {
+    return List.of();
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.TurnedAway.Cause;
 import dev.cenotaph.store.Write;
+import dev.cenotaph.store.split.Ownership;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,7 +25,9 @@ class RefusedAgainTest {
   private static final Sender SENDER = Sender.newBuilder().setId(7).setRestarts(true).build();
 
   private final Repeats repeats =
-      new Repeats(() -> new StoredWrites(new StoredWrites.Bounds(1024, 700, KeyBounds.newest(8))));
+      new Repeats(
+          () -> new StoredWrites(new StoredWrites.Bounds(1024, 700, KeyBounds.newest(8))),
+          new Ownership(0, 1));
 
   @Test
   void anUnverifiedWriteIsNotAcceptedLater() {
@@ -96,7 +99,9 @@ class RefusedAgainTest {
           }
         };
     var keys = new KeyBounds(8, Duration.ofMinutes(2), 8, clock);
-    var table = new Repeats(() -> new StoredWrites(new StoredWrites.Bounds(1024, 700, keys)));
+    var table =
+        new Repeats(
+            () -> new StoredWrites(new StoredWrites.Bounds(1024, 700, keys)), new Ownership(0, 1));
     Supplier<LoggedRefusals> batch = () -> new LoggedRefusals(null, table, () -> true);
     Sender other = SENDER.toBuilder().setId(8).build();
     for (long id = 1; id <= 3; id++) {

@@ -7,6 +7,7 @@ import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.store.Write;
+import dev.cenotaph.store.split.Ownership;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,7 @@ class RepeatsTest {
     table.add(new Stamp(null, 0, false, IdempotencyKey.of("ann", 1, "order-1")));
 
     Repeats.Sorted sorted =
-        new Repeats(() -> table)
+        new Repeats(() -> table, new Ownership(0, 1))
             .sort(List.of(new Write(0, "ann", 1, "a", Value.EMPTY, null, "order-1")));
 
     assertThat(sorted.repeated().get(0)).isTrue();

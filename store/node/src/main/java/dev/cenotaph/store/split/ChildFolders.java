@@ -1,0 +1,92 @@
+package dev.cenotaph.store.split;
+
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.DiskBudget;
+import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.data.DiskId;
+import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.StoreIncarnation;
+import dev.cenotaph.store.log.Lineage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+
+/**
+ * Fills the folders of a child's copy from its parent's on the same node. They count as a copy only
+ * once they have been opened, so after a crash they are simply filled again.
+ */
+final class ChildFolders {
+  private final CopyContext parent;
+  private final Layout layout;
+  private final DataFolder data;
+
+  ChildFolders(CopyContext parent, int shard) throws IOException {
+    this.parent = parent;
+    layout = Layout.of(parent.config(), shard);
+    data = new DataFolder(layout.data());
+    discard();
+  }
+
+  /** Does beforehand what needs no row, since the child's writes wait for the rest. */
+  void prepare() throws IOException {
+    DurableFiles.createFolder(layout.data());
+    DurableFiles.createFolder(layout.backups());
+    DurableFiles.createFolder(layout.staging());
+    DiskId.of(layout);
+    copyFences();
+  }
+
+  /** Takes a snapshot of the parent's rows, under this marker, and leaves the child with no log. */
+  void takeRows(StoreIncarnation from, LogMarker marker) throws IOException {
+    discardRows();
+    from.snapshot(data.current(), marker);
+    // The fences come second, so that they include all that the rows were judged by.
+    copyFences();
+  }
+
+  /** Lets the rows serve, as the child's at its start. */
+  void begin(ChildStart start) {
+    Lineage lineage = parent.data().lineage();
+    if (parent.identity().store().primary() == null) {
+      start.createLog(layout.writeLog(), lineage, new SecureRandom());
+    } else {
+      data.keep(start.inherit(lineage).thenEmptyAt(start.marker()));
+    }
+  }
+
+  /** Leaves the rows as those of a copy that has lost its log, for a repair to go on from. */
+  void orphan() {
+    data.keep(parent.data().lineage().unnumbered());
+  }
+
+  void discardRows() throws IOException {
+    FileTrees.delete(layout.writes());
+    FileTrees.delete(data.current());
+  }
+
+  void discard() throws IOException {
+    discardRows();
+    FileTrees.delete(layout.fences());
+  }
+
+  /** The files only grow, and a fence log opens up to its first torn entry. */
+  private void copyFences() throws IOException {
+    Path folder = layout.fences();
+    DurableFiles.createFolder(folder);
+    Disk source = new FolderDisk(parent.layout().fences());
+    for (String name : source.list()) {
+      Path copy = folder.resolve(name);
+      if (!Files.exists(copy) || Files.size(copy) != source.size(name)) {
+        Files.deleteIfExists(copy);
+        DiskBudget.copy(parent.layout().fences().resolve(name), copy);
+      }
+    }
+    DurableFiles.sync(folder);
+  }
+}
