@@ -31,4 +31,4 @@ class Problem(CenotaphError):
 
 
 class Held(Problem):
-    """The subject is under a legal hold. The request is saved, and starts when the hold ends."""
+    """The request is saved, and waits for a legal hold, a grace period or an approval."""

@@ -26,5 +26,5 @@ export class Problem extends CenotaphError {
   }
 }
 
-/** The subject is under a legal hold. The request is saved, and starts when the hold ends. */
+/** The request is saved, and waits for a legal hold, a grace period or an approval. */
 export class Held extends Problem {}

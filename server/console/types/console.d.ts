@@ -71,6 +71,7 @@ declare global {
     expected_generation?: number;
     observed_generation?: number;
   };
+  type Batch = Schemas["Batch"];
   type Erasure = Schemas["Erasure"];
   type ErasureSummary = Schemas["ErasureSummary"];
   type Hold = Schemas["Hold"];

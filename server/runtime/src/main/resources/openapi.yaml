@@ -103,7 +103,7 @@ paths:
         "409": {$ref: "#/components/responses/Problem", description: "The expected generation is wrong, or there is none and the subject was reopened after an earlier erasure"}
         "423":
           $ref: "#/components/responses/Problem"
-          description: "Saved but not erased, because of a legal hold"
+          description: "Saved but not erased, because of a legal hold (the reason is held) or the brakes (waiting)"
         "503":
           $ref: "#/components/responses/Problem"
           description: "The outcome is unknown. Ask again with the same key or generation, or a subject whom this token has reopened since is erased again"
@@ -114,7 +114,7 @@ paths:
       summary: "Held requests, then erasures, newest first"
       security: [{token: [operator]}, {token: [auditor]}]
       parameters:
-        - {name: state, in: query, description: "With no state and no subject, cancelled requests are left out", schema: {type: string, enum: [partial, settled, complete, held, cancelled, any]}}
+        - {name: state, in: query, description: "With no state and no subject, cancelled requests are left out", schema: {type: string, enum: [partial, settled, complete, held, waiting, cancelled, any]}}
         - {name: subject, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: ticket, in: query, schema: {type: string}}
         - {name: ids, in: query, description: "Erasure ids and ranges, such as 3,10-20", schema: {type: string}}
@@ -158,6 +158,8 @@ paths:
                 due_at: {type: string, format: date-time}
                 expected_generations: {type: object, additionalProperties: {type: integer}, description: "The generation to end, for each subject where that is not 1. A subject at any other generation is left alone."}
                 literal_ids: {type: boolean, description: "Erase an id that looks like an e-mail address even if no store has a row of it, which is otherwise a 409"}
+                batch_key: {type: string, description: "For a file that is sent in several calls: a random text that is the same in each, so that the brakes treat them as one batch"}
+                subjects_to_follow: {type: integer, description: How many subjects the later calls of that file will bring}
                 skip_reopened: {type: boolean, const: true, deprecated: true}
       responses:
         "202":
@@ -172,7 +174,7 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
                   next: {type: [string, "null"]}
         "207":
-          description: "Some are held, or were skipped as reopened"
+          description: "Some are held or wait, or were skipped as reopened"
           content:
             application/json:
               schema:
@@ -196,13 +198,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [partial, settled, complete, held, cancelled, at_risk, retained]
+                required: [partial, settled, complete, held, waiting, cancelled, at_risk, retained]
                 additionalProperties: false
                 properties:
                   partial: {type: integer}
                   settled: {type: integer}
                   complete: {type: integer}
                   held: {type: integer}
+                  waiting: {type: integer, description: Requests that the brakes keep waiting}
                   cancelled: {type: integer}
                   at_risk: {type: integer}
                   retained: {type: integer, description: Those of the partial ones that wait only for kept rows}
@@ -222,12 +225,128 @@ paths:
     post:
       operationId: cancelErasure
       tags: [authority]
-      summary: Cancel a held request
+      summary: Cancel a held or waiting request
       security: [{token: [operator]}]
       parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
         "409": {$ref: "#/components/responses/Problem", description: The tombstone exists}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/approve:
+    post:
+      operationId: approveRequest
+      tags: [authority]
+      summary: "Approve one waiting request, and leave the rest of its batch"
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: "The caller is no second person"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/{id}/due-date:
+    post:
+      operationId: changeDueDate
+      tags: [authority]
+      summary: "Change the due date of a waiting request or a partial erasure"
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewDueDate"}}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: "It has finished, or was cancelled"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/policy:
+    get:
+      operationId: getPolicy
+      tags: [authority]
+      summary: "The brakes in force, and any proposal to loosen them"
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: setPolicy
+      tags: [authority]
+      summary: "Tighten the brakes, or propose to loosen them"
+      security: [{token: [operator]}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PolicyChange"}}}}
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+        "202": {description: "Not in force: it is looser, and waits for a second person", content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/policy/proposals/{id}/approve:
+    post:
+      operationId: approveProposal
+      tags: [authority]
+      summary: "Put a looser policy in force"
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: "The caller is no second person"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/policy/proposals/{id}/cancel:
+    post:
+      operationId: cancelProposal
+      tags: [authority]
+      summary: "Withdraw a proposal"
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/batches:
+    get:
+      operationId: listBatches
+      tags: [authority]
+      summary: "The batches that the brakes keep waiting, oldest first"
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: cursor, in: query, schema: {type: string}}, {name: limit, in: query, schema: {type: integer}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Batches"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/batches/{id}:
+    get:
+      operationId: getBatch
+      tags: [authority]
+      summary: "One batch, even if it no longer waits"
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/batches/{id}/requests:
+    get:
+      operationId: listBatchRequests
+      tags: [authority]
+      summary: "The requests of a batch, oldest first"
+      security: [{token: [operator]}, {token: [auditor]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {name: cursor, in: query, schema: {type: string}}, {name: limit, in: query, schema: {type: integer}}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/BatchRequests"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/batches/{id}/approve:
+    post:
+      operationId: approveBatch
+      tags: [authority]
+      summary: "Approve every request of a batch"
+      security: [{token: [operator]}]
+      parameters: [{name: subjects, in: query, description: "Refuse unless it has this many. A batch that is growing needs it.", schema: {type: integer}}, {name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: "The caller is no second person"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/batches/{id}/cancel:
+    post:
+      operationId: cancelBatch
+      tags: [authority]
+      summary: "Cancel every request of a batch that has no tombstone yet"
+      security: [{token: [operator]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: "None of them waits any more"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/{id}/retry:
     post:
@@ -614,6 +733,17 @@ paths:
           description: Created
           content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
         "409": {$ref: "#/components/responses/Problem", description: The name has been used}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{name}/approve:
+    post:
+      operationId: approveToken
+      tags: [authority]
+      summary: "Let an operator's token count as a person of its own"
+      security: [{token: [operator]}]
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        "409": {$ref: "#/components/responses/Problem", description: "The caller is no second person"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens/{name}/revoke:
     post:
@@ -1877,13 +2007,13 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks]
+      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, batch, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks]
       additionalProperties: false
       properties:
         id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
-        state: {type: string, enum: [partial, settled, complete, held, cancelled]}
+        state: {type: string, enum: [partial, settled, complete, held, waiting, cancelled]}
         weaker_stores: {type: array, items: {type: string}, description: "Counted and attested stores that have confirmed. With any, the erasure is at best settled."}
         pending_stores: {type: array, items: {type: string}}
         pending_nodes: {type: array, items: {type: string}, description: "The nodes whose copies have not confirmed"}
@@ -1895,6 +2025,7 @@ components:
         at_risk: {type: boolean}
         late: {type: boolean, description: "The last store confirmed after the due date. Kept rows do not count."}
         request_id: {type: [string, "null"]}
+        batch: {oneOf: [{$ref: "#/components/schemas/Batch"}, {type: "null"}]}
         holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
         cancelled_by: {type: [string, "null"]}
         cancelled_at: {type: [string, "null"], format: date-time}
@@ -2009,13 +2140,13 @@ components:
         attested_by: {type: [string, "null"], description: Null if the store gave the reference itself}
     ErasureSummary:
       type: object
-      required: [id, subject, generation, state, pending_stores, weaker_stores, requested_by, requested_at, ticket, due_at, at_risk, late, hold_reasons, unconfirmed_stores, nothing_found, reopened_at, retained, written_off_disks]
+      required: [id, subject, generation, state, pending_stores, weaker_stores, requested_by, requested_at, ticket, due_at, at_risk, late, hold_reasons, batch_id, unconfirmed_stores, nothing_found, reopened_at, retained, written_off_disks]
       additionalProperties: false
       properties:
         id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
-        state: {type: string, enum: [partial, settled, complete, held, cancelled]}
+        state: {type: string, enum: [partial, settled, complete, held, waiting, cancelled]}
         weaker_stores: {type: array, items: {type: string}, description: "Counted and attested stores that have confirmed. With any, the erasure is at best settled."}
         pending_stores: {type: array, items: {type: string}}
         requested_by: {type: string}
@@ -2024,21 +2155,102 @@ components:
         due_at: {type: [string, "null"], format: date-time}
         at_risk: {type: boolean}
         late: {type: boolean, description: "The last store confirmed after the due date. Kept rows do not count."}
+        batch_id: {type: [string, "null"], description: "For a request that has no tombstone"}
         hold_reasons: {type: array, items: {type: string}}
         unconfirmed_stores: {type: array, items: {type: string}, description: "Retired without confirming, before or after the request, and so never checked"}
         nothing_found: {type: boolean, description: "It is complete, and no store that was checked held a row; false if a count may have been lost, or rows may have gone with a disk or an accepted loss"}
         reopened_at: {type: [string, "null"], format: date-time}
         retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
         written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Those that had not purged this erasure, which may still hold data"}
+    NewDueDate:
+      type: object
+      required: [due_at, reason]
+      additionalProperties: false
+      properties:
+        due_at: {type: string, format: date-time}
+        reason: {type: string}
+    Policy:
+      type: object
+      required: [grace_s, approve_above, lacks_second_operator, proposal]
+      additionalProperties: false
+      properties:
+        grace_s: {type: integer, description: "0 for none"}
+        approve_above: {type: [integer, "null"], description: "Subjects that one person may ask for in an hour without an approval"}
+        lacks_second_operator: {type: boolean, description: "The next operator's token to be created will count as the second person"}
+        proposal: {oneOf: [{$ref: "#/components/schemas/PolicyProposal"}, {type: "null"}]}
+    PolicyProposal:
+      type: object
+      required: [id, grace_s, approve_above, proposed_by, proposed_at]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        grace_s: {type: integer}
+        approve_above: {type: [integer, "null"]}
+        proposed_by: {type: string}
+        proposed_at: {type: [string, "null"], format: date-time}
+    PolicyChange:
+      type: object
+      additionalProperties: false
+      properties:
+        grace_s: {type: integer}
+        approve_above: {type: integer}
+        no_approval: {type: boolean, description: "Ends the limit"}
+    Batch:
+      type: object
+      required: [id, state, requested_by, requested_at, ticket, subjects, waiting, held, cancelled, erased, repeats, growing, starts_at, approved_by, approved_at, cancelled_by, cancelled_at]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [needs_approval, waiting, started, cancelled]}
+        requested_by: {type: string}
+        requested_at: {type: [string, "null"], format: date-time}
+        ticket: {type: [string, "null"]}
+        subjects: {type: integer, description: "All its requests, which the next four divide among them"}
+        waiting: {type: integer}
+        held: {type: integer, description: "Those that wait only for a legal hold"}
+        cancelled: {type: integer}
+        erased: {type: integer, description: "Those that have a tombstone"}
+        growing: {type: boolean, description: "Its file has not been sent to its end"}
+        repeats: {type: integer, description: "How often another call has asked for a subject that was waiting in it"}
+        starts_at: {type: [string, "null"], format: date-time, description: "The end of its grace period"}
+        approved_by: {type: [string, "null"]}
+        approved_at: {type: [string, "null"], format: date-time}
+        cancelled_by: {type: [string, "null"]}
+        cancelled_at: {type: [string, "null"], format: date-time}
+    Batches:
+      type: object
+      required: [items, next]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Batch"}}
+        next: {type: [string, "null"]}
+    BatchRequest:
+      type: object
+      required: [id, subject, state, erasure_id]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        subject: {$ref: "#/components/schemas/Id"}
+        state: {type: string, enum: [waiting, held, cancelled, erased]}
+        erasure_id: {type: [string, "null"]}
+    BatchRequests:
+      type: object
+      required: [items, next]
+      additionalProperties: false
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/BatchRequest"}}
+        next: {type: [string, "null"]}
     BatchResult:
       type: object
-      required: [id, subject, generation, result]
+      required: [id, subject, generation, result, batch_id, kept_due_at]
       additionalProperties: false
       properties:
         id: {type: [string, "null"]}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
-        result: {type: string, enum: [new, already_erased, held, reopened]}
+        result: {type: string, enum: [new, already_erased, held, waiting, reopened]}
+        batch_id: {type: [string, "null"], description: "The batch in which the brakes keep it waiting"}
+        kept_due_at: {type: [string, "null"], format: date-time, description: "The due date of an earlier request, if this call asked for another"}
     Preview:
       type: object
       required: [subject, generation, erased, held, rows, stores, warnings]
@@ -2147,7 +2359,7 @@ components:
         warnings: {type: array, items: {type: string, enum: [not_found, uncounted, other_spelling]}, description: "Only when it is placed, and no store showed a row of the subject"}
     Token:
       type: object
-      required: [name, role, stores, created_by, created_at, revoked_by, revoked_at]
+      required: [name, role, stores, created_by, created_at, revoked_by, revoked_at, counts_as]
       additionalProperties: false
       properties:
         name: {type: string}
@@ -2155,6 +2367,7 @@ components:
         stores: {type: array, items: {type: string}}
         created_by: {type: [string, "null"]}
         created_at: {type: [string, "null"], format: date-time}
+        counts_as: {type: [string, "null"], description: "Its creator, until a second person approves the token"}
         revoked_by: {type: [string, "null"]}
         revoked_at: {type: [string, "null"], format: date-time}
         token: {type: string}

@@ -1,5 +1,7 @@
 import { get, session } from "./api.js";
 import { auditPage } from "./audit.js";
+import { batchPage } from "./batch-page.js";
+import { brakesPage } from "./brakes.js";
 import { h } from "./dom.js";
 import { erasurePage } from "./erasure.js";
 import { erasuresPage } from "./erasures.js";
@@ -15,6 +17,7 @@ import { heading, muted, notice, stack } from "./widgets.js";
 const SECTIONS = [
   { route: "erasures", title: "Erasures", page: erasuresPage, detail: erasurePage },
   { route: "intake", title: "New erasure", page: intakePage, operatorOnly: true },
+  { route: "brakes", title: "Brakes", page: brakesPage, detail: batchPage },
   { route: "holds", title: "Legal holds", page: holdsPage },
   { route: "stores", title: "Stores", page: storesPage },
   { route: "audit", title: "Audit trail", page: auditPage },
@@ -89,7 +92,7 @@ function showConsole(me) {
     visit.abort();
     visit = new AbortController();
     const [, name, id, search] =
-      location.hash.match(/^#\/([a-z]+)(?:\/(h?\d+))?(?:\?(.*))?$/) ?? [];
+      location.hash.match(/^#\/([a-z]+)(?:\/([bh]?\d+))?(?:\?(.*))?$/) ?? [];
     const section = location.hash ? sections.find((other) => other.route === name) : sections[0];
     const page = id ? section?.detail : section?.page;
     const query = Object.fromEntries(new URLSearchParams(search));

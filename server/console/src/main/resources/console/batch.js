@@ -1,8 +1,9 @@
 import { call, chunks, session, UnknownOutcome } from "./api.js";
+import { batchLink } from "./batch-page.js";
 import { h, update } from "./dom.js";
 import { downloadCsv } from "./download.js";
 import { keepFileList } from "./file-list.js";
-import { number } from "./format.js";
+import { count, number } from "./format.js";
 import { button, lastingToast } from "./forms.js";
 import { localList } from "./lists.js";
 import {
@@ -21,12 +22,14 @@ import {
 } from "./widgets.js";
 
 const SUBJECTS_PER_CALL = 5000;
+const BATCHES_SHOWN = 5;
 
 /** An acknowledgement is not a completion, so none of these is green. */
 const RESULTS = {
   new: ["plain", "Acknowledged"],
   already_erased: ["plain", "Requested before"],
   held: ["hold", "Held, not erased"],
+  waiting: ["hold", "Waiting, not erased yet"],
   reopened: ["warn", "Reopened since, not erased"],
   repeat: ["plain", "Repeated line"],
   unconfirmed: ["bad", "Unconfirmed"],
@@ -35,9 +38,17 @@ const RESULTS = {
 const COLUMNS = [
   column("Line", (r) => r.line),
   column("Subject", (r) => code(r.subject)),
-  column("Result", (r) => badge(...RESULTS[r.result])),
+  column("Result", (r) => [
+    badge(...RESULTS[r.result]),
+    r.keptDue && badge("warn", `Still due ${r.keptDue.slice(0, 10)}`),
+  ]),
   column("Erasure", (r) => r.id && erasureLink(r.id)),
 ];
+
+/** The last file's progress or results, with the token that sent it. They outlive their page. */
+let last = null;
+
+export const lastResults = () => (last?.token === session.token() ? last.area : null);
 
 /**
  * Sends a file's subjects in parts. It goes on if its page is left, and can resume after a failure.
@@ -45,9 +56,12 @@ const COLUMNS = [
  */
 export function eraseBatch(entries, generations, terms, area) {
   const subjects = entries.filter((entry) => !entry.repeat_of).map((entry) => entry.subject);
-  const parts = [...chunks(subjects, SUBJECTS_PER_CALL)].map((part) =>
+  const batch_key = crypto.getRandomValues(new Uint32Array(2)).join("-");
+  const parts = [...chunks(subjects, SUBJECTS_PER_CALL)].map((part, i) =>
     call("/v1/erasures/batch", {
       subjects: part,
+      batch_key,
+      subjects_to_follow: subjects.length - i * SUBJECTS_PER_CALL - part.length,
       expected_generations: Object.fromEntries(
         part.filter((id) => generations.has(id)).map((id) => [id, generations.get(id)]),
       ),
@@ -55,6 +69,7 @@ export function eraseBatch(entries, generations, terms, area) {
     }),
   );
   const token = session.token();
+  last = { token, area };
   const answers = new Map();
   const warnOfLeaving = (event) => event.preventDefault();
 
@@ -77,9 +92,8 @@ export function eraseBatch(entries, generations, terms, area) {
     }
     removeEventListener("beforeunload", warnOfLeaving);
     if (!area.isConnected) {
-      if (failure) lastingToast("bad", `${failure} Check the file again to send the rest.`);
+      if (failure) lastingToast("bad", `${failure} Open “New erasure” to send the rest.`);
       else lastingToast("plain", `The whole file was sent. ${tally(answers)}`);
-      return;
     }
     const outcome = failure
       ? notice("bad", failure, " ", button("Resume", send))
@@ -104,6 +118,7 @@ function resultOf({ line, subject, repeat_of }, answers) {
     line,
     subject,
     id: answer?.id,
+    keptDue: answer?.kept_due_at,
     result: answer ? (repeat_of ? "repeat" : answer.result) : "unconfirmed",
   };
 }
@@ -111,12 +126,28 @@ function resultOf({ line, subject, repeat_of }, answers) {
 function followUp(answers) {
   const ids = [...answers.values()].map((answer) => answer.id).filter(Boolean);
   const link = h("a", { href: `#/erasures?file=${keepFileList(ids)}` }, "Follow them in the list");
-  return notice(
-    "plain",
-    "Every line was sent. An acknowledged erasure is partial until each store confirms. ",
-    link,
-    ".",
+  const batches = [...new Set([...answers.values()].map((answer) => answer.batch_id))].filter(
+    Boolean,
   );
+  const kept = [...answers.values()].filter((answer) => answer.kept_due_at).length;
+  return [
+    notice(
+      "plain",
+      "Every line was sent. An acknowledged erasure is partial until each store confirms. ",
+      link,
+      ".",
+    ),
+    batches
+      .slice(0, BATCHES_SHOWN)
+      .map((id) =>
+        notice("hold", "The brakes keep requests waiting in ", batchLink(id, `batch ${id}`), "."),
+      ),
+    kept > 0 &&
+      notice(
+        "warn",
+        `Your due date was not taken for ${count(kept, "subject")} requested before. Change each on its own page.`,
+      ),
+  ];
 }
 
 function report(results) {

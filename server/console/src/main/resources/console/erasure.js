@@ -1,9 +1,11 @@
-import { change, get, order } from "./api.js";
+import { get } from "./api.js";
+import { batchLink } from "./batch-page.js";
 import { h, update } from "./dom.js";
 import { download } from "./download.js";
+import { erasureActions } from "./erasure-actions.js";
 import { due, waitsOnlyForKeptRows } from "./erasures.js";
 import { count, moment, number, relative, some } from "./format.js";
-import { button, confirmation, toast } from "./forms.js";
+import { button } from "./forms.js";
 import { refusedWrites, timeline } from "./history.js";
 import { holdsTable } from "./holds.js";
 import { keptCard, spellingNotices } from "./inspection.js";
@@ -70,7 +72,7 @@ export function erasurePage({ id, signal, operator, pulse }) {
     },
     show({ erasure, trail, refusals }) {
       const stores = storesOf(erasure, paused);
-      update(controls, operator && actions(erasure, refresh));
+      update(controls, operator && erasureActions(erasure, refresh));
       update(
         body,
         summary(erasure, stores),
@@ -159,6 +161,7 @@ function summary(erasure, stores) {
     facts({
       Ticket: erasure.ticket,
       "Requested by": erasure.requested_by,
+      "Approved by": erasure.batch?.approved_by,
       Requested: moment(erasure.requested_at),
       "First complete": moment(erasure.first_completed_at),
       Due: due(erasure),
@@ -189,6 +192,19 @@ function verdict(erasure) {
       return notice(
         "hold",
         "Nothing is erased. This request starts by itself when the last legal hold ends.",
+      );
+    case "waiting":
+      return notice(
+        "hold",
+        "Nothing is erased yet. This request waits in ",
+        batchLink(erasure.batch.id, `batch ${erasure.batch.id}`),
+        ".",
+        erasure.batch.state === "needs_approval" && " Another operator must approve it.",
+        erasure.batch.starts_at && [
+          " Its grace period ends at ",
+          moment(erasure.batch.starts_at),
+          ".",
+        ],
       );
     case "cancelled":
       return notice("plain", `Cancelled by ${erasure.cancelled_by}. Nothing was erased.`);
@@ -250,23 +266,4 @@ function certificate({ id, pending_stores }) {
       button("Public key", () => download("public-key.pem", "/v1/public-key")),
     ),
   );
-}
-
-/** @param {Erasure} erasure */
-function actions({ id, subject, state, pending_stores }, refresh) {
-  async function retry() {
-    const { stores } = await order(`/v1/erasures/${id}/retry`);
-    toast("plain", `Asked ${some(stores)} to retry now.`);
-  }
-  async function cancel() {
-    const text = `${subject} will not be erased when its holds end.`;
-    if (!(await confirmation({ title: `Withdraw request ${id}?`, text, verb: "Withdraw request" })))
-      return;
-    await change(`/v1/erasures/${id}/cancel`);
-    await refresh();
-  }
-  return [
-    pending_stores.length > 0 && button("Retry now", retry),
-    state === "held" && button("Cancel request", cancel),
-  ];
 }

@@ -28,6 +28,7 @@ const STATES = [
   ["settled", "Settled"],
   ["complete", "Complete"],
   ["held", "Held"],
+  ["waiting", "Waiting"],
   ["cancelled", "Cancelled"],
   ["at_risk", "At risk"],
 ];
@@ -58,7 +59,11 @@ const COLUMNS = [
   column("Waiting for", (e) =>
     waitsOnlyForKeptRows(e)
       ? "kept rows to fall due"
-      : some([...e.pending_stores, ...e.hold_reasons]),
+      : some([
+          ...e.pending_stores,
+          ...e.hold_reasons,
+          ...(e.state === "waiting" ? [`batch ${e.batch_id}`] : []),
+        ]),
   ),
   column("Ticket", (e) => e.ticket),
   column("Requested", (e) => relative(e.requested_at)),
@@ -66,15 +71,16 @@ const COLUMNS = [
 ];
 
 /**
- * The due date of a request that is still open, or that missed it.
+ * The due date, with a warning if it is near or was missed.
  *
  * @param {Erasure | ErasureSummary} erasure
  */
 export function due(erasure) {
   if (erasure.late && !erasure.at_risk)
     return [relative(erasure.due_at), " ", badge("bad", "Finished late")];
-  if (erasure.state !== "partial" && erasure.state !== "held") return null;
-  if (waitsOnlyForKeptRows(erasure)) return null;
+  if (erasure.state === "cancelled") return null;
+  if (erasure.generation && erasure.pending_stores.length === 0)
+    return `${erasure.due_at.slice(0, 10)}, met`;
   const overdue = Date.parse(erasure.due_at) < Date.now();
   return [
     relative(erasure.due_at),
@@ -150,6 +156,7 @@ function tiles(counts) {
     link("partial"),
     link("at_risk", badge("bad", "! At risk")),
     link("held"),
+    counts.waiting > 0 && tile(stateBadge("waiting"), counts.waiting, "#/brakes"),
     counts.settled > 0 && link("settled"),
     link("complete"),
   );

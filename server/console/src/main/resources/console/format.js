@@ -35,6 +35,12 @@ function distance(thenMs, nowMs) {
   return unit ? RELATIVE.format(Math.trunc(seconds / size), unit) : "now";
 }
 
+/** Seconds in the largest unit that loses nothing. */
+export function duration(seconds) {
+  const [unit, size] = UNITS.find(([, size]) => seconds % size === 0);
+  return count(seconds / size, unit);
+}
+
 /** The end, in UTC, of the day that a date field holds. */
 export const endOfDay = (date) => (date ? `${date}T23:59:59Z` : undefined);
 

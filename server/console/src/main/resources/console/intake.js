@@ -1,5 +1,5 @@
 import { ask, change, get } from "./api.js";
-import { eraseBatch } from "./batch.js";
+import { eraseBatch, lastResults } from "./batch.js";
 import { readChosen } from "./chosen-file.js";
 import { h } from "./dom.js";
 import { count, endOfDay, number } from "./format.js";
@@ -38,7 +38,7 @@ export function intakePage({ signal }) {
     input("Ticket (optional)", "ticket", { maxlength: 128 }),
     input("Due (UTC; in 30 days if empty)", "due", { type: "date" }),
   );
-  const holder = stack();
+  const holder = stack(lastResults());
   let attempt = new AbortController();
 
   /** Drops the preview, so that what is confirmed is always what the form says. */
@@ -108,9 +108,13 @@ async function confirmed({ terms, what, previews, explain, typed = "" }) {
   if (!terms.reportValidity()) return null;
   const { ticket, due } = values(terms);
   const shown = await withoutEndedHolds(previews);
+  const passed =
+    Date.parse(endOfDay(due)) < Date.now()
+      ? " The due date has passed, so this will count as late."
+      : "";
   const yes = await confirmation({
     title: `Erase ${what} from every store?`,
-    text: `${explain(shown, inWords(ticket, due))} This cannot be undone.`,
+    text: `${explain(shown, inWords(ticket, due))}${passed} This cannot be undone.`,
     typed,
     verb: "Erase",
   });
@@ -123,7 +127,9 @@ async function confirmed({ terms, what, previews, explain, typed = "" }) {
 /** The request or erasure that asking again would lead to, if any. */
 async function earlierRequest({ subject, generation }) {
   const { items } = await get("/v1/erasures", { subject });
-  return items.find((item) => item.state === "held" || item.generation === generation);
+  return items.find(
+    (item) => ["held", "waiting"].includes(item.state) || item.generation === generation,
+  );
 }
 
 async function reviewOne(subject, { area, terms }) {
@@ -139,7 +145,7 @@ async function reviewOne(subject, { area, terms }) {
       expected_generation: preview.generation,
       ...given,
     }).catch((error) => {
-      if (error.problem?.reason === "held") return error.problem.request;
+      if (error.problem?.request) return error.problem.request;
       throw error;
     });
     const taken =

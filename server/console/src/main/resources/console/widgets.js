@@ -7,6 +7,7 @@ const STATES = {
   settled: ["plain", "○ Settled"],
   partial: ["warn", "◐ Partial"],
   held: ["hold", "‖ Held"],
+  waiting: ["hold", "… Waiting"],
   cancelled: ["plain", "✕ Cancelled"],
 };
 

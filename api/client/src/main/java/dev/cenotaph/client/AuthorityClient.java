@@ -3,10 +3,8 @@ package dev.cenotaph.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
-import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.EraseReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -24,7 +22,6 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -38,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  * Erases, reopens and looks up subjects on whichever authority node answers. Thread-safe.
  *
  * <p>Futures complete on a network thread, and fail with a {@link io.grpc.StatusRuntimeException}.
- * An erasure of a subject under a legal hold fails with a {@link HeldException}. After UNAVAILABLE
- * the outcome is unknown and asking again is safe. A change takes effect at most once, and a copy
- * that is delayed on a paused node does nothing once the same change has had an answer.
+ * An erasure of a subject under a legal hold, or one that the brakes delay, fails with a {@link
+ * HeldException}. After UNAVAILABLE the outcome is unknown and asking again is safe. A change takes
+ * effect at most once, and a copy that is delayed on a paused node does nothing once the same
+ * change has had an answer.
  */
 public final class AuthorityClient {
   private static final Duration TIME_PER_SUBJECT = Duration.ofNanos(100_000);
@@ -86,8 +84,8 @@ public final class AuthorityClient {
   /** Erases under a ticket, which may be empty. With no due date, they are due in 30 days. */
   public CompletableFuture<List<EraseResult>> eraseAll(
       List<String> subjects, String ticket, @Nullable Instant due) {
-    return eraseInParts(
-            subjects, subject -> Generations.FIRST, ticket, due, /* literalIds= */ false)
+    return batch(subjects.size(), ticket, due, /* literalIds= */ false)
+        .send(subjects, subject -> Generations.FIRST)
         .thenApply(ReopenedException::unlessAny)
         .thenApply(HeldException::unlessAny);
   }
@@ -120,33 +118,21 @@ public final class AuthorityClient {
       String ticket,
       @Nullable Instant due,
       boolean literalIds) {
-    return eraseInParts(subjects, expected, ticket, due, literalIds)
+    return batch(subjects.size(), ticket, due, literalIds)
+        .send(subjects, expected)
         .thenApply(HeldException::unlessAny);
   }
 
-  private CompletableFuture<List<EraseResult>> eraseInParts(
-      List<String> subjects,
-      ToLongFunction<String> expected,
-      String ticket,
-      @Nullable Instant due,
-      boolean literalIds) {
-    EraseRequest terms =
+  /** For a caller that sends this many subjects part by part, as to show its progress. */
+  public ErasureBatch batch(
+      int subjects, String ticket, @Nullable Instant due, boolean literalIds) {
+    return new ErasureBatch(
+        this::send,
         EraseRequest.newBuilder()
             .setTicket(ticket)
             .setLiteralIds(literalIds)
-            .setDueAtMs(due == null ? 0 : due.toEpochMilli())
-            .build();
-    List<SubjectChange> changes =
-        subjects.stream().map(subject -> change(subject, expected.applyAsLong(subject))).toList();
-    List<EraseResult> results = new ArrayList<>();
-    CompletableFuture<List<EraseResult>> all = CompletableFuture.completedFuture(results);
-    for (List<SubjectChange> part : Lists.partition(changes, Limits.SUBJECTS_PER_CALL)) {
-      all =
-          all.thenCompose(before -> send(terms, part))
-              .thenAccept(results::addAll)
-              .thenApply(added -> results);
-    }
-    return all;
+            .setDueAtMs(due == null ? 0 : due.toEpochMilli()),
+        subjects);
   }
 
   /**
@@ -217,13 +203,12 @@ public final class AuthorityClient {
     nodes.close();
   }
 
-  private CompletableFuture<List<EraseResult>> send(
-      EraseRequest terms, List<SubjectChange> changes) {
-    EraseRequest.Builder request = terms.toBuilder().addAllSubjects(changes).setCallId(newCallId());
+  private CompletableFuture<List<EraseResult>> send(EraseRequest part) {
+    EraseRequest.Builder request = part.toBuilder().setCallId(newCallId());
     return decide(
             ErasuresGrpc.getEraseMethod(),
             seen -> request.setSeenRevision(seen).build(),
-            TIME_PER_SUBJECT.multipliedBy(changes.size()))
+            TIME_PER_SUBJECT.multipliedBy(part.getSubjectsCount()))
         .thenApply(EraseReply::getResultsList);
   }
 
@@ -273,7 +258,7 @@ public final class AuthorityClient {
                     : failed);
   }
 
-  private static SubjectChange change(String subject, long expectedGeneration) {
+  static SubjectChange change(String subject, long expectedGeneration) {
     checkArgument(
         expectedGeneration >= Generations.FIRST,
         "A generation is 1 or more. Look up the subject's when the request is made");

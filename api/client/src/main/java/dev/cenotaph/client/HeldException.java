@@ -4,18 +4,23 @@ import dev.cenotaph.protocol.v1.EraseResult;
 import java.util.List;
 
 /**
- * Some subjects are under a legal hold, and were not erased. Each request is saved, and starts by
- * itself when the subject's last hold ends. The call's other subjects were erased.
+ * Some subjects were not erased, because a legal hold or the brakes keep their requests waiting.
+ * Each request is saved, and starts by itself once nothing holds it back. The call's other subjects
+ * were erased.
  */
 public final class HeldException extends RuntimeException {
   private final transient List<EraseResult> results;
 
   private HeldException(List<EraseResult> results, long held) {
-    super(held + " of " + results.size() + " subjects are under a legal hold, and were not erased");
+    super(
+        held
+            + " of "
+            + results.size()
+            + " subjects were not erased, and wait for a legal hold, a grace period or an approval");
     this.results = List.copyOf(results);
   }
 
-  /** One for each subject, in order. A held one has a held request's number, and no erasure id. */
+  /** One for each subject, in order. One that waits has its request's number, and no erasure id. */
   public List<EraseResult> results() {
     return results;
   }

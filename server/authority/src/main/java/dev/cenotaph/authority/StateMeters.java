@@ -50,7 +50,21 @@ final class StateMeters {
     all.gauge(
         "cenotaph.requests.held",
         "Requests that wait for a hold to end",
-        view -> view.controls().holds().numbers().waiting().size());
+        view ->
+            view.controls()
+                .holds()
+                .numbers()
+                .waiting()
+                .minus(view.controls().brakes().braked())
+                .size());
+    all.gauge(
+        "cenotaph.requests.waiting",
+        "Requests that wait for a grace period or an approval",
+        view -> view.controls().brakes().braked().size());
+    all.gauge(
+        "cenotaph.batches.unapproved",
+        "Batches of requests that wait for an approval",
+        view -> view.controls().brakes().unapproved().size());
     all.gauge(
         "cenotaph.stores.paused",
         "Stores in service whose sweeps are paused",

@@ -83,6 +83,7 @@ class OpenApiTest {
     useStores();
     eraseAndProve();
     holdAndCancel();
+    brake();
     administer();
     rebalance();
     // MovedCopiesTest checks the calls that need another node.
@@ -111,6 +112,31 @@ class OpenApiTest {
             "POST /v1/stores/{store}/level",
             "POST /v1/stores/{store}/move",
             "POST /v1/stores/{store}/nodes");
+  }
+
+  private void brake() {
+    String second =
+        post("/v1/tokens", Map.of("name", "pia", "role", "operator"), 201).text("token");
+    post("/v1/policy", Map.of("grace_s", 3600, "approve_above", 0), 200);
+    post("/v1/tokens", Map.of("name", "quinn", "role", "operator"), 201);
+    String request =
+        "/v1/erasures/" + post("/v1/erasures", Map.of("subject", "di"), 423).text("id");
+    post(
+        "/v1/erasures/batch",
+        Map.of("subjects", List.of("ed"), "batch_key", "k", "subjects_to_follow", 0),
+        207);
+    post(request + "/due-date", Map.of("due_at", "2999-01-01T00:00:00Z", "reason", "Complex"), 200);
+    get("/v1/batches", "/v1/batches/b1", "/v1/batches/b1/requests", "/v1/erasures?state=waiting");
+    post("/v1/policy", Map.of("grace_s", 1), 202);
+    post("/v1/policy/proposals/p1/cancel", Map.of(), 200);
+    post("/v1/policy", Map.of("grace_s", 0, "no_approval", true), 202);
+    get("/v1/policy");
+    for (String path :
+        List.of(request, "/v1/batches/b2", "/v1/tokens/quinn", "/v1/policy/proposals/p2")) {
+      post(path + "/approve", Map.of(), 409);
+      ask(AUTHORITY, second, "POST " + path + "/approve", "").expect(200);
+    }
+    post("/v1/batches/b2/cancel", Map.of(), 200);
   }
 
   private void rebalance() {

@@ -1,5 +1,8 @@
 package dev.cenotaph.cli;
 
+import dev.cenotaph.cli.brakes.ApproveCommand;
+import dev.cenotaph.cli.brakes.CancelCommand;
+import dev.cenotaph.cli.brakes.PolicyCommands;
 import dev.cenotaph.cli.cluster.AcceptLossCommand;
 import dev.cenotaph.cli.cluster.ArchiveCommands;
 import dev.cenotaph.cli.cluster.AuthorityCommands;
@@ -16,7 +19,7 @@ import dev.cenotaph.cli.cluster.UpCommand;
 import dev.cenotaph.cli.cluster.UpgradeCommand;
 import dev.cenotaph.cli.controls.AlertsCommand;
 import dev.cenotaph.cli.controls.AttestCommand;
-import dev.cenotaph.cli.controls.CancelCommand;
+import dev.cenotaph.cli.controls.BatchesCommand;
 import dev.cenotaph.cli.controls.DeleteNewerRowsCommand;
 import dev.cenotaph.cli.controls.ErasuresCommand;
 import dev.cenotaph.cli.controls.HoldCommands;
@@ -30,6 +33,7 @@ import dev.cenotaph.cli.controls.TokenCommands;
 import dev.cenotaph.cli.controls.WebhookCommands;
 import dev.cenotaph.cli.demo.DemoCommand;
 import dev.cenotaph.cli.operator.AuditCommand;
+import dev.cenotaph.cli.operator.DueCommand;
 import dev.cenotaph.cli.operator.EraseCommand;
 import dev.cenotaph.cli.operator.ExportCommand;
 import dev.cenotaph.cli.operator.PurgeCommand;
@@ -68,7 +72,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "3:An erasure was still partial when the wait ended, or a recheck was not clean",
       "4:Refused by the cluster, or not confirmed at the prompt",
       "5:The cluster did not answer; the outcome is unknown",
-      "6:A request is saved but not erased, because of a legal hold",
+      "6:A request is saved but not carried out, because of a legal hold or the brakes",
       "7:An erasure has done all that it may for now, and a store keeps some rows until they fall due",
       "8:A document is rightly signed by a replaced key, and may be true or forged",
       "9:An erasure is settled: every store has answered, but not every store is fenced"
@@ -105,6 +109,10 @@ public final class Cenotaph {
           ReopenCommand.class,
           ErasuresCommand.class,
           CancelCommand.class,
+          DueCommand.class,
+          PolicyCommands.class,
+          BatchesCommand.class,
+          ApproveCommand.class,
           RetryCommand.class,
           AttestCommand.class,
           OtherSubjectCommand.class,

@@ -2,6 +2,8 @@ package dev.cenotaph.authority.api;
 
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
+import dev.cenotaph.authority.brakes.BatchRoutes;
+import dev.cenotaph.authority.brakes.PolicyRoutes;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.RevokedException;
@@ -51,6 +53,8 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     Previews previews = new Previews(authority.controls(), stores);
     previews.addTo(routes);
     new HoldRoutes(authority, previews).addTo(routes);
+    new PolicyRoutes(config, authority.controls()).addTo(routes);
+    new BatchRoutes(authority.controls()).addTo(routes);
     new AlertRoutes(authority.controls()).addTo(routes);
     new TokenRoutes(config, authority.controls(), stores).addTo(routes);
     new StoreRoutes(config, authority, stores, audit).addTo(routes);

@@ -78,6 +78,12 @@ public final class Calls {
     return Ids.subject(context.pathParam("subject"));
   }
 
+  /** The number in the path's id, if that is this letter and a number, and otherwise 0. */
+  public static long numberAfter(String letter, Context context) {
+    String id = context.pathParam("id");
+    return id.matches(letter + "[0-9]{1,18}") ? Long.parseLong(id.substring(1)) : 0;
+  }
+
   /** The erasure that the path names. A held request's id leads to it once it has started. */
   public static Erasure erasure(Authority authority, Context context) {
     String id = context.pathParam("id");

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.api.ErasureView.State;
+import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.state.Catalog;
-import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.core.Positions;
 import io.javalin.http.Context;
 import java.util.Locale;
@@ -50,7 +50,8 @@ record ErasureFilter(
         "cursor",
         "limit");
     String state =
-        parameter(context, "state", "partial|settled|complete|held|cancelled|any", "a state");
+        parameter(
+            context, "state", "partial|settled|complete|held|waiting|cancelled|any", "a state");
     String ticket = parameter(context, "ticket", "\\P{Cntrl}+", "a ticket, percent-encoded");
     String retained = parameter(context, "retained", "true|false", "a truth value");
     boolean any = state.equals("any");
@@ -66,14 +67,17 @@ record ErasureFilter(
         ago(context, "older_than_s", Long.MAX_VALUE));
   }
 
-  /** The numbers of the held and cancelled requests that may match. */
-  Positions requests(HoldBook book) {
+  /** The numbers of the held, waiting and cancelled requests that may match. */
+  Positions requests(HoldBook book, Positions braked) {
     Positions numbers = Positions.NONE;
     if (ids != null) {
       return numbers;
     }
     if (allows(State.HELD)) {
-      numbers = book.numbers().waiting();
+      numbers = book.numbers().waiting().minus(braked);
+    }
+    if (allows(State.WAITING)) {
+      numbers = numbers.plus(braked);
     }
     if (anyState || state == State.CANCELLED || (state == null && !subject.isEmpty())) {
       numbers = numbers.plus(book.numbers().cancelled());

@@ -3,12 +3,15 @@ package dev.cenotaph.authority.api;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.ErasureView.State;
+import dev.cenotaph.authority.requests.BrakeBook;
+import dev.cenotaph.authority.requests.HoldBook;
+import dev.cenotaph.authority.requests.RequestCensus;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
-import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.PartialCensus;
-import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
@@ -37,6 +40,7 @@ final class ErasureListing {
   private final Controls controls;
   private final PartialCensus census = new PartialCensus();
   private final SettledCensus settledCensus = new SettledCensus();
+  private final RequestCensus requestCensus = new RequestCensus();
 
   record Item(
       String id,
@@ -52,6 +56,7 @@ final class ErasureListing {
       boolean atRisk,
       boolean late,
       List<String> holdReasons,
+      @Nullable String batchId,
       List<String> unconfirmedStores,
       boolean nothingFound,
       @Nullable String reopenedAt,
@@ -64,6 +69,7 @@ final class ErasureListing {
       long settled,
       long complete,
       long held,
+      long waiting,
       long cancelled,
       long atRisk,
       long retained) {}
@@ -115,45 +121,34 @@ final class ErasureListing {
         read(view -> view.catalog().allFenced())
             ? Math.min(finished, settledCensus.count(this::readState))
             : finished;
-    HoldBook.Numbers requests = read(view -> view.controls().holds().numbers());
+    ControlView now = read(View::controls);
+    HoldBook.Numbers requests = now.holds().numbers();
+    long braked = now.brakes().braked().size();
     Bodies.write(
         context,
         new Counts(
             partial.partial() + retained,
             settled,
             finished - settled,
-            requests.waiting().size(),
+            requests.waiting().size() - braked,
+            braked,
             requests.cancelled().size(),
-            partial.atRisk() + requestsAtRisk(requests.waiting(), nowMs),
+            partial.atRisk() + requestCensus.atRisk(this::readState, nowMs),
             retained));
-  }
-
-  private long requestsAtRisk(Positions waiting, long nowMs) {
-    long atRisk = 0;
-    for (Positions left = waiting; !left.isEmpty(); ) {
-      Positions stretch = left.lowest(STRETCH);
-      atRisk +=
-          read(
-              view ->
-                  stretch.stream()
-                      .map(n -> view.controls().holds().request(n).orElseThrow().getDueAtMs())
-                      .filter(dueAtMs -> RequestTerms.atRisk(dueAtMs, nowMs))
-                      .count());
-      left = left.minus(stretch);
-    }
-    return atRisk;
   }
 
   private static Search requests(View view, ErasureFilter filter, Search from, int wanted) {
     HoldBook book = view.controls().holds();
-    Positions left = filter.requests(book).intersect(Positions.range(1, from.request));
+    Positions braked = view.controls().brakes().braked();
+    Positions left = filter.requests(book, braked).intersect(Positions.range(1, from.request));
     List<Item> items = new ArrayList<>();
     long next = 0;
     long[] numbers = left.highest(STRETCH).stream().toArray();
     for (int i = numbers.length - 1; i >= 0 && items.size() < wanted; i--) {
       HeldRequest request = book.request(numbers[i]).orElseThrow();
-      if (filter.matches(State.of(request), false, request.getAtMs(), request.getDueAtMs())) {
-        items.add(item(request, book));
+      State state = State.of(request, braked);
+      if (filter.matches(state, false, request.getAtMs(), request.getDueAtMs())) {
+        items.add(item(request, state, book));
       }
       next = numbers[i] - 1;
     }
@@ -203,6 +198,7 @@ final class ErasureListing {
         ErasureView.atRisk(erasure, entry.intent()),
         ErasureView.late(catalog, entry),
         List.of(),
+        null,
         erasure.getUnconfirmedStoresList(),
         erasure.getNothingFound(),
         Calls.time(erasure.getReopenedAtMs()),
@@ -210,8 +206,7 @@ final class ErasureListing {
         WrittenOffView.of(erasure.getWrittenOffDisksList()));
   }
 
-  private static Item item(HeldRequest request, HoldBook book) {
-    State state = State.of(request);
+  private static Item item(HeldRequest request, State state, HoldBook book) {
     return new Item(
         HoldBook.requestId(request.getNumber()),
         request.getSubject(),
@@ -225,9 +220,10 @@ final class ErasureListing {
         Calls.time(request.getDueAtMs()),
         state.atRisk(request.getDueAtMs()),
         false,
-        state == State.HELD
+        state != State.CANCELLED
             ? book.activeOn(request.getSubject()).stream().map(Hold::getReason).toList()
             : List.of(),
+        request.getBatch() == 0 ? null : BrakeBook.batchId(request.getBatch()),
         List.of(),
         false,
         null,

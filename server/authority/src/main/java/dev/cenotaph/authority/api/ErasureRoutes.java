@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
+import dev.cenotaph.authority.requests.BrakeBook;
+import dev.cenotaph.authority.requests.HoldBook;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
-import dev.cenotaph.authority.state.HoldBook;
-import dev.cenotaph.authority.state.RequestTerms;
+import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.DueDateChange;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
@@ -27,7 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Starts erasures, one or many at a time, and shows, cancels or retries one. */
+/** Starts erasures, one or many at a time, and shows or changes one. */
 final class ErasureRoutes {
   private static final int ACKNOWLEDGED = 202;
 
@@ -47,26 +50,47 @@ final class ErasureRoutes {
       @Nullable String dueAt,
       @Nullable Boolean literalIds) {}
 
+  record NewDueDate(@Nullable String dueAt, @Nullable String reason) {}
+
   record BatchRequest(
       @Nullable List<String> subjects,
       @Nullable String ticket,
       @Nullable String dueAt,
       @Nullable Map<String, Long> expectedGenerations,
       @Nullable Boolean skipReopened,
-      @Nullable Boolean literalIds) {}
+      @Nullable Boolean literalIds,
+      @Nullable String batchKey,
+      @Nullable Integer subjectsToFollow) {}
 
-  record Result(@Nullable String id, String subject, @Nullable Long generation, String result) {
+  /** {@code keptDueAt} is the date of an earlier request, if the call asked for another. */
+  record Result(
+      @Nullable String id,
+      String subject,
+      @Nullable Long generation,
+      String result,
+      @Nullable String batchId,
+      @Nullable String keptDueAt) {
     static Result of(String subject, EraseResult result) {
+      String kept = Calls.time(result.getKeptDueAtMs());
       if (result.getHeldRequest() != 0) {
-        return new Result(HoldBook.requestId(result.getHeldRequest()), subject, null, "held");
+        String batch = result.getBatch() == 0 ? null : BrakeBook.batchId(result.getBatch());
+        return new Result(
+            HoldBook.requestId(result.getHeldRequest()),
+            subject,
+            null,
+            batch == null || result.getAlsoHeld() ? "held" : "waiting",
+            batch,
+            kept);
       }
       return result.getErasureId() == 0
-          ? new Result(null, subject, result.getGeneration(), "reopened")
+          ? new Result(null, subject, result.getGeneration(), "reopened", null, null)
           : new Result(
               Long.toString(result.getErasureId()),
               subject,
               result.getGeneration(),
-              result.getCreated() ? "new" : "already_erased");
+              result.getCreated() ? "new" : "already_erased",
+              null,
+              kept);
     }
   }
 
@@ -85,6 +109,8 @@ final class ErasureRoutes {
     routes.get(
         "/v1/erasures/{id}", context -> Bodies.write(context, named(context)), Calls.READERS);
     routes.post("/v1/erasures/{id}/cancel", this::cancel, Role.OPERATOR);
+    routes.post("/v1/erasures/{id}/approve", this::approve, Role.OPERATOR);
+    routes.post("/v1/erasures/{id}/due-date", this::changeDueDate, Role.OPERATOR);
     routes.post("/v1/erasures/{id}/retry", this::retry, Role.OPERATOR);
     new SpellingRoute(authority).addTo(routes);
   }
@@ -93,7 +119,7 @@ final class ErasureRoutes {
     Request request = Bodies.read(context, Request.class);
     String subject = Fields.subject("\"subject\"", request.subject());
     Long expected = request.expectedGeneration();
-    RequestTerms terms = terms(request.ticket(), request.dueAt());
+    RequestTerms terms = terms(request.ticket(), request.dueAt(), "", 0);
     refuseAddresses(List.of(subject), request.literalIds());
     EraseResult result = erase(context, List.of(Calls.change(subject, expected)), terms).get(0);
     String id = Result.of(subject, result).id();
@@ -103,11 +129,13 @@ final class ErasureRoutes {
     ErasureView erasure = find(id);
     context.header("Location", "/v1/erasures/" + erasure.id());
     if (erasure.generation() == null) {
+      boolean held = Result.of(subject, result).result().equals("held");
       throw new Problem(
               HELD,
-              "The subject is under a legal hold and is not erased. The request is saved, and"
-                  + " starts when the last hold ends.")
-          .with("reason", "held")
+              held
+                  ? "The subject is under a legal hold and is not erased. The request is saved, and goes on when the last hold ends."
+                  : "The subject is not erased yet. The request is saved, and waits for a grace period or an approval.")
+          .with("reason", held ? "held" : "waiting")
           .with("id", erasure.id())
           .with("request", erasure);
     }
@@ -143,7 +171,11 @@ final class ErasureRoutes {
         erase(
             context,
             subjects.stream().map(subject -> Calls.change(subject, expected.get(subject))).toList(),
-            terms(request.ticket(), request.dueAt()));
+            terms(
+                request.ticket(),
+                request.dueAt(),
+                Strings.nullToEmpty(request.batchKey()),
+                requireNonNullElse(request.subjectsToFollow(), 0)));
     List<Result> items = Streams.zip(subjects.stream(), results.stream(), Result::of).toList();
     boolean all = results.stream().allMatch(result -> result.getErasureId() != 0);
     Bodies.write(context.status(all ? ACKNOWLEDGED : SOME_NOT_ERASED), new Listing<>(items, null));
@@ -166,6 +198,38 @@ final class ErasureRoutes {
     Bodies.write(context, find(request.id()));
   }
 
+  private void approve(Context context) {
+    ErasureView request = named(context);
+    if (request.generation() == null) {
+      BrakeOrder.Builder order =
+          BrakeOrder.newBuilder().setApproveRequest(HoldBook.requestNumber(request.id()));
+      Calls.await(controls.change(Control.newBuilder().setBrakes(order), Calls.caller(context)));
+    }
+    Bodies.write(context, find(request.id()));
+  }
+
+  private void changeDueDate(Context context) throws IOException {
+    NewDueDate request = Bodies.read(context, NewDueDate.class);
+    DueDateChange.Builder change =
+        DueDateChange.newBuilder()
+            .setDueAtMs(Fields.epochMs("due_at", request.dueAt()))
+            .setReason(Fields.reason(request.reason()));
+    checkArgument(
+        change.getDueAtMs() > System.currentTimeMillis(), "The new due date must be in the future");
+    ErasureView erasure = named(context);
+    if (erasure.generation() == null) {
+      change.setRequest(HoldBook.requestNumber(erasure.id()));
+    } else if (erasure.pendingStores().isEmpty() || erasure.firstCompletedAt() != null) {
+      throw new Problem(
+          409,
+          "This erasure has finished, so its due date stays as the record of whether it was on time");
+    } else {
+      change.setPosition(controls.ids().positionOf(Long.parseLong(erasure.id())));
+    }
+    Calls.await(controls.change(Control.newBuilder().setDueDate(change), Calls.caller(context)));
+    Bodies.write(context, find(erasure.id()));
+  }
+
   private void retry(Context context) {
     ErasureView erasure = named(context);
     if (erasure.pendingStores().isEmpty()) {
@@ -184,8 +248,10 @@ final class ErasureRoutes {
     }
   }
 
-  private static RequestTerms terms(@Nullable String ticket, @Nullable String dueAt) {
-    return new RequestTerms(Strings.nullToEmpty(ticket), Fields.epochMs("due_at", dueAt));
+  private static RequestTerms terms(
+      @Nullable String ticket, @Nullable String dueAt, String batchKey, int toFollow) {
+    return new RequestTerms(
+        Strings.nullToEmpty(ticket), Fields.epochMs("due_at", dueAt), batchKey, toFollow);
   }
 
   private List<EraseResult> erase(

@@ -2,10 +2,11 @@ package dev.cenotaph.authority.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
+import dev.cenotaph.authority.brakes.BatchView;
+import dev.cenotaph.authority.requests.HoldBook;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
-import dev.cenotaph.authority.state.HoldBook;
-import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -19,7 +20,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An erasure, or a request that a hold has kept from becoming one, as the HTTP API shows it.
+ * An erasure, or a request that a hold or the brakes have kept from becoming one, as the HTTP API
+ * shows it.
  *
  * @param generation null unless there is a tombstone
  * @param weakerStores those that have confirmed with less than a fenced count
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmedStores retired without confirming, and so never checked
  * @param nothingFound no store that was checked held a row
  * @param writtenOffDisks those that had not purged it, which nothing waits for
- * @param requestId the id that the request had while it was held
+ * @param requestId the id that the request had while it waited
+ * @param batch the last in which the brakes kept it waiting
  */
 record ErasureView(
     String id,
@@ -45,6 +48,7 @@ record ErasureView(
     boolean atRisk,
     boolean late,
     @Nullable String requestId,
+    @Nullable BatchView batch,
     List<HoldView> holds,
     @Nullable String cancelledBy,
     @Nullable String cancelledAt,
@@ -65,6 +69,8 @@ record ErasureView(
     COMPLETE,
     @JsonProperty("held")
     HELD,
+    @JsonProperty("waiting")
+    WAITING,
     @JsonProperty("cancelled")
     CANCELLED;
 
@@ -75,12 +81,16 @@ record ErasureView(
       return erasure.getWeakerStoresCount() == 0 ? COMPLETE : SETTLED;
     }
 
-    static State of(HeldRequest request) {
-      return request.getCancelledAtMs() == 0 ? HELD : CANCELLED;
+    /** {@code braked} has the requests that wait in a batch. */
+    static State of(HeldRequest request, Positions braked) {
+      if (request.getCancelledAtMs() != 0) {
+        return CANCELLED;
+      }
+      return braked.contains(request.getNumber()) ? WAITING : HELD;
     }
 
     boolean atRisk(long dueAtMs) {
-      return (this == PARTIAL || this == HELD)
+      return (this == PARTIAL || this == HELD || this == WAITING)
           && RequestTerms.atRisk(dueAtMs, System.currentTimeMillis());
     }
   }
@@ -117,7 +127,7 @@ record ErasureView(
         .flatMap(
             request ->
                 request.getErasureId() == 0
-                    ? Optional.of(of(request, book))
+                    ? Optional.of(of(request, view))
                     : find(view, request.getErasureId()));
   }
 
@@ -137,12 +147,11 @@ record ErasureView(
 
   private static Optional<ErasureView> find(View view, long position) {
     return view.erasure(position)
-        .map(
-            erasure ->
-                of(erasure, view.catalog(), view.catalog().entries(Positions.of(position)).get(0)));
+        .map(erasure -> of(erasure, view, view.catalog().entries(Positions.of(position)).get(0)));
   }
 
-  private static ErasureView of(Erasure erasure, Catalog catalog, Entry entry) {
+  private static ErasureView of(Erasure erasure, View view, Entry entry) {
+    Catalog catalog = view.catalog();
     Intent intent = entry.intent();
     Map<String, Progress> stores = new TreeMap<>();
     erasure.getStoresMap().forEach((name, progress) -> stores.put(name, progress(progress)));
@@ -163,6 +172,11 @@ record ErasureView(
         atRisk(erasure, intent),
         late(catalog, entry),
         intent.getRequest() == 0 ? null : HoldBook.requestId(intent.getRequest()),
+        view.controls()
+            .holds()
+            .request(intent.getRequest())
+            .flatMap(request -> BatchView.find(view, request.getBatch()))
+            .orElse(null),
         List.of(),
         null,
         null,
@@ -175,9 +189,9 @@ record ErasureView(
         WrittenOffView.of(erasure.getWrittenOffDisksList()));
   }
 
-  private static ErasureView of(HeldRequest request, HoldBook book) {
+  private static ErasureView of(HeldRequest request, View view) {
     String id = HoldBook.requestId(request.getNumber());
-    State state = State.of(request);
+    State state = State.of(request, view.controls().brakes().braked());
     return new ErasureView(
         id,
         request.getSubject(),
@@ -194,8 +208,11 @@ record ErasureView(
         state.atRisk(request.getDueAtMs()),
         false,
         id,
-        state == State.HELD
-            ? book.activeOn(request.getSubject()).stream().map(HoldView::of).toList()
+        BatchView.find(view, request.getBatch()).orElse(null),
+        state != State.CANCELLED
+            ? view.controls().holds().activeOn(request.getSubject()).stream()
+                .map(HoldView::of)
+                .toList()
             : List.of(),
         Strings.emptyToNull(request.getCancelledBy()),
         Calls.time(request.getCancelledAtMs()),

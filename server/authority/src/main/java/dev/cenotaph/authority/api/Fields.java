@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the members of request bodies, with errors that name them. */
-final class Fields {
+public final class Fields {
   private static final int REASON_CHARS = 1000;
   private static final int FIRST_YEAR = 2000;
   private static final int LAST_YEAR = 9998;
@@ -40,7 +40,7 @@ final class Fields {
         .toList();
   }
 
-  static String reason(@Nullable String given) {
+  public static String reason(@Nullable String given) {
     checkArgument(
         given != null
             && !given.isBlank()
@@ -52,7 +52,7 @@ final class Fields {
   }
 
   /** Parses a time into epoch milliseconds, or gives 0 if none was given. */
-  static long epochMs(String name, @Nullable String given) {
+  public static long epochMs(String name, @Nullable String given) {
     if (given == null) {
       return 0;
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.http.Bodies;
@@ -26,7 +27,10 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates, lists and revokes tokens. Nodes' own tokens are not shown, and cannot be revoked. */
+/**
+ * Creates, lists, approves and revokes tokens. Nodes' own tokens are not shown, and cannot be
+ * revoked.
+ */
 final class TokenRoutes {
   /**
    * Names that no token may have, because the audit log uses them as the author of actions that no
@@ -51,6 +55,7 @@ final class TokenRoutes {
       @Nullable String createdAt,
       @Nullable String revokedBy,
       @Nullable String revokedAt,
+      @Nullable String countsAs,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String token) {
     static TokenView of(Token token, @Nullable String secret) {
       return new TokenView(
@@ -61,6 +66,7 @@ final class TokenRoutes {
           Calls.time(token.getCreatedAtMs()),
           Strings.emptyToNull(token.getRevokedBy()),
           Calls.time(token.getRevokedAtMs()),
+          token.getCountsAsCreator() ? token.getCreatedBy() : null,
           secret);
     }
   }
@@ -76,6 +82,7 @@ final class TokenRoutes {
     routes.get("/v1/tokens", this::list, Calls.READERS);
     routes.post("/v1/tokens", this::create, Role.OPERATOR);
     routes.post("/v1/tokens/{name}/revoke", this::revoke, Role.OPERATOR);
+    routes.post("/v1/tokens/{name}/approve", this::approve, Role.OPERATOR);
   }
 
   private static void me(Context context) {
@@ -127,6 +134,14 @@ final class TokenRoutes {
     Control.Builder revoke =
         Control.newBuilder().setRevokeToken(change(Token.newBuilder().setName(name)));
     Calls.await(controls.change(revoke, Calls.caller(context)));
+    Bodies.write(context, TokenView.of(find(name), null));
+  }
+
+  private void approve(Context context) {
+    String name = find(context.pathParam("name")).getName();
+    Control.Builder approve =
+        Control.newBuilder().setBrakes(BrakeOrder.newBuilder().setApproveToken(name));
+    Calls.await(controls.change(approve, Calls.caller(context)));
     Bodies.write(context, TokenView.of(find(name), null));
   }
 

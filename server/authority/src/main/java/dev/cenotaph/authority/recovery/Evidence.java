@@ -6,10 +6,12 @@ import com.google.common.collect.Streams;
 import dev.cenotaph.authority.recovery.Dossier.Extra;
 import dev.cenotaph.authority.recovery.Dossier.Found;
 import dev.cenotaph.authority.recovery.Dossier.LeftErased;
+import dev.cenotaph.authority.requests.HoldBook;
+import dev.cenotaph.authority.requests.Policies;
 import dev.cenotaph.authority.state.Act;
-import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.SubjectCalls;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.BrakePolicy;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -44,8 +46,8 @@ final class Evidence {
     List<Image> tips =
         Lists.newArrayList(Iterables.concat(List.of(sources.base()), sources.forks()));
     tips.forEach(this::readHolds);
-    tips.forEach(tip -> readCancellations(tip, tips));
     sources.tails().forEach(this::readTail);
+    tips.forEach(tip -> readCancellations(tip, tips));
     List<Chain> others = sources.copies().stream().filter(copy -> !sources.followed(copy)).toList();
     others.forEach(copy -> readFences(copy, others));
     sources.mirrors().forEach(this::readMirror);
@@ -107,6 +109,15 @@ final class Evidence {
             .noneMatch(Identity.of(hold.record())::equals);
   }
 
+  BrakePolicy strictestPolicy() {
+    return Streams.concat(
+            Stream.of(sources.base()),
+            sources.forks().stream(),
+            sources.tails().stream().map(Tail::disk))
+        .map(image -> image.view().controls().brakes().policy().getInForce())
+        .reduce(Policies.NONE, Policies::strictest);
+  }
+
   /** The holds that have ended in the forks. They are kept for the record. */
   Stream<Hold> endedHolds() {
     return sources.forks().stream()
@@ -151,6 +162,10 @@ final class Evidence {
     HoldBook book = image.asLoaded().controls().holds();
     for (long number : book.numbers().cancelled().stream().toArray()) {
       HeldRequest request = book.request(number).orElseThrow();
+      if (image.equals(sources.base()) && !dossiers.containsKey(request.getSubject())) {
+        // Nothing waits that it could end, and a cancelled file would fill the memory.
+        continue;
+      }
       Dossier dossier = of(request.getSubject());
       dossier.cancelled.add(request);
       dossier.requestInDoubt |=
@@ -175,11 +190,13 @@ final class Evidence {
       Hold hold = HoldBook.inForce(book.hold(number).orElseThrow());
       of(hold.getSubject()).holds.add(new Found<>(hold, placed.generation(), source, false));
     }
-    for (Tail.Entry saved : tail.entries("erasure_held")) {
+    for (Tail.Entry saved :
+        Iterables.concat(tail.entries("erasure_held"), tail.entries("erasure_delayed"))) {
       long number = HoldBook.requestNumber(saved.event().getDetailsOrThrow("request_id"));
       HeldRequest request = HoldBook.waiting(book.request(number).orElseThrow());
       of(request.getSubject()).waiting.add(new Found<>(request, saved.generation(), source, false));
-      of(request.getSubject()).requestInDoubt = true;
+      // One that only the brakes delayed will need an approval, in place of a hold.
+      of(request.getSubject()).requestInDoubt |= saved.event().getType().equals("erasure_held");
     }
     tail.entries("erasure_cancelled")
         .forEach(entry -> of(entry.event().getSubject()).requestInDoubt = true);

@@ -6,9 +6,9 @@ import static java.util.stream.Collectors.toCollection;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cenotaph.authority.recovery.Dossier.Found;
+import dev.cenotaph.authority.requests.HoldBook;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.Act;
-import dev.cenotaph.authority.state.HoldBook;
-import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
@@ -35,6 +35,7 @@ import java.util.Set;
  *   <li>So does a request that waits, unless some history has cancelled that very request. If it
  *       may have been withdrawn or carried out, it gets one more hold, which only an operator can
  *       lift.
+ *   <li>The brakes are the strictest that any history has.
  * </ul>
  */
 final class Plan {
@@ -59,6 +60,11 @@ final class Plan {
   Plan(Evidence evidence, Ruling ruling, long nowMs) {
     this.nowMs = nowMs;
     followed = evidence.followed();
+    salvage.setPolicy(evidence.strictestPolicy());
+    if (!salvage.getPolicy().equals(followed.controls().brakes().policy().getInForce())) {
+      notes.add(
+          "The sources differ on the brakes, so the strictest apply. See \"cenotaph policy show\".");
+    }
     Map<String, Dossier> dossiers =
         Maps.uniqueIndex(evidence.dossiers(), dossier -> dossier.subject);
     Map<String, Verdict> verdicts =
@@ -147,7 +153,9 @@ final class Plan {
         .filter(request -> known.add(Identity.of(request)))
         .forEach(salvage::addRequests);
     for (Found<HeldRequest> request : dossier.waiting) {
-      if (known.add(Identity.of(request.record()))) {
+      if (request.own()) {
+        salvage.putOvertaken(dossier.subject, tombstone(dossier, request.generation()));
+      } else if (known.add(Identity.of(request.record()))) {
         salvage.addRequests(
             request.record().toBuilder().setErasureId(tombstone(dossier, request.generation())));
       }

@@ -17,7 +17,9 @@ import java.util.Set;
  * <ul>
  *   <li>Its erasures and reopenings are in doubt, unless their fences are seen elsewhere.
  *   <li>Every hold that was in force at any point of it is in force, and its revocations stand.
- *   <li>A request that it made or cancelled waits, behind a hold of the recovery's.
+ *   <li>A request that it made or cancelled waits, behind a hold of the recovery's or for an
+ *       approval.
+ *   <li>A stricter policy is in force.
  *   <li>All else is left out, and named.
  * </ul>
  *

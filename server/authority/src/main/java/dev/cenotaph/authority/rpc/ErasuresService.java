@@ -3,11 +3,11 @@ package dev.cenotaph.authority.rpc;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.service.UnavailableException;
-import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
@@ -61,7 +61,12 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
   public void erase(EraseRequest request, StreamObserver<EraseReply> reply) {
     Requester caller =
         operator(request.getCallId(), request.hasSeenRevision(), request.getSeenRevision());
-    RequestTerms terms = new RequestTerms(request.getTicket(), request.getDueAtMs());
+    RequestTerms terms =
+        new RequestTerms(
+            request.getTicket(),
+            request.getDueAtMs(),
+            request.getBatchKey(),
+            request.getSubjectsToFollow());
     List<SubjectChange> asked = request.getSubjectsList();
     // Clients that send no revision answer a mismatch with the generation that they were told.
     checkArgument(
@@ -88,7 +93,7 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
         throw new ConflictException(
             String.format(
                 Locale.ROOT,
-                "%s was reopened after an earlier erasure, and is NOT erased. If they have asked again, expect generation %d. Subjects that were never reopened are erased or held",
+                "%s was reopened after an earlier erasure, and is NOT erased. If they have asked again, expect generation %d. Subjects that were never reopened are erased, or wait",
                 asked.get(i).getSubject(),
                 result.getGeneration()));
       }

@@ -91,7 +91,11 @@ final class Access {
   private static long shown(Change change, Outcome outcome) {
     Control control = change.getControl();
     boolean mayFence =
-        change.hasErase() || change.hasReopen() || control.hasLift() || control.hasConfirmHolds();
+        change.hasErase()
+            || change.hasReopen()
+            || control.hasLift()
+            || control.hasConfirmHolds()
+            || control.hasBrakes();
     return mayFence || outcome.hasConflict() ? outcome.getPosition() : 0;
   }
 

@@ -1,7 +1,7 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.Act;
-import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -29,8 +29,8 @@ public interface Authority {
 
   /**
    * Erases up to 10,000 subjects, with one result each. A subject that is already tombstoned gives
-   * its present erasure; otherwise a wrong expected generation gives the erasure id 0, and so does
-   * a legal hold, with the number of the saved request.
+   * its present erasure; otherwise a wrong expected generation gives the erasure id 0, and so do a
+   * legal hold and the brakes, with the number of the saved request.
    */
   CompletableFuture<List<EraseResult>> erase(
       List<SubjectChange> subjects, Requester caller, RequestTerms terms);

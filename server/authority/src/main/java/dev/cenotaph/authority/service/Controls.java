@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
@@ -23,14 +24,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and changes holds, tokens and the other controls. Calls throw and fail as {@link
  * Authority}'s do, and the caller has checked the syntax of what it passes.
  *
- * <p>The leader also ends the holds that expire, and copies to the audit log any events that their
- * own requests did not. Both follow from the replicated state alone, so a new leader carries on.
+ * <p>The leader also ends the holds and grace periods that expire, and copies to the audit log any
+ * events that their own requests did not. Both follow from the replicated state alone, so a new
+ * leader carries on.
  */
 public final class Controls {
   private static final Duration CHORES = Duration.ofMillis(250);
@@ -77,6 +80,21 @@ public final class Controls {
     return seconds == 0
         ? change(set, caller)
         : change(expect, caller).thenCompose(expected -> change(set, caller));
+  }
+
+  /** Cancels a batch, and answers once each of its requests shows that. */
+  public CompletableFuture<Outcome> cancelBatch(long batch, Requester caller) {
+    return change(
+            Control.newBuilder().setBrakes(BrakeOrder.newBuilder().setCancelBatch(batch)), caller)
+        .thenCompose(first -> goOnCancelling(batch, first));
+  }
+
+  private CompletableFuture<Outcome> goOnCancelling(long batch, Outcome last) {
+    Control.Builder step =
+        Control.newBuilder().setBrakes(BrakeOrder.newBuilder().setGoOnCancelling(batch));
+    return last.getNumber() == 0
+        ? onceAudited(last)
+        : access.acknowledge(of(step).build()).thenCompose(next -> goOnCancelling(batch, next));
   }
 
   /** Each sending has a hash of its own, and only the first one's token is created. */
@@ -249,7 +267,10 @@ public final class Controls {
         });
   }
 
-  /** The end of a hold may start an erasure, so the leader's clock alone does not decide it. */
+  /**
+   * The end of a hold or a grace period may start an erasure, so the leader's clock alone does not
+   * decide it.
+   */
   private CompletableFuture<?> expire(long dueMs) {
     Change.Builder change = of(Control.newBuilder().setExpire(true)).setBy("expiry");
     return clocks
@@ -267,7 +288,11 @@ public final class Controls {
   }
 
   private static long expiryMs(View view) {
-    return view.controls().holds().nextExpiryMs();
+    return LongStream.of(
+            view.controls().holds().nextExpiryMs(), view.controls().brakes().nextDueMs())
+        .filter(atMs -> atMs != 0)
+        .min()
+        .orElse(0);
   }
 
   private static Change.Builder of(Control.Builder control) {

@@ -5,10 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.RegistryLines;
-import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
@@ -73,7 +73,9 @@ final class Operations implements Authority {
         .getEraseBuilder()
         .addAllSubjects(Lists.transform(subjects, asked -> orElse(asked, Generations.FIRST)))
         .setTicket(terms.ticket())
-        .setDueAtMs(terms.dueAtMs());
+        .setDueAtMs(terms.dueAtMs())
+        .setBatchKey(terms.batchKey())
+        .setSubjectsToFollow(terms.toFollow());
     CompletableFuture<List<EraseResult>> judged =
         calls
             .send(change, caller)

@@ -4,6 +4,7 @@ import static dev.cenotaph.authority.state.SubjectCalls.REPEATED;
 import static dev.cenotaph.authority.state.SubjectCalls.SPARED;
 import static dev.cenotaph.authority.state.SubjectCalls.SUBJECT;
 
+import dev.cenotaph.authority.requests.EraseJudge;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.HeldRequest;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
  */
 final class CallLedger {
   private static final String CONFIRMATION = "confirmation";
+  private static final String ANY_BATCH_CANCELLED = "any batch cancelled";
   private static final String ANY_SPARED = "any spared";
 
   private static final String TURN = "turn ";
@@ -109,13 +111,14 @@ final class CallLedger {
     // That saves a look-up for each subject of a batch.
     boolean anySpared = stampedAfter(ANY_SPARED, seen);
     return stampedAfter(CONFIRMATION, seen)
+        || stampedAfter(ANY_BATCH_CANCELLED, seen)
         || change.getErase().getSubjectsList().stream()
             .distinct()
             .filter(this::wouldAffect)
             .map(SubjectChange::getSubject)
             .anyMatch(
                 subject ->
-                    controls.holds().cancelledAfter(subject, seen)
+                    controls.requests().cancelledAfter(subject, seen)
                         || (anySpared && stampedAfter(SPARED + subject, seen)));
   }
 
@@ -138,9 +141,7 @@ final class CallLedger {
         && change.getErase().getSubjectsList().stream()
             .filter(asked -> stampedAfter(TURN + asked.getSubject(), controls.commands()))
             .anyMatch(
-                asked ->
-                    !wouldAffect(asked)
-                        || !controls.holds().book().activeOn(asked.getSubject()).isEmpty());
+                asked -> !wouldAffect(asked) || controls.requests().delays(asked.getSubject()));
   }
 
   private boolean wouldAffect(SubjectChange change) {
@@ -172,6 +173,7 @@ final class CallLedger {
   private static String target(Control control) {
     return switch (control.getKindCase()) {
       case CONFIRM_HOLDS -> CONFIRMATION;
+      case BRAKES -> control.getBrakes().hasCancelBatch() ? ANY_BATCH_CANCELLED : "brakes";
       case CREATE_TOKEN -> "token " + control.getCreateToken().getToken().getName();
       case REVOKE_TOKEN -> "token " + control.getRevokeToken().getToken().getName();
       case SWEEPS ->
@@ -187,10 +189,11 @@ final class CallLedger {
     Control control = change.getControl();
     return switch (control.getKindCase()) {
       case PLACE -> control.getPlace().getSubject();
-      case LIFT -> controls.holds().book().hold(control.getLift()).map(Hold::getSubject).orElse("");
+      case LIFT ->
+          controls.requests().book().hold(control.getLift()).map(Hold::getSubject).orElse("");
       case CANCEL ->
           controls
-              .holds()
+              .requests()
               .book()
               .request(control.getCancel())
               .map(HeldRequest::getSubject)

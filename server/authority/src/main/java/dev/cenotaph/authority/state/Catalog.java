@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.requests.DueDates;
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -242,6 +243,11 @@ public final class Catalog {
   /** Whether a store keeps rows of this erasure, which stays partial until they have gone. */
   public boolean isRetained(long id) {
     return completion.records().inspections().isRetained(id);
+  }
+
+  /** The revision at which a due date last changed, or 0. */
+  public long dueDatesChangedIn() {
+    return controls.records().stampOf(DueDates.CHANGED);
   }
 
   public Map<Long, Long> retainedChanges() {

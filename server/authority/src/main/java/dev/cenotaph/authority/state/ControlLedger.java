@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.requests.RequestDesk;
 import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
@@ -66,7 +67,7 @@ final class ControlLedger {
   private final Host host;
   private final ControlRecords records;
   private final Events events;
-  private final HoldLedger holds;
+  private final RequestDesk requests;
   private final TokenLedger tokens;
   private final MemberLedger members;
   private final AlertLedger alerts;
@@ -94,11 +95,22 @@ final class ControlLedger {
     ids = new ErasureIds(saved.getIdLeapsList());
     unlistedDisks = new TreeSet<>(saved.getStoresWithUnlistedDisksList());
     events = new Events(records, saved.getEvents(), () -> ids);
-    holds = new HoldLedger(saved.getHolds(), records, events, host.log, host.append);
     levels = new LevelLedger(saved.getLevel(), events);
     tokens = new TokenLedger(saved.getTokenList(), events);
     members = new MemberLedger(saved.getMembers(), events);
-    alerts = new AlertLedger(saved.getAlertsList(), events, new ProgressTable(table), host.log);
+    ProgressTable progress = new ProgressTable(table);
+    alerts = new AlertLedger(saved.getAlertsList(), events, progress, host.log);
+    requests =
+        new RequestDesk(
+            saved.getHolds(),
+            new RequestDesk.Host(
+                host.log,
+                records,
+                events,
+                tokens,
+                host.append,
+                progress::intent,
+                progress::replaceIntents));
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
     addresses = new AddressLedger(saved.getAddresses());
     newcomers = new TreeMap<>(saved.getNewcomersMap());
@@ -112,8 +124,8 @@ final class ControlLedger {
     sealKey = new SealKey(saved.getSealKey());
   }
 
-  HoldLedger holds() {
-    return holds;
+  RequestDesk requests() {
+    return requests;
   }
 
   ControlRecords records() {
@@ -162,7 +174,7 @@ final class ControlLedger {
               .setMark(mark)
               .setSealKey(sealKey.key())
               .build();
-      view = new ControlView(records, holds.book(), rest);
+      view = new ControlView(records, requests.book(), requests.brakes(), rest);
     }
     return view;
   }
@@ -246,7 +258,7 @@ final class ControlLedger {
     }
     unlistedDisks.addAll(recover.getStoresWithUnlistedDisksList());
     tokens.leap(revision);
-    holds.recovered(revision);
+    requests.recovered(revision);
     view = null;
   }
 
@@ -255,10 +267,7 @@ final class ControlLedger {
     for (Requester known : found.getRequestersList()) {
       indexTicket(known.getIntent(), known.getFirst(), known.getLast());
     }
-    found.getOvertakenMap().forEach((subject, at) -> holds.overtaken(subject, at, intent));
-    found.getHoldsList().forEach(hold -> holds.adopt(hold, intent));
-    found.getCancellationsList().forEach(request -> holds.withdraw(request, revision));
-    found.getRequestsList().forEach(request -> holds.adopt(request, intent));
+    requests.salvage(found, intent, revision);
     tokens.adopt(found.getTokensList(), revision);
     newcomers.putAll(found.getNewcomersMap());
     if (found.getRegistryLinesCount() > 0) {
@@ -277,23 +286,18 @@ final class ControlLedger {
     Control.KindCase kind = control.getKindCase();
     long revision = BOOKKEEPING.contains(kind) ? 0 : host.revise.getAsLong();
     return switch (kind) {
-      case PLACE -> holds.place(control.getPlace(), control.getMaxHolds(), intent);
-      case LIFT -> holds.lift(control.getLift(), intent);
-      case CANCEL -> holds.cancel(control.getCancel(), intent, revision);
-      case CONFIRM_HOLDS -> holds.confirm(intent, control.getUnwitnessed());
+      case PLACE, LIFT, CANCEL, CONFIRM_HOLDS, EXPIRE, BRAKES, DUE_DATE ->
+          requests.apply(control, intent, revision);
       case FORGOTTEN -> {
         // A late copy of the change may follow the recovery that it led to.
         if (!view().remembers(control.getForgotten().getMark())) {
-          holds.contradicted(control.getForgotten().getNode(), intent);
+          requests.contradicted(control.getForgotten().getNode(), intent);
           view = null;
         }
         yield Outcome.newBuilder();
       }
-      case EXPIRE -> {
-        holds.expire(intent);
-        yield Outcome.newBuilder();
-      }
-      case CREATE_TOKEN -> tokens.create(control.getCreateToken(), intent, revision);
+      case CREATE_TOKEN ->
+          tokens.create(control.getCreateToken(), intent, revision, requests::admitOperator);
       case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision, sealKey);
       case MEMBERS -> members.apply(control.getMembers(), intent);
       case SWEEPS ->

@@ -10,6 +10,8 @@ import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.RequestBatch;
+import dev.cenotaph.authority.state.v1.Spending;
 import dev.cenotaph.authority.storage.Table;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
@@ -22,19 +24,22 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
- * Holds, held requests, events, marks and their indexes, in the table that {@link ProgressTable}
- * uses. Their keys start with capital letters, so that they never collide with that class's.
+ * Holds, waiting requests, batches, events, marks and their indexes, in the table that {@link
+ * ProgressTable} uses. Their keys start with capital letters, so that they never collide with that
+ * class's.
  */
-final class ControlRecords {
+public final class ControlRecords {
   private static final byte HOLD = 'H';
   private static final byte REQUEST = 'R';
   private static final byte EVENT = 'E';
   private static final byte OUTCOME = 'O';
   private static final byte MARK = 'M';
   private static final byte STAMP = 'S';
+  private static final byte BATCH = 'F';
+  private static final byte SPENDING = 'G';
 
   /** Finds ranges of numbers by a text, newest first. */
-  enum Index {
+  public enum Index {
     HOLDS_BY_SUBJECT('A'),
     REQUESTS_BY_SUBJECT('B'),
     REQUESTS_BY_TICKET('C'),
@@ -53,11 +58,11 @@ final class ControlRecords {
     this.table = table;
   }
 
-  void put(Hold hold) {
+  public void put(Hold hold) {
     table.put(ProgressTable.key(HOLD, 0, hold.getNumber()), hold.toByteArray());
   }
 
-  void put(HeldRequest request) {
+  public void put(HeldRequest request) {
     table.put(ProgressTable.key(REQUEST, 0, request.getNumber()), request.toByteArray());
   }
 
@@ -69,12 +74,12 @@ final class ControlRecords {
     table.put(prefix(OUTCOME, once), outcome.toByteArray());
   }
 
-  void stamp(String target, long revision) {
+  public void stamp(String target, long revision) {
     table.put(prefix(STAMP, target), Longs.toByteArray(revision));
   }
 
   /** The revision at which a call on the target was last judged, or 0. */
-  long stampOf(String target) {
+  public long stampOf(String target) {
     byte[] value = table.get(prefix(STAMP, target));
     return value == null ? 0 : Longs.fromByteArray(value);
   }
@@ -88,12 +93,30 @@ final class ControlRecords {
         table.get(ProgressTable.key(MARK, 0, mark.getNumber())), Longs.toByteArray(mark.getId()));
   }
 
-  Hold hold(long number) {
+  public Hold hold(long number) {
     return get(HOLD, number, Hold.parser());
   }
 
-  HeldRequest request(long number) {
+  public HeldRequest request(long number) {
     return get(REQUEST, number, HeldRequest.parser());
+  }
+
+  public void put(RequestBatch batch) {
+    table.put(ProgressTable.key(BATCH, 0, batch.getNumber()), batch.toByteArray());
+  }
+
+  public Optional<RequestBatch> batch(long number) {
+    return Optional.ofNullable(table.get(ProgressTable.key(BATCH, 0, number)))
+        .map(value -> Io.call(() -> RequestBatch.parseFrom(value)));
+  }
+
+  public void put(String person, Spending spending) {
+    table.put(prefix(SPENDING, person), spending.toByteArray());
+  }
+
+  public Spending spending(String person) {
+    byte[] value = table.get(prefix(SPENDING, person));
+    return value == null ? Spending.getDefaultInstance() : Io.call(() -> Spending.parseFrom(value));
   }
 
   Event event(long number) {
@@ -105,13 +128,13 @@ final class ControlRecords {
         .map(value -> Io.call(() -> Outcome.parseFrom(value)));
   }
 
-  void index(Index index, String text, long first, long last) {
+  public void index(Index index, String text, long first, long last) {
     table.put(
         Bytes.concat(prefix(index.kind, text), Longs.toByteArray(~first)), Longs.toByteArray(last));
   }
 
   /** The highest numbers under a text that are at most {@code through}, up to a limit. */
-  Positions find(Index index, String text, long through, int limit) {
+  public Positions find(Index index, String text, long through, int limit) {
     byte[] prefix = prefix(index.kind, text);
     List<Long> found = new ArrayList<>();
     table.scan(

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.requests.BrakeBook;
+import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.SavedControls;
@@ -16,11 +18,13 @@ public final class ControlView {
 
   private final ControlRecords records;
   private final HoldBook holds;
+  private final BrakeBook brakes;
   private final SavedControls saved;
 
-  ControlView(ControlRecords records, HoldBook holds, SavedControls saved) {
+  ControlView(ControlRecords records, HoldBook holds, BrakeBook brakes, SavedControls saved) {
     this.records = records;
     this.holds = holds;
+    this.brakes = brakes;
     this.saved = saved;
   }
 
@@ -28,7 +32,11 @@ public final class ControlView {
     return holds;
   }
 
-  /** All but the holds. */
+  public BrakeBook brakes() {
+    return brakes;
+  }
+
+  /** All but the holds and the brakes. */
   public SavedControls saved() {
     return saved;
   }
@@ -85,7 +93,7 @@ public final class ControlView {
   }
 
   ControlView at(Mark mark) {
-    return new ControlView(records, holds, saved.toBuilder().setMark(mark).build());
+    return new ControlView(records, holds, brakes, saved.toBuilder().setMark(mark).build());
   }
 
   ControlRecords records() {
@@ -93,6 +101,6 @@ public final class ControlView {
   }
 
   SavedControls toMessage() {
-    return saved.toBuilder().setHolds(holds.toMessage()).build();
+    return saved.toBuilder().setHolds(brakes.addTo(holds.toMessage())).build();
   }
 }

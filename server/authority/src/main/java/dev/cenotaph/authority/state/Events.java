@@ -8,7 +8,7 @@ import java.util.function.Supplier;
  * Numbers and saves what the controls do. An event is part of the command that it describes, so
  * there is no act without its record, and no record of an act that was refused.
  */
-final class Events {
+public final class Events {
   private final ControlRecords records;
   private final Supplier<ErasureIds> ids;
   private long count;
@@ -19,18 +19,18 @@ final class Events {
     this.count = count;
   }
 
-  static Event.Builder of(String type, Intent intent) {
+  public static Event.Builder of(String type, Intent intent) {
     return Event.newBuilder().setType(type).setBy(intent.getBy()).setAtMs(intent.getAtMs());
   }
 
   /** Gives the event's number. */
-  long add(Event.Builder event) {
+  public long add(Event.Builder event) {
     records.put(event.setNumber(++count).build());
     return count;
   }
 
   /** The id by which an event names the erasure at a position. */
-  String erasureId(long position) {
+  public String erasureId(long position) {
     return ids.get().textAt(position);
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.requests.EraseJudge;
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.ControlLedger.Host;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -180,10 +181,7 @@ public final class FenceState {
 
   private Outcome.Builder apply(Change change, Intent intent, int format) {
     return switch (change.getKindCase()) {
-      case ERASE ->
-          controls.holds().unconfirmed()
-              ? conflict(controls.holds().whyUnconfirmed())
-              : new EraseJudge(log, controls.holds(), change, intent).finish(this::append);
+      case ERASE -> controls.requests().erase(change, intent);
       case REOPEN -> reopen(change.getReopen(), change.getAwaitsLateStores(), intent);
       case START -> Outcome.newBuilder().setStarted(start(change.getStart(), intent, format));
       case RECEIPT ->
@@ -574,15 +572,15 @@ public final class FenceState {
         shards.book());
   }
 
-  static Fence fence(String subject, long generation) {
+  public static Fence fence(String subject, long generation) {
     return Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
   }
 
-  static IllegalStateException fromLaterRelease() {
+  public static IllegalStateException fromLaterRelease() {
     return new IllegalStateException("A command was written by a later release");
   }
 
-  static Outcome.Builder conflict(String why) {
+  public static Outcome.Builder conflict(String why) {
     return Outcome.newBuilder().setConflict(why);
   }
 

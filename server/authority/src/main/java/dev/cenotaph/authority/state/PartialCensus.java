@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.core.Positions;
 import java.util.Map;
 import java.util.Optional;
@@ -38,16 +39,20 @@ public final class PartialCensus {
     <T> Optional<T> read(Function<View, T> function);
   }
 
+  /** Each rises with a change, to a stretch's kept rows or to any due date. */
+  private record Changes(long retained, long dueDates) {}
+
   /** A stretch's tally, and the confirmations and the span of time for which it holds. */
   private record Counted(
-      Tally tally, Unconfirmed under, long retainedChanges, long fromMs, long untilMs) {
-    boolean holds(Unconfirmed now, long changes, long nowMs) {
-      return changes == retainedChanges && fromMs <= nowMs && nowMs < untilMs && under.equals(now);
+      Tally tally, Unconfirmed under, Changes changes, long fromMs, long untilMs) {
+    boolean holds(Unconfirmed now, Changes latest, long nowMs) {
+      return latest.equals(changes) && fromMs <= nowMs && nowMs < untilMs && under.equals(now);
     }
   }
 
   /** All that a kept tally depends on, apart from the time. */
-  private record Basis(Unconfirmed unconfirmed, Map<Long, Long> retainedChanges) {}
+  private record Basis(
+      Unconfirmed unconfirmed, Map<Long, Long> retainedChanges, long dueDatesChangedIn) {}
 
   /** By the stretch's first position. */
   private final Map<Long, Counted> kept = new ConcurrentHashMap<>();
@@ -56,7 +61,12 @@ public final class PartialCensus {
   public Tally count(Reader state, long nowMs) {
     Basis basis =
         state
-            .read(view -> new Basis(view.catalog().unconfirmed(), view.catalog().retainedChanges()))
+            .read(
+                view ->
+                    new Basis(
+                        view.catalog().unconfirmed(),
+                        view.catalog().retainedChanges(),
+                        view.catalog().dueDatesChangedIn()))
             .orElse(null);
     if (basis == null) {
       return Tally.NONE;
@@ -68,7 +78,8 @@ public final class PartialCensus {
     Tally total = Tally.NONE;
     for (Positions left = unsettled; !left.isEmpty(); ) {
       long first = firstOfStretch(left.lowest(1).last());
-      long changed = basis.retainedChanges.getOrDefault(first, 0L);
+      Changes changed =
+          new Changes(basis.retainedChanges.getOrDefault(first, 0L), basis.dueDatesChangedIn);
       Positions stretch = stretchFrom(first);
       Counted counted = kept.get(first);
       if (counted == null || !counted.holds(all.within(stretch), changed, nowMs)) {
@@ -92,7 +103,7 @@ public final class PartialCensus {
     return Positions.range(first, first + STRETCH - 1);
   }
 
-  private static Counted count(Catalog catalog, Positions stretch, long changed, long nowMs) {
+  private static Counted count(Catalog catalog, Positions stretch, Changes changed, long nowMs) {
     Unconfirmed under = catalog.unconfirmed().within(stretch);
     Tally tally = Tally.NONE;
     long untilMs = Long.MAX_VALUE;
@@ -108,7 +119,7 @@ public final class PartialCensus {
                     atRisk ? 1 : 0,
                     overdue ? 1 : 0,
                     entry.intent().getAtMs(),
-                    changed > 0 && catalog.isRetained(entry.id()) ? 1 : 0));
+                    changed.retained > 0 && catalog.isRetained(entry.id()) ? 1 : 0));
         if (!overdue) {
           untilMs = Math.min(untilMs, atRisk ? dueAtMs + 1 : RequestTerms.atRiskFromMs(dueAtMs));
         }

@@ -2,6 +2,8 @@ package dev.cenotaph.authority.state;
 
 import static dev.cenotaph.authority.state.FenceState.conflict;
 
+import com.google.common.collect.Iterables;
+import dev.cenotaph.authority.requests.People;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -12,6 +14,8 @@ import dev.cenotaph.protocol.v1.Token;
 import dev.cenotaph.protocol.v1.TokenList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -19,7 +23,7 @@ import java.util.stream.Stream;
  * Applies changes to the token list. A token from the configuration enters the list only when it is
  * revoked, so one that an administrator removes from the configuration does not live on here.
  */
-final class TokenLedger {
+public final class TokenLedger {
   /** The list is bounded because every node is sent all of it. */
   private static final int MAX_TOKENS = 10_000;
 
@@ -31,7 +35,7 @@ final class TokenLedger {
     this.events = events;
   }
 
-  TokenList tokenList() {
+  public TokenList tokenList() {
     return tokenList;
   }
 
@@ -40,7 +44,9 @@ final class TokenLedger {
         .anyMatch(token -> token.getRevokedIn() != 0 && token.getSha256().equals(sha256));
   }
 
-  Outcome.Builder create(TokenChange change, Intent intent, long revision) {
+  /** {@code countsAsCreator} is asked only if an operator's token is created. */
+  Outcome.Builder create(
+      TokenChange change, Intent intent, long revision, BooleanSupplier countsAsCreator) {
     Token token = change.getToken();
     if (known(change).anyMatch(other -> other.getName().equals(token.getName()))) {
       return conflict(
@@ -51,8 +57,33 @@ final class TokenLedger {
     if (tokenList.getTokensCount() >= MAX_TOKENS) {
       return conflict("A cluster can have " + MAX_TOKENS + " tokens, revoked ones included");
     }
-    add(List.of(token), intent, revision);
+    boolean dependent = is(Role.OPERATOR, token) && countsAsCreator.getAsBoolean();
+    add(List.of(token.toBuilder().setCountsAsCreator(dependent).build()), intent, revision);
     events.add(event("token_created", token, intent));
+    return Outcome.newBuilder();
+  }
+
+  /** Makes a token a person of its own. One that is already changes nothing. */
+  public Outcome.Builder approve(String name, Intent intent, long revision) {
+    int index =
+        Iterables.indexOf(
+            tokenList.getTokensList(),
+            token -> token.getName().equals(name) && token.getCountsAsCreator());
+    if (index < 0) {
+      return Outcome.newBuilder();
+    }
+    Token token = tokenList.getTokens(index);
+    Optional<String> objection =
+        new People(tokenList).objection(token.getCreatedBy(), intent.getBy());
+    if (objection.isPresent()) {
+      return conflict(objection.get());
+    }
+    tokenList =
+        tokenList.toBuilder()
+            .setVersion(revision)
+            .setTokens(index, token.toBuilder().clearCountsAsCreator())
+            .build();
+    events.add(event("token_approved", token, intent));
     return Outcome.newBuilder();
   }
 

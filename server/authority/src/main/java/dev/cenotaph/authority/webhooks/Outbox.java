@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.RetainedView;
 import dev.cenotaph.authority.api.WrittenOffView;
+import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.state.Catalog;
 import dev.cenotaph.authority.state.Catalog.Entry;
-import dev.cenotaph.authority.state.HoldBook;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Event;
@@ -36,6 +36,8 @@ final class Outbox {
       Map.of(
           "erasure_held",
           "erasure.held",
+          "erasure_delayed",
+          "erasure.delayed",
           "erasure_cancelled",
           "erasure.cancelled",
           "store_level_set",

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.Act;
-import dev.cenotaph.authority.state.RequestTerms;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.SubjectChange;
 import java.time.Duration;

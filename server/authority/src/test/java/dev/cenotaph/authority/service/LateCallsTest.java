@@ -3,7 +3,7 @@ package dev.cenotaph.authority.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cenotaph.authority.state.RequestTerms;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "erasures",
-    description = "List held requests and erasures, newest first, or count them by state.",
+    description = "List waiting requests and erasures, newest first, or count them by state.",
     footer = {
       "  cenotaph erasures --state partial --older-than-s 3600 --dir run",
       "  cenotaph erasures --at-risk --dir run",
@@ -46,7 +46,7 @@ public final class ErasuresCommand extends ListCommand {
       names = "--state",
       paramLabel = "S",
       description =
-          "partial, settled, complete, held, cancelled or any. Default: all but cancelled, unless --subject is given.")
+          "partial, settled, complete, held, waiting, cancelled or any. Default: all but cancelled, unless --subject is given.")
   @Nullable String state;
 
   @Option(names = "--subject", paramLabel = "ID", description = "Only this subject's.")
@@ -101,12 +101,13 @@ public final class ErasuresCommand extends ListCommand {
       JsonNode all = httpApi().get("/v1/erasures/counts");
       print(
           all,
-          "%s partial, %s%s complete, %s held, %s cancelled; %s at risk.%s"
+          "%s partial, %s%s complete, %s held, %s%s cancelled; %s at risk.%s"
               .formatted(
                   all.get("partial"),
                   all.path("settled").asLong() == 0 ? "" : all.get("settled") + " settled, ",
                   all.get("complete"),
                   all.get("held"),
+                  all.path("waiting").asLong() == 0 ? "" : all.get("waiting") + " waiting, ",
                   all.get("cancelled"),
                   all.get("at_risk"),
                   all.path("retained").asLong() == 0

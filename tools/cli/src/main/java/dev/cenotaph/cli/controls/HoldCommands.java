@@ -109,7 +109,7 @@ public final class HoldCommands {
       name = "confirm",
       description = {
         "After a recovery of the authority, say that the holds are right. Nobody is erased until then.",
-        "First place again each hold, and cancel again each held request, that the recovery lost. This is audited.",
+        "First place again each hold, and cancel again each waiting request, that the recovery lost. Check the brakes too, with \"policy show\". This is audited.",
         "After a start of the whole authority, it also stands in for store nodes that cannot vouch for its disks. If those disks were put back, erased subjects can then be served."
       },
       footer = "  cenotaph hold confirm --dir run")
@@ -132,7 +132,8 @@ public final class HoldCommands {
 
   @Command(
       name = "lift",
-      description = "End a hold. If it is the subject's last, a waiting erasure starts at once.",
+      description =
+          "End a hold. If it is the subject's last, a waiting erasure starts as soon as the brakes let it.",
       footer = "  cenotaph hold lift 3 --dir run")
   static final class Lift extends ClusterCommand {
     @Parameters(paramLabel = "ID", description = "The hold's id.")
@@ -156,7 +157,7 @@ public final class HoldCommands {
                     subject,
                     hold.path("reason").asText(),
                     waits
-                        ? " A request is waiting: with no other hold, it is erased at once."
+                        ? " A request is waiting: with no other hold, it is erased at once, or after any grace period."
                         : ""));
       }
       hold = api.post("/v1/holds/" + id + "/lift", Map.of());

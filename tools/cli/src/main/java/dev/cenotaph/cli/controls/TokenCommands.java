@@ -15,7 +15,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "token",
-    description = "Create, list and revoke tokens. Commands use CENOTAPH_TOKEN, if it is set.",
+    description =
+        "Create, list, approve and revoke tokens. Commands use CENOTAPH_TOKEN, if it is set.",
     synopsisSubcommandLabel = "COMMAND",
     footer = {
       "%nExamples:",
@@ -25,6 +26,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       TokenCommands.Create.class,
       TokenCommands.Show.class,
+      TokenCommands.Approve.class,
       TokenCommands.Revoke.class
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -63,6 +65,12 @@ public final class TokenCommands {
       JsonNode token =
           httpApi().post("/v1/tokens", Map.of("name", name, "role", role, "stores", limit));
       print(token, token.path("token").asText());
+      if (token.hasNonNull("counts_as")) {
+        progress()
+            .printf(
+                "For the brakes, this token counts as %s until another operator runs \"cenotaph token approve %s\".%n",
+                token.path("counts_as").asText(), name);
+      }
     }
   }
 
@@ -73,7 +81,32 @@ public final class TokenCommands {
   static final class Show extends ListCommand {
     @Override
     protected void run() throws IOException {
-      list("/v1/tokens", Long.MAX_VALUE, "name", "role", "stores", "created_by", "revoked_at");
+      list(
+          "/v1/tokens",
+          Long.MAX_VALUE,
+          "name",
+          "role",
+          "stores",
+          "created_by",
+          "counts_as",
+          "revoked_at");
+    }
+  }
+
+  @Command(
+      name = "approve",
+      description =
+          "Let an operator's token that someone else created under the brakes count as a person of its own.",
+      footer = "  cenotaph token approve dpo --dir run")
+  static final class Approve extends ClusterCommand {
+    @Parameters(paramLabel = "NAME", description = "The token's name.")
+    String name;
+
+    @Override
+    protected void run() throws IOException {
+      print(
+          httpApi().post("/v1/tokens/" + HttpApi.encode(name) + "/approve", Map.of()),
+          "The token " + name + " counts as a person of its own.");
     }
   }
 

@@ -3,17 +3,19 @@ package dev.cenotaph.cli.operator;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.cenotaph.cli.brakes.BrakeText;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.client.AuthorityClient;
-import dev.cenotaph.client.HeldException;
+import dev.cenotaph.client.ErasureBatch;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Erases a batch, waits for the stores, and finds out how each subject stands. */
 final class BatchErasure {
   private static final int LOOK_UPS_PER_CALL = 1000;
+  private static final int BATCHES_SHOWN = 20;
 
   /** Keeps the request line well under the server's limit. */
   private static final int RANGES_PER_CALL = 150;
@@ -42,28 +45,27 @@ final class BatchErasure {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final AuthorityClient authority;
-  private final boolean literalIds;
+  private final ErasureBatch parts;
   private final Batch batch;
   private final List<String> subjects;
   private final PrintWriter progress;
   private final List<EraseResult> answers = new ArrayList<>();
+  private final GraceWait grace = new GraceWait(answers);
 
-  BatchErasure(AuthorityClient authority, boolean literalIds, Batch batch, PrintWriter progress) {
-    this.literalIds = literalIds;
+  BatchErasure(AuthorityClient authority, ErasureBatch parts, Batch batch, PrintWriter progress) {
+    this.parts = parts;
     this.authority = authority;
     this.batch = batch;
     this.progress = progress;
     subjects = batch.subjects();
   }
 
-  void send(String ticket, @Nullable Instant due, ToLongFunction<String> expected)
-      throws InterruptedException, ExecutionException {
-    answers.addAll(erase(subjects, expected, ticket, due));
+  void send(ToLongFunction<String> expected) throws InterruptedException, ExecutionException {
+    answers.addAll(erase(subjects, expected));
   }
 
   /** Erases those of the reopened subjects that are wanted, at the generations that were found. */
-  void sendReopened(String ticket, @Nullable Instant due, Predicate<String> wanted)
-      throws InterruptedException, ExecutionException {
+  void sendReopened(Predicate<String> wanted) throws InterruptedException, ExecutionException {
     Map<String, Integer> places = new LinkedHashMap<>();
     for (int i = 0; i < subjects.size(); i++) {
       EraseResult answer = answers.get(i);
@@ -76,43 +78,42 @@ final class BatchErasure {
     Iterator<EraseResult> results =
         erase(
                 List.copyOf(places.keySet()),
-                subject -> answers.get(requireNonNull(places.get(subject))).getGeneration(),
-                ticket,
-                due)
+                subject -> answers.get(requireNonNull(places.get(subject))).getGeneration())
             .iterator();
     places.values().forEach(place -> answers.set(place, results.next()));
   }
 
-  private List<EraseResult> erase(
-      List<String> some, ToLongFunction<String> expected, String ticket, @Nullable Instant due)
+  private List<EraseResult> erase(List<String> some, ToLongFunction<String> expected)
       throws InterruptedException, ExecutionException {
     ProgressBar bar = new ProgressBar(progress, "requested", some.size());
     List<EraseResult> results = new ArrayList<>();
     for (List<String> part : Lists.partition(some, Limits.SUBJECTS_PER_CALL)) {
       try {
-        results.addAll(authority.eraseAllAt(part, expected, ticket, due, literalIds).get());
+        results.addAll(parts.send(part, expected).get());
       } catch (ExecutionException e) {
-        if (!(e.getCause() instanceof HeldException held)) {
-          if (!results.isEmpty() || !answers.isEmpty()) {
-            progress.printf(
-                Locale.ROOT,
-                "%nStopped after the first %,d subjects. Run the same command again to finish.%n",
-                results.size());
-          }
-          throw e;
+
+        if (!results.isEmpty() || !answers.isEmpty()) {
+          progress.printf(
+              Locale.ROOT,
+              "%nStopped after the first %,d subjects. Run the same command again to finish.%n",
+              results.size());
         }
-        results.addAll(held.results());
+        throw e;
       }
       bar.advance(part.size());
     }
     return results;
   }
 
-  /** Waits for every erasure that has started, without end if there is no timeout. */
-  void await(@Nullable Integer timeoutS) throws InterruptedException, ExecutionException {
+  /** Waits for grace periods and then for the stores, without end if there is no timeout. */
+  void await(HttpApi api, @Nullable Integer timeoutS)
+      throws IOException, InterruptedException, ExecutionException {
+    Stopwatch waited = Stopwatch.createStarted();
+    grace.await(
+        api, () -> timeoutS == null || waited.elapsed(TimeUnit.SECONDS) < timeoutS, progress);
     CompletableFuture<?> all = completion();
     if (timeoutS != null) {
-      all.completeOnTimeout(null, timeoutS, TimeUnit.SECONDS);
+      all.completeOnTimeout(null, timeoutS - waited.elapsed(TimeUnit.SECONDS), TimeUnit.SECONDS);
     }
     try {
       all.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
@@ -133,6 +134,12 @@ final class BatchErasure {
     }
   }
 
+  void describeBatches(HttpApi api, PrintWriter out) throws IOException {
+    for (String path : Iterables.limit(grace.batchPaths(), BATCHES_SHOWN)) {
+      out.println(BrakeText.batch(api.get(path)));
+    }
+  }
+
   void report(HttpApi api, Consumer<Verdict> verdicts) throws IOException {
     int line = 0;
     for (List<EraseResult> part : Lists.partition(answers, LOOK_UPS_PER_CALL)) {
@@ -140,8 +147,10 @@ final class BatchErasure {
       for (EraseResult answer : part) {
         String subject = subjects.get(line++);
         verdicts.accept(
-            Verdict.of(
-                subject, answer, erasures.get(answer.getErasureId()), batch.linesOf(subject)));
+            answer.getHeldRequest() != 0
+                ? Verdict.ofRequest(subject, answer, grace.stateOf(answer), batch.linesOf(subject))
+                : Verdict.of(
+                    subject, answer, erasures.get(answer.getErasureId()), batch.linesOf(subject)));
       }
     }
   }

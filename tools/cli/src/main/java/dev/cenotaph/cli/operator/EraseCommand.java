@@ -24,10 +24,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -120,7 +116,7 @@ public final class EraseCommand extends ClusterCommand {
   @Option(
       names = "--wait",
       description =
-          "Return once every store has confirmed. Exits with 7 if one keeps rows by rule, and with 9 if one is not fenced.")
+          "Return once any grace period is over and every store has confirmed. Exits with 7 if one keeps rows by rule, and with 9 if one is not fenced.")
   boolean waitUntilComplete;
 
   @Option(names = "--timeout-s", paramLabel = "N", description = "Wait, but for N seconds at most.")
@@ -134,8 +130,15 @@ public final class EraseCommand extends ClusterCommand {
     checkArgument(timeoutS == null || timeoutS >= 0, "--timeout-s cannot be negative");
     checkArgument(report == null || !dryRun, "--dry-run has no results to --report");
     checkArgument(column == null || file != null, "--column needs a --file");
-    Instant dueAt = due == null ? null : dueAt(due);
+    Instant dueAt = due == null ? null : DueCommand.parse(due);
     Batch batch = batch();
+    if (dueAt != null && dueAt.isBefore(Instant.now())) {
+      progress()
+          .println(
+              "Warning: the due date "
+                  + due
+                  + " has passed, so these requests will count as late.");
+    }
     if (dryRun) {
       preview(batch.subjects()).forEach(counts -> print(counts, counts.describe()));
       return;
@@ -149,13 +152,18 @@ public final class EraseCommand extends ClusterCommand {
                     new OutputStreamWriter(
                         PrivateFiles.newOutputStream(report), StandardCharsets.UTF_8));
         CenotaphClient client = client()) {
-      BatchErasure erasure = new BatchErasure(client.authority(), literalIds, batch, progress());
-      erasure.send(ticket, dueAt, subject -> expectedGeneration(previewed.get(subject)));
+      BatchErasure erasure =
+          new BatchErasure(
+              client.authority(),
+              client.authority().batch(batch.subjects().size(), ticket, dueAt, literalIds),
+              batch,
+              progress());
+      erasure.send(subject -> expectedGeneration(previewed.get(subject)));
       if (includeReopened) {
-        erasure.sendReopened(ticket, dueAt, subject -> !previewed.containsKey(subject));
+        erasure.sendReopened(subject -> !previewed.containsKey(subject));
       }
       if (waits()) {
-        erasure.await(timeoutS);
+        erasure.await(httpApi(), timeoutS);
       } else {
         erasure.linger();
       }
@@ -194,17 +202,6 @@ public final class EraseCommand extends ClusterCommand {
     checkArgument(
         !batch.subjects().isEmpty(), "Name at least one subject, or a --file that holds one");
     return batch;
-  }
-
-  private static Instant dueAt(String text) {
-    try {
-      return text.contains("T")
-          ? OffsetDateTime.parse(text).toInstant()
-          : LocalDate.parse(text).atTime(23, 59, 59).toInstant(ZoneOffset.UTC);
-    } catch (DateTimeParseException e) {
-      throw new IllegalArgumentException(
-          "--due takes a date such as 2027-03-01, or a time such as 2027-03-01T09:00:00Z", e);
-    }
   }
 
   /** Gives the generations of those that were previewed. */
@@ -263,17 +260,22 @@ public final class EraseCommand extends ClusterCommand {
             Io.run(() -> verdict.writeTo(csv));
           }
         });
+    erasure.describeBatches(httpApi(), remarks());
     int held = states.count("held");
+    int waiting = states.count("waiting");
+    int cancelled = states.count("cancelled");
     int partial = states.count("partial");
     int settled = states.count("settled");
     String tally =
         String.format(
             Locale.ROOT,
-            "%,d complete, %s%,d partial, %,d held.",
+            "%,d complete, %s%,d partial, %,d held%s%s.",
             states.count("complete"),
             settled == 0 ? "" : String.format(Locale.ROOT, "%,d settled, ", settled),
             partial,
-            held);
+            held,
+            ifAny(waiting, "waiting"),
+            ifAny(cancelled, "cancelled"));
     if (foundNowhere.get() > 0) {
       tally +=
           String.format(
@@ -291,8 +293,14 @@ public final class EraseCommand extends ClusterCommand {
               tally,
               reopened));
     }
+    if (cancelled > 0) {
+      throw new Failure(Failure.Kind.REFUSED, tally + " A cancelled request erases nothing.");
+    }
     if (held > 0) {
       throw new Failure(Failure.Kind.HELD, tally + " A held subject is not erased.");
+    }
+    if (waiting > 0) {
+      throw new Failure(Failure.Kind.HELD, tally + " A waiting subject is not erased yet.");
     }
     if (waits() && partial > retained.get()) {
       throw new Failure(Failure.Kind.PARTIAL, tally + " The cluster keeps retrying.");
@@ -309,6 +317,10 @@ public final class EraseCommand extends ClusterCommand {
     if (states.size() > 1 || (json && foundNowhere.get() > 0)) {
       progress().println(tally);
     }
+  }
+
+  private static String ifAny(int count, String state) {
+    return count == 0 ? "" : String.format(Locale.ROOT, ", %,d %s", count, state);
   }
 
   private boolean waits() {

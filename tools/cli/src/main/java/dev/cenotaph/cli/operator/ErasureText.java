@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.cli.brakes.BrakeText;
 import dev.cenotaph.cli.remote.InspectionText;
 import dev.cenotaph.proof.CertificateWords;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class ErasureText {
               + ".");
     }
     cautions(erasure).forEach(caution -> lines.add("  " + caution));
+    lines.add(terms(erasure));
     if (!pending.isEmpty() && erasure.hasNonNull("first_completed_at")) {
       lines.add("  It was first complete at " + erasure.get("first_completed_at").asText() + ".");
     }
@@ -105,6 +107,14 @@ final class ErasureText {
     return array.valueStream().map(JsonNode::asText).toList();
   }
 
+  private static String terms(JsonNode erasure) {
+    return "  Ticket: %s. Due: %s.%s"
+        .formatted(
+            erasure.path("ticket").asText("none"),
+            erasure.path("due_at").asText(),
+            erasure.path("late").asBoolean() ? " It finished LATE." : "");
+  }
+
   private static String rowsRemoved(JsonNode progress) {
     boolean lowerBound =
         progress.hasNonNull("verified_at") && !progress.path("count_exact").asBoolean();
@@ -124,12 +134,21 @@ final class ErasureText {
                 request.path("subject").asText(),
                 request.path("state").asText());
     return request
-        .path("holds")
-        .valueStream()
-        .map(
-            hold ->
-                "\n  Hold %s: %s".formatted(hold.path("id").asText(), hold.path("reason").asText()))
-        .collect(Collectors.joining("", head, ""));
+            .path("holds")
+            .valueStream()
+            .map(
+                hold ->
+                    "\n  Hold %s: %s"
+                        .formatted(hold.path("id").asText(), hold.path("reason").asText()))
+            .collect(
+                Collectors.joining(
+                    "",
+                    head,
+                    request.path("state").asText().equals("waiting")
+                        ? "\n  " + BrakeText.batch(request.path("batch"))
+                        : ""))
+        + "\n"
+        + terms(request);
   }
 
   private static String evidence(JsonNode progress) {

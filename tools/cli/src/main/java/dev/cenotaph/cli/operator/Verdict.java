@@ -5,22 +5,26 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
-import dev.cenotaph.authority.state.HoldBook;
+import dev.cenotaph.authority.requests.BrakeBook;
+import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.cli.remote.InspectionText;
 import dev.cenotaph.intake.SafeCsv;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What became of one subject of an {@code erase} command.
  *
- * @param result {@code new}, {@code already_erased}, {@code held} or {@code reopened}
+ * @param result {@code new}, {@code already_erased}, {@code held}, {@code waiting}, {@code
+ *     cancelled} or {@code reopened}
  * @param lines those of the file that name it
  * @param unconfirmedStores retired without confirming, and so never checked
  * @param nothingFound no store that was checked held a row
+ * @param keptDueAt the due date of an earlier request, if the command asked for another
  */
 record Verdict(
     String id,
@@ -34,7 +38,9 @@ record Verdict(
     boolean nothingFound,
     JsonNode retained,
     JsonNode writtenOffDisks,
-    List<String> weakerStores) {
+    List<String> weakerStores,
+    @Nullable String batchId,
+    @Nullable String keptDueAt) {
   private static final JsonNode NONE = Json.MAPPER.createArrayNode();
 
   static final List<String> COLUMNS =
@@ -51,15 +57,29 @@ record Verdict(
           "written_off_nodes",
           "weaker_stores");
 
+  /** For a request that has not become an erasure. */
+  static Verdict ofRequest(String subject, EraseResult answer, String state, List<Integer> lines) {
+    return new Verdict(
+        HoldBook.requestId(answer.getHeldRequest()),
+        subject,
+        null,
+        state,
+        List.of(),
+        state,
+        lines,
+        List.of(),
+        false,
+        NONE,
+        NONE,
+        List.of(),
+        answer.getBatch() == 0 ? null : BrakeBook.batchId(answer.getBatch()),
+        keptDueAt(answer));
+  }
+
   /** {@code erasure} is the list's item, and null if the answer names no erasure. */
   static Verdict of(
       String subject, EraseResult answer, @Nullable JsonNode erasure, List<Integer> lines) {
-    if (answer.getHeldRequest() != 0) {
-      String id = HoldBook.requestId(answer.getHeldRequest());
-      return new Verdict(
-          id, subject, null, "held", List.of(), "held", lines, List.of(), false, NONE, NONE,
-          List.of());
-    }
+
     if (answer.getErasureId() == 0) {
       return new Verdict(
           "",
@@ -73,7 +93,9 @@ record Verdict(
           false,
           NONE,
           NONE,
-          List.of());
+          List.of(),
+          null,
+          null);
     }
     List<String> pending = ErasureText.names(requireNonNull(erasure).path("pending_stores"));
     return new Verdict(
@@ -88,7 +110,15 @@ record Verdict(
         erasure.path("nothing_found").asBoolean(),
         erasure.path("retained"),
         erasure.path("written_off_disks"),
-        ErasureText.names(erasure.path("weaker_stores")));
+        ErasureText.names(erasure.path("weaker_stores")),
+        null,
+        keptDueAt(answer));
+  }
+
+  private static @Nullable String keptDueAt(EraseResult answer) {
+    return answer.getKeptDueAtMs() == 0
+        ? null
+        : Instant.ofEpochMilli(answer.getKeptDueAtMs()).toString();
   }
 
   boolean waitsOnlyForKeptRows() {
@@ -96,6 +126,13 @@ record Verdict(
   }
 
   String describe() {
+    return keptDueAt == null
+        ? outcome()
+        : "%s It was requested before, and KEEPS its due date of %s. While it is open, \"cenotaph due %s\" changes that."
+            .formatted(outcome(), keptDueAt, id);
+  }
+
+  private String outcome() {
     String where =
         lines.isEmpty()
             ? ""
@@ -104,8 +141,13 @@ record Verdict(
       return where + subject + " is NOT erased: it was reopened after an earlier erasure.";
     }
     if (generation == null) {
-      return "%sRequest %s for %s is held: NOT erased until its last legal hold ends."
-          .formatted(where, id, subject);
+      String until =
+          switch (state) {
+            case "held" -> " until its last legal hold ends";
+            case "waiting" -> " until batch " + batchId + " starts";
+            default -> "";
+          };
+      return "%sRequest %s for %s is %s: NOT erased%s.".formatted(where, id, subject, state, until);
     }
     return ErasureText.cautions(nothingFound, unconfirmedStores, retained, writtenOffDisks).stream()
         .map(caution -> " " + caution)

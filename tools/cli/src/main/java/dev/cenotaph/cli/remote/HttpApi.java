@@ -123,8 +123,13 @@ public final class HttpApi {
 
   /** Sends a record or map as JSON, to the next authority node too if the outcome is unknown. */
   public JsonNode post(String path, Object body) throws IOException {
+    return post(path, body, Duration.ZERO);
+  }
+
+  /** The same, for a call that may take this much longer than most. */
+  public JsonNode post(String path, Object body, Duration longer) throws IOException {
     byte[] bytes = Json.MAPPER.writeValueAsBytes(body);
-    return json(askAuthority("POST", path, AUTHORITY_TIMEOUT, bytes));
+    return json(askAuthority("POST", path, AUTHORITY_TIMEOUT.plus(longer), bytes));
   }
 
   /** Copies a subject's rows as JSON Lines. If this throws, what was copied is incomplete. */

@@ -1,10 +1,12 @@
-package dev.cenotaph.authority.state;
+package dev.cenotaph.authority.requests;
 
 import static dev.cenotaph.authority.state.FenceState.conflict;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.cenotaph.authority.state.ControlRecords;
 import dev.cenotaph.authority.state.ControlRecords.Index;
+import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
@@ -14,21 +16,16 @@ import dev.cenotaph.authority.state.v1.SavedHolds;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.v1.Fence;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 
 /**
- * Applies legal holds, and the requests that wait for them. Holds and tombstones are decided in the
- * same log, so whichever comes first wins: a hold turns the erasure into a waiting request, and a
- * tombstone refuses the hold.
+ * Applies legal holds. Holds and tombstones are decided in the same log, so whichever comes first
+ * wins: a hold turns the erasure into a waiting request, and a tombstone refuses the hold.
  */
 final class HoldLedger {
   static final int HOLDS_PER_SUBJECT = 100;
@@ -44,50 +41,31 @@ final class HoldLedger {
   private final ControlRecords records;
   private final Events events;
   private final FenceLog log;
-  private final BiConsumer<List<Fence>, Intent> append;
+  private final RequestLedger requests;
+  private final BatchLedger batches;
   private final ListMultimap<String, Hold> activeBySubject = ArrayListMultimap.create();
   private final NavigableSet<Hold> expiring =
       new TreeSet<>(
           Comparator.comparingLong(Hold::getExpiresAtMs).thenComparingLong(Hold::getNumber));
-  private final Map<String, Long> waitingBySubject = new HashMap<>();
-
-  /** The revision at which each subject's request was last cancelled. */
-  private final Map<String, Long> cancellations = new HashMap<>();
 
   private long holds;
-  private long requests;
   private final NumberSet active;
-  private final NumberSet waiting;
-  private final NumberSet cancelled;
   private final NumberSet skippedHolds;
-  private final NumberSet skippedRequests;
   private boolean unconfirmed;
   private String contradictedBy;
 
-  HoldLedger(
-      SavedHolds saved,
-      ControlRecords records,
-      Events events,
-      FenceLog log,
-      BiConsumer<List<Fence>, Intent> append) {
-    this.records = records;
-    this.events = events;
-    this.log = log;
-    this.append = append;
+  HoldLedger(SavedHolds saved, RequestDesk.Host host, RequestLedger requests, BatchLedger batches) {
+    this.requests = requests;
+    this.batches = batches;
+    records = host.records();
+    events = host.events();
+    log = host.log();
     holds = saved.getHolds();
-    requests = saved.getRequests();
     active = new NumberSet(saved.getActive());
-    waiting = new NumberSet(saved.getWaiting());
-    cancelled = new NumberSet(saved.getCancelled());
     skippedHolds = new NumberSet(saved.getSkippedHolds());
-    skippedRequests = new NumberSet(saved.getSkippedRequests());
     unconfirmed = saved.getUnconfirmed();
     contradictedBy = saved.getContradictedBy();
     active.all().stream().mapToObj(records::hold).forEach(this::remember);
-    waiting.all().stream().forEach(n -> waitingBySubject.put(records.request(n).getSubject(), n));
-    cancelled.all().stream()
-        .mapToObj(records::request)
-        .forEach(old -> cancellations.put(old.getSubject(), old.getCancelledRevision()));
   }
 
   HoldBook book() {
@@ -96,12 +74,12 @@ final class HoldLedger {
         records,
         new HoldBook.Numbers(
             holds,
-            requests,
+            requests.count(),
             active.all(),
-            waiting.all(),
-            cancelled.all(),
+            requests.waiting(),
+            requests.cancelled(),
             skippedHolds.all(),
-            skippedRequests.all()),
+            requests.skipped()),
         nextExpiryMs,
         unconfirmed,
         contradictedBy);
@@ -119,8 +97,11 @@ final class HoldLedger {
     return activeBySubject.containsKey(subject);
   }
 
-  boolean cancelledAfter(String subject, long revision) {
-    return cancellations.getOrDefault(subject, 0L) > revision;
+  /** Audits that a new request waits for its subject's holds. */
+  void announce(HeldRequest request, Intent intent) {
+    events.add(
+        RequestLedger.event("erasure_held", request, intent)
+            .putDetails("reason", activeBySubject.get(request.getSubject()).get(0).getReason()));
   }
 
   Outcome.Builder place(Hold wanted, int maxHolds, Intent intent) {
@@ -175,64 +156,11 @@ final class HoldLedger {
         .forEach(hold -> end(hold, true, intent));
   }
 
-  /** Saves a request for a held subject, unless one is waiting, and gives its number. */
-  long save(String subject, Intent intent) {
-    Long known = waitingBySubject.get(subject);
-    if (known != null) {
-      records.put(records.request(known).toBuilder().setRepeatedAtMs(intent.getAtMs()).build());
-      return known;
-    }
-    HeldRequest request =
-        HeldRequest.newBuilder()
-            .setNumber(++requests)
-            .setSubject(subject)
-            .setBy(intent.getBy())
-            .setAtMs(intent.getAtMs())
-            .setTicket(intent.getTicket())
-            .setDueAtMs(RequestTerms.dueAtMs(intent))
-            .build();
-    add(request);
-    events.add(
-        event("erasure_held", request, intent)
-            .putDetails("reason", activeBySubject.get(subject).get(0).getReason()));
-    return requests;
-  }
-
-  Outcome.Builder cancel(long number, Intent intent, long revision) {
-    if (number < 1 || number > requests || skippedRequests.contains(number)) {
-      return conflict("No request has this id");
-    }
-    HeldRequest request = records.request(number);
-    if (request.getErasureId() != 0) {
-      return conflict(HoldBook.TOO_LATE_TO_CANCEL);
-    }
-    if (waiting.contains(number)) {
-      withdraw(
-          request.toBuilder()
-              .setCancelledBy(intent.getBy())
-              .setCancelledAtMs(intent.getAtMs())
-              .build(),
-          revision);
-      events.add(event("erasure_cancelled", request, intent));
-    }
-    return Outcome.newBuilder().setNumber(number);
-  }
-
-  /** Replaces a waiting request with its cancelled form. */
-  void withdraw(HeldRequest request, long revision) {
-    records.put(request.toBuilder().setCancelledRevision(revision).build());
-    waiting.remove(request.getNumber());
-    cancelled.add(request.getNumber());
-    waitingBySubject.remove(request.getSubject());
-    cancellations.put(request.getSubject(), revision);
-  }
-
   /**
    * Ends a subject's holds because a recovery found its tombstone, which shows that they had
    * already ended.
    */
-  void overtaken(String subject, long position, Intent intent) {
-    started(subject, position);
+  void overtaken(String subject, Intent intent) {
     List.copyOf(activeBySubject.get(subject)).forEach(hold -> end(hold, false, intent));
   }
 
@@ -246,9 +174,7 @@ final class HoldLedger {
     unconfirmed = true;
     contradictedBy = "";
     skippedHolds.addAll(Positions.range(holds + 1, number));
-    skippedRequests.addAll(Positions.range(requests + 1, number));
     holds = number;
-    requests = number;
   }
 
   /** Takes in a hold that a recovery found elsewhere, under its own number if that is free. */
@@ -258,16 +184,6 @@ final class HoldLedger {
     add(hold);
     if (active.contains(number)) {
       events.add(event("hold_recovered", hold, intent));
-    }
-  }
-
-  /** The same for a request. If it waits, its subject must be held and have no other that waits. */
-  void adopt(HeldRequest found, Intent intent) {
-    long number = skippedRequests.take(found.getNumber()) ? found.getNumber() : ++requests;
-    HeldRequest request = found.toBuilder().setNumber(number).build();
-    add(request);
-    if (waiting.contains(number)) {
-      events.add(event("request_recovered", request, intent));
     }
   }
 
@@ -291,13 +207,13 @@ final class HoldLedger {
       events.add(
           Events.of("holds_confirmed", intent)
               .putDetails("holds", Long.toString(active.all().size()))
-              .putDetails("held_requests", Long.toString(waiting.all().size())));
+              .putDetails("held_requests", Long.toString(requests.waiting().size())));
     }
     return Outcome.newBuilder();
   }
 
   private boolean startsRequest(Hold ending) {
-    return waitingBySubject.containsKey(ending.getSubject())
+    return requests.waitingFor(ending.getSubject()).isPresent()
         && activeBySubject.get(ending.getSubject()).size() == 1;
   }
 
@@ -311,36 +227,16 @@ final class HoldLedger {
             .setEndedBy(intent.getBy())
             .setEndedAtMs(intent.getAtMs())
             .setExpired(expired);
-    Long number = waitingBySubject.get(subject);
-    if (number != null && !isHeld(subject)) {
-      start(records.request(number), intent.getAtMs());
+    long before = log.position();
+    if (!isHeld(subject)) {
+      requests.waitingFor(subject).ifPresent(request -> batches.unheld(request, intent));
+    }
+    if (log.position() > before) {
       ended.setStartedErasure(log.position());
       event.putDetails("started_erasure_id", events.erasureId(log.position()));
     }
     records.put(ended.build());
     events.add(event);
-  }
-
-  private void start(HeldRequest request, long atMs) {
-    String subject = request.getSubject();
-    started(subject, log.position() + 1);
-    append.accept(
-        List.of(FenceState.fence(subject, log.generation(subject) + 1)),
-        Intent.newBuilder()
-            .setBy(request.getBy())
-            .setAtMs(atMs)
-            .setTicket(request.getTicket())
-            .setDueAtMs(request.getDueAtMs())
-            .setRequest(request.getNumber())
-            .build());
-  }
-
-  private void started(String subject, long position) {
-    Long number = waitingBySubject.remove(subject);
-    if (number != null) {
-      records.put(records.request(number).toBuilder().setErasureId(position).build());
-      waiting.remove(number);
-    }
   }
 
   private void add(Hold hold) {
@@ -350,22 +246,6 @@ final class HoldLedger {
     if (hold.getEndedAtMs() == 0) {
       active.add(number);
       remember(hold);
-    }
-  }
-
-  private void add(HeldRequest request) {
-    long number = request.getNumber();
-    records.put(request);
-    records.index(Index.REQUESTS_BY_SUBJECT, request.getSubject(), number, number);
-    if (!request.getTicket().isEmpty()) {
-      records.index(Index.REQUESTS_BY_TICKET, request.getTicket(), number, number);
-    }
-    if (request.getCancelledAtMs() != 0) {
-      cancelled.add(number);
-      cancellations.put(request.getSubject(), request.getCancelledRevision());
-    } else if (request.getErasureId() == 0) {
-      waiting.add(number);
-      waitingBySubject.put(request.getSubject(), number);
     }
   }
 
@@ -390,13 +270,5 @@ final class HoldLedger {
     return hold.getExpiresAtMs() == 0
         ? event
         : event.putDetails("expires_at", Instant.ofEpochMilli(hold.getExpiresAtMs()).toString());
-  }
-
-  private static Event.Builder event(String type, HeldRequest request, Intent intent) {
-    Event.Builder event =
-        Events.of(type, intent)
-            .setSubject(request.getSubject())
-            .putDetails("request_id", HoldBook.requestId(request.getNumber()));
-    return request.getTicket().isEmpty() ? event : event.putDetails("ticket", request.getTicket());
   }
 }

@@ -1,5 +1,6 @@
-package dev.cenotaph.authority.state;
+package dev.cenotaph.authority.requests;
 
+import dev.cenotaph.authority.state.ControlRecords;
 import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
@@ -9,12 +10,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The holds and held requests of one {@link View}. The table may have moved on, so an ending that
- * the view does not know of is hidden: it could name a tombstone that is not yet acknowledged.
+ * The holds and waiting requests of one view. The table may have moved on, so an ending that the
+ * view does not know of is hidden: it could name a tombstone that is not yet acknowledged.
  */
 public final class HoldBook {
   public static final String TOO_LATE_TO_CANCEL =
-      "The subject is already erased, which cannot be undone; only a held request can be cancelled";
+      "The subject is already erased, which cannot be undone; only a waiting request can be cancelled";
 
   /** Far more than one subject or ticket has had, and few enough to read at once. */
   private static final int MOST_FOUND = 100_000;
@@ -62,7 +63,7 @@ public final class HoldBook {
     this.unconfirmed = unconfirmed;
   }
 
-  /** A held request's id, which cannot be taken for an erasure's. */
+  /** A waiting request's id, which cannot be taken for an erasure's. */
   public static String requestId(long number) {
     return "h" + number;
   }
@@ -154,8 +155,9 @@ public final class HoldBook {
     return records.find(Index.REQUESTS_BY_TICKET, ticket, numbers.requests, MOST_FOUND);
   }
 
-  SavedHolds toMessage() {
+  public SavedHolds toMessage() {
     return SavedHolds.newBuilder()
+        .setIndexed(true)
         .setHolds(numbers.holds)
         .setRequests(numbers.requests)
         .setActive(numbers.active.toMessage())

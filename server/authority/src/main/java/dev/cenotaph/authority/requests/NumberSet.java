@@ -1,4 +1,4 @@
-package dev.cenotaph.authority.state;
+package dev.cenotaph.authority.requests;
 
 import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Positions;

@@ -1,4 +1,4 @@
-package dev.cenotaph.authority.state;
+package dev.cenotaph.authority.requests;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -11,9 +11,11 @@ import java.time.Instant;
  *
  * @param ticket empty for none
  * @param dueAtMs 0 for the default
+ * @param batchKey the same in every call of one file, or empty if this call is the only one
+ * @param toFollow how many subjects the later calls of that file will bring
  */
-public record RequestTerms(String ticket, long dueAtMs) {
-  public static final RequestTerms NONE = new RequestTerms("", 0);
+public record RequestTerms(String ticket, long dueAtMs, String batchKey, int toFollow) {
+  public static final RequestTerms NONE = new RequestTerms("", 0, "", 0);
 
   private static final int TICKET_CHARS = 128;
   private static final long DEFAULT_DUE_MS = Duration.ofDays(30).toMillis();
@@ -26,6 +28,12 @@ public record RequestTerms(String ticket, long dueAtMs) {
         "A ticket has up to %s characters, and no control character",
         TICKET_CHARS);
     checkArgument(dueAtMs >= 0 && dueAtMs <= LATEST_MS, "The due date is out of range");
+    checkArgument(
+        batchKey.matches("[!-~]{0,128}"),
+        "A batch key has up to 128 ASCII characters, and no space");
+    checkArgument(
+        toFollow == 0 || (toFollow > 0 && !batchKey.isEmpty()),
+        "The number of subjects to follow needs a batch key, and cannot be negative");
   }
 
   public static long dueAtMs(Intent intent) {
@@ -37,7 +45,7 @@ public record RequestTerms(String ticket, long dueAtMs) {
     return atRiskFromMs(dueAtMs) <= nowMs;
   }
 
-  static long atRiskFromMs(long dueAtMs) {
+  public static long atRiskFromMs(long dueAtMs) {
     return dueAtMs - AT_RISK_MS;
   }
 }

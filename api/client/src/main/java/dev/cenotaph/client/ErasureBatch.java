@@ -1,0 +1,62 @@
+package dev.cenotaph.client;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.EraseRequest;
+import dev.cenotaph.protocol.v1.EraseResult;
+import dev.cenotaph.protocol.v1.SubjectChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * One file of subjects that is erased in several parts. The authority's brakes treat the parts as
+ * one batch, which is approved or cancelled as a whole. Send each part once the last has been
+ * answered.
+ */
+public final class ErasureBatch {
+  private final Function<EraseRequest, CompletableFuture<List<EraseResult>>> sender;
+  private final EraseRequest terms;
+  private final AtomicInteger unsent;
+
+  ErasureBatch(
+      Function<EraseRequest, CompletableFuture<List<EraseResult>>> sender,
+      EraseRequest.Builder terms,
+      int subjects) {
+    this.sender = sender;
+    this.terms =
+        terms.setBatchKey(Long.toHexString(ThreadLocalRandom.current().nextLong())).build();
+    unsent = new AtomicInteger(subjects);
+  }
+
+  /**
+   * Gives a result for each subject, in order. A subject is not erased unless its result has an
+   * erasure id: its request may wait, or its generation may not be the expected one.
+   */
+  public CompletableFuture<List<EraseResult>> send(
+      List<String> subjects, ToLongFunction<String> expected) {
+    List<SubjectChange> changes =
+        subjects.stream()
+            .map(subject -> AuthorityClient.change(subject, expected.applyAsLong(subject)))
+            .toList();
+    List<EraseResult> results = new ArrayList<>();
+    CompletableFuture<List<EraseResult>> all = CompletableFuture.completedFuture(results);
+    for (List<SubjectChange> part : Lists.partition(changes, Limits.SUBJECTS_PER_CALL)) {
+      all =
+          all.thenCompose(before -> call(part))
+              .thenAccept(results::addAll)
+              .thenApply(added -> results);
+    }
+    return all;
+  }
+
+  private CompletableFuture<List<EraseResult>> call(List<SubjectChange> part) {
+    int toFollow = unsent.updateAndGet(before -> Math.max(0, before - part.size()));
+    return sender.apply(
+        terms.toBuilder().addAllSubjects(part).setSubjectsToFollow(toFollow).build());
+  }
+}

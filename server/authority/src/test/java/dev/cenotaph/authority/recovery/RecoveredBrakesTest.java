@@ -1,0 +1,113 @@
+package dev.cenotaph.authority.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.authority.state.v1.BrakeOrder;
+import dev.cenotaph.authority.state.v1.BrakePolicy;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.PolicyChange;
+import dev.cenotaph.protocol.v1.Fence;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a recovery keeps of the policy, and of the requests that the brakes delay. */
+class RecoveredBrakesTest {
+  @TempDir Path dir;
+  private Timeline now;
+  private Survivors found;
+
+  @BeforeEach
+  void open() {
+    now = new Timeline(dir);
+    found = new Survivors(dir);
+  }
+
+  @AfterEach
+  void close() {
+    found.close();
+    now.close();
+  }
+
+  @Test
+  void aWaitingRequestGoesOnOnlyOnceTheHoldsAreConfirmed() throws IOException {
+    Image state =
+        found.backup(grace(now, 60).erase("ann").erase("bo").cancel("bo")).recover().state();
+    assertThat(policy(state).getGraceS()).isEqualTo(60);
+    assertThat(erasedInTheEnd(state)).isEmpty();
+
+    confirm(state);
+    assertThat(erasedInTheEnd(state)).containsExactly("ann");
+  }
+
+  @Test
+  void oneWhoseTombstoneOnlyAStoreHasIsOver() throws IOException {
+    Timeline old = grace(now, 60).erase("ann").copy();
+    Image state = found.backup(old).store("ledger-0", now.apply(expiry())).recover().state();
+    assertThat(state.view().controls().holds().numbers().waiting().isEmpty()).isTrue();
+
+    confirm(state);
+    assertThat(erasedInTheEnd(state)).containsExactly("ann");
+  }
+
+  @Test
+  void oneFromAnotherHistoryNeedsAnApprovalAndTheStrictestPolicyStands() throws IOException {
+    Timeline other = grace(now.copy(), 90).erase("ann");
+    grace(now.elect(), 60).erase("bo").control(set(PolicyChange.newBuilder().setApproveAbove(7)));
+    Image state = found.disk("a", now.proposeKnowingly()).backup(other).recover().state();
+    assertThat(policy(state))
+        .isEqualTo(BrakePolicy.newBuilder().setGraceS(90).setApproveAbove(7).build());
+    confirm(state);
+    assertThat(erasedInTheEnd(state)).containsExactly("bo");
+
+    BrakeOrder.Builder approval =
+        BrakeOrder.newBuilder()
+            .setApproveBatch(state.view().controls().brakes().unapproved().last());
+    state.apply(
+        Change.newBuilder().setBy("pia").setControl(Control.newBuilder().setBrakes(approval)));
+    assertThat(erasedInTheEnd(state)).containsExactly("bo", "ann");
+  }
+
+  @Test
+  void oneThatRaftMayHaveDiscardedIsKeptAndDoesNotStartByItself() throws IOException {
+    Timeline deposed = grace(now.erase("bo").proposeKnowingly().deposed(), 60).erase("ann");
+    Image state = found.ofMembers(3).disk("a", deposed).recover().state();
+    confirm(state);
+
+    assertThat(policy(state).getGraceS()).isEqualTo(60);
+    assertThat(state.view().controls().brakes().unapproved().size()).isOne();
+    assertThat(erasedInTheEnd(state)).containsExactly("bo");
+  }
+
+  private static Timeline grace(Timeline history, int seconds) {
+    return history.control(set(PolicyChange.newBuilder().setGraceS(seconds)));
+  }
+
+  private static Control.Builder set(PolicyChange.Builder change) {
+    return Control.newBuilder().setBrakes(BrakeOrder.newBuilder().setSet(change));
+  }
+
+  private static BrakePolicy policy(Image state) {
+    return state.view().controls().brakes().policy().getInForce();
+  }
+
+  private static void confirm(Image state) {
+    state.apply(Change.newBuilder().setControl(Control.newBuilder().setConfirmHolds(true)));
+  }
+
+  private static Change.Builder expiry() {
+    return Change.newBuilder()
+        .setAgreedAtMs(Long.MAX_VALUE / 2)
+        .setControl(Control.newBuilder().setExpire(true));
+  }
+
+  private static List<String> erasedInTheEnd(Image state) {
+    state.apply(expiry());
+    return state.fences(0, 100).stream().map(Fence::getSubject).toList();
+  }
+}

@@ -1,0 +1,74 @@
+import { change, order } from "./api.js";
+import { approvalWords } from "./batch-page.js";
+import { endOfDay, some } from "./format.js";
+import { button, confirmation, input, toast } from "./forms.js";
+
+/**
+ * The buttons of an erasure's page.
+ *
+ * @param {Erasure} erasure
+ */
+export function erasureActions(erasure, refresh) {
+  const { id, subject, state, generation, pending_stores, batch } = erasure;
+  const waits = state === "held" || state === "waiting";
+  const pending = pending_stores.length > 0;
+
+  /** A button that asks first, and then makes a change with the answers. */
+  const asking = (label, question, act) =>
+    button(label, async () => {
+      const given = await confirmation(question());
+      if (!given) return;
+      await act(given);
+      await refresh();
+    });
+
+  async function retry() {
+    const { stores } = await order(`/v1/erasures/${id}/retry`);
+    toast("plain", `Asked ${some(stores)} to retry now.`);
+  }
+  const dueDate = () => ({
+    title: `Change the due date of ${subject}?`,
+    text: `It is now ${erasure.due_at.slice(0, 10)}. The audit trail keeps both dates and the reason for good.`,
+    fields: [
+      input("New due date (UTC)", "due", { type: "date", required: true }),
+      input("Reason", "reason", { required: true, maxlength: 1000 }),
+    ],
+    verb: "Change date",
+    tone: "primary",
+  });
+  const approval = () => ({
+    title: `Approve erasing ${subject}?`,
+    text: approvalWords(batch),
+    verb: "Approve",
+  });
+  const withdrawal = () => ({
+    title: `Withdraw request ${id}?`,
+    text: `${subject} will not be erased when its ${state === "held" ? "holds end" : "wait ends"}.`,
+    verb: "Withdraw request",
+  });
+  const reopening = () => ({
+    title: `Reopen ${subject}?`,
+    text: "The stores will accept new rows for this customer. Nothing that was erased comes back.",
+    verb: "Reopen",
+    tone: "primary",
+  });
+  return [
+    pending && button("Retry now", retry),
+    (waits || (pending && !erasure.first_completed_at)) &&
+      asking("Change due date…", dueDate, ({ due, reason }) =>
+        change(`/v1/erasures/${id}/due-date`, { due_at: endOfDay(due), reason }),
+      ),
+    state === "waiting" &&
+      batch.state === "needs_approval" &&
+      asking("Approve this request…", approval, () => change(`/v1/erasures/${id}/approve`)),
+    waits && asking("Cancel request", withdrawal, () => change(`/v1/erasures/${id}/cancel`)),
+    generation &&
+      !pending &&
+      !erasure.reopened_at &&
+      asking("Reopen subject…", reopening, () =>
+        change(`/v1/subjects/${encodeURIComponent(subject)}/reopen`, {
+          expected_generation: generation,
+        }),
+      ),
+  ];
+}
