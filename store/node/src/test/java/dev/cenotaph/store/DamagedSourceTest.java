@@ -9,7 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backup;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.ManagedChannel;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -116,6 +122,50 @@ class DamagedSourceTest {
     assertThat(replica.keysOf("bob")).isEqualTo(keys(10, 200));
   }
 
+  @Test
+  void aReplicaThatIsMovingInTakesADamagedBackupOnlyAtTheOperatorsWord() throws Exception {
+    sendTheReplicaADamagedBackup();
+    replica.loseDisk();
+    primary.close();
+    replica.start(NO_TRIMMING);
+    replica.host().learn(moving("near", "near-1", "near-0"));
+
+    primary.serve(EAGER_TRIMMING);
+    awaitBackupTakenOrRefused();
+
+    assertThat(replica.store().status().appliedOffset()).isZero();
+    replica.store().acceptLoss(RepairOptions.NONE).get();
+    replica.awaitCaughtUpWith(primary);
+  }
+
+  @Test
+  void anOnlyCopyDoesNotMoveWhileItsRowsAreDamaged() throws Exception {
+    replica.close();
+    primary.close();
+    TestNode.damage(primary.layout().data(), IN_THIRD_ROW);
+    primary.serve(NO_TRIMMING);
+    // The replica's node stands in for the new one, since it has a token.
+    primary.host().learn(moving("main", "main-0", "near-0"));
+    ManagedChannel channel = Channels.peer(replica.config(), primary.config().self().rpc());
+    try {
+      var seed = ReplicationGrpc.newBlockingStub(channel).seed(Position.getDefaultInstance());
+
+      assertThatThrownBy(seed::hasNext).hasMessageContaining("does not move");
+      assertThat(primary.backups().all()).isEmpty();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static StoreShards moving(String store, String from, String to) {
+    StoreShards.Builder map = StoreShards.newBuilder().setStore(store);
+    map.addShardsBuilder()
+        .setPrimary(from)
+        .addCopies(CopyPlace.newBuilder().setNode(from))
+        .addCopies(CopyPlace.newBuilder().setNode(to).setReplaces(from));
+    return map.build();
+  }
+
   /** Returns once the replica has taken the backup or refused it. */
   private void sendTheReplicaADamagedBackup() throws Exception {
     replica.close();
@@ -126,6 +176,10 @@ class DamagedSourceTest {
     until(() -> primary.store().status().logStartOffset() > 5);
 
     replica.start(NO_TRIMMING);
+    awaitBackupTakenOrRefused();
+  }
+
+  private void awaitBackupTakenOrRefused() {
     until(
         () -> {
           StoreStatus status = replica.store().status();

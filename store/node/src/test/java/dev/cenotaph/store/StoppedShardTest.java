@@ -332,6 +332,31 @@ class StoppedShardTest {
         state -> state.getCopiesBuilder(shard.nodes.indexOf(node)).setWrittenOff(off));
   }
 
+  @Test
+  void aCopyThatIsAloneInTheSetLeadsAgainOnceItsLossIsAccepted() throws Exception {
+    shard.close();
+    // A move of an only copy leaves such a set, in an epoch above 0.
+    shard.authority.edit(
+        state ->
+            state
+                .setPrimary(first.name())
+                .clearInSync()
+                .addInSync(CopyProcess.newBuilder().setNode(first.name())));
+    second.loseDisk();
+    TestNode.delete(first.layout().writes());
+    shard.start(first, second);
+    first.awaitLoss();
+
+    acceptLoss(first, third.name());
+
+    until(
+        () ->
+            shard.authority.state().getInSyncCount() == 2
+                || !shard.authority.state().getStoppedBecause().isEmpty());
+    assertThat(shard.authority.state().getStoppedBecause()).isEmpty();
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
+  }
+
   private static RepairReport acceptLoss(TestNode node, String... without) throws Exception {
     return node.store().acceptLoss(new RepairOptions(null, List.of(without))).get();
   }

@@ -4,6 +4,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.CopyMessage;
 import dev.cenotaph.store.v1.Stance;
 import java.time.Duration;
@@ -283,7 +284,7 @@ final class Election {
               .setLogEpoch(each.stance().getLedEpoch())
               .setLogEnd(each.stance().getLedEnd())
               .build();
-      if (BY_LOG.compare(log.stance(), led) < 0) {
+      if (BY_LOG.compare(log.stance(), led) < 0 && !isRepairOf(led, log.stance())) {
         return String.format(
             Locale.ROOT,
             "%s had confirmed writes up to offset %d, and no copy that answers has them all. Their disks may have been put back",
@@ -292,6 +293,14 @@ final class Election {
       }
     }
     return null;
+  }
+
+  /**
+   * An accepted loss starts a log that has no epoch yet, far beyond every write that it gave up.
+   */
+  private static boolean isRepairOf(Stance lost, Stance log) {
+    return log.getLogEpoch() == 0
+        && log.getLogEnd() - lost.getLogEnd() > WriteLog.OFFSETS_SKIPPED / 2;
   }
 
   private Coverage coverage(Collection<Answer> answers) {

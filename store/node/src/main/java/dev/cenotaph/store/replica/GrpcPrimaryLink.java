@@ -168,8 +168,10 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
           () ->
               FolderTransfer.fetch(
                   channel, position, context.data(), store.fencing(), listener::onProgress));
+      // In a move, these rows take the place of those that the old node has.
+      boolean moving = context.peers().copiesOf(context.identity().shard()).size() > 1;
       String damage =
-          from.offset() == 0
+          listener.takesDamaged() || (from.offset() == 0 && !moving)
               ? null
               : context.data().damageInIncoming(context.identity().store().kind());
       if (damage == null) {

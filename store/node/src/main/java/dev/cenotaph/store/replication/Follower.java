@@ -35,7 +35,7 @@ public final class Follower {
           + " or repair the primary from it; \"cenotaph accept-loss\" on this node gives them up";
 
   private static final String DAMAGED_SEED =
-      "Its primary's backup is damaged (%s), so it keeps its own rows. Mend the primary's rows if"
+      "Its primary's backup is damaged (%s), so it does not take it. Mend the primary's rows if"
           + " need be, and back it up again. \"cenotaph accept-loss\" on this node sets its rows"
           + " aside, and takes the backup as it is";
 
@@ -348,6 +348,11 @@ public final class Follower {
     @Override
     public void onProgress() {
       heardNanos = loop.nanos();
+    }
+
+    @Override
+    public boolean takesDamaged() {
+      return givenUp;
     }
 
     @Override

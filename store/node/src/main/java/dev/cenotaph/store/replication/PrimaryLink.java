@@ -28,6 +28,9 @@ public interface PrimaryLink {
   interface SeedListener {
     void onProgress();
 
+    /** Whether an operator has said to take the backup even if it is damaged. */
+    boolean takesDamaged();
+
     /** The whole backup lies beside the data folder, ready to be swapped in. */
     void onFetched();
 
@@ -42,8 +45,8 @@ public interface PrimaryLink {
   Subscription follow(LogMarker from, Receiver receiver);
 
   /**
-   * Fetches a backup that goes further than the position. It must be sound, unless the position is
-   * the log's start and so there are no rows to lose. It may hold up the loop meanwhile.
+   * Fetches a backup that goes further than the position. It must be sound, unless it replaces no
+   * rows or the listener {@link SeedListener#takesDamaged}. It may hold up the loop meanwhile.
    */
   void seed(LogMarker from, SeedListener listener);
 

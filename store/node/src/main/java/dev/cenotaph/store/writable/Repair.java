@@ -35,6 +35,11 @@ final class Repair {
 
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
+  /** The half-made successor of an only copy cannot take the shard over by itself. */
+  private static final String TAKE_FROM_SUCCESSOR =
+      "stop both nodes, replace this node's data folder of the shard by a copy of that one's, start"
+          + " both, and ask again with --from and this node's name";
+
   private final CopyContext context;
   private final DataFolder data;
   private final long recordedOffset;
@@ -115,8 +120,9 @@ final class Repair {
     Holding furthest = Holding.furthest(elsewhere.stream()).orElse(chosen);
     checkState(
         options.from() != null || !furthest.goesFurtherThan(chosen),
-        "%s holds more of the shard, so accept the loss there",
-        furthest.node());
+        "%s holds more of the shard, so %s",
+        furthest.node(),
+        others.names().size() == 1 ? TAKE_FROM_SUCCESSOR : "accept the loss there");
     goOnWithout(silent, options.without());
   }
 
