@@ -144,10 +144,18 @@ final class SurvivingTokens {
   private List<Token> lacking(List<Token> listed) {
     Set<String> names = new HashSet<>();
     listed.forEach(token -> names.add(token.getName()));
-    List<String> newcomers = newcomers();
+    Map<String, Boolean> joinedEmpty = new HashMap<>();
+    heard.stream()
+        .filter(t -> is(Role.NODE, t))
+        .forEach(t -> joinedEmpty.putIfAbsent(t.getName(), t.getJoinedEmpty()));
     Stream<Token> nodes =
         configured.stream()
-            .filter(t -> is(Role.NODE, t) && newcomers.contains(t.getName()))
+            .filter(t -> is(Role.NODE, t) && joinedEmpty.containsKey(t.getName()))
+            .map(
+                t ->
+                    t.toBuilder()
+                        .setJoinedEmpty(joinedEmpty.getOrDefault(t.getName(), false))
+                        .build())
             .map(this::withPrimary);
     return Stream.concat(issued.stream(), nodes).filter(t -> names.add(t.getName())).toList();
   }

@@ -109,6 +109,17 @@ class SurvivingTokensTest {
   }
 
   @Test
+  void aNodeThatJoinedEmptyKeepsItsTokenToo() throws IOException {
+    Token added = NOTES.toMessage().toBuilder().addStores("ledger").setJoinedEmpty(true).build();
+    Image state = found.backup(history).images.get(0);
+
+    new SurvivingTokens(config, found.images, storeWith(added)).mergeInto(state);
+
+    assertThat(state.view().controls().saved().getTokenList().getTokensList())
+        .containsExactly(added);
+  }
+
+  @Test
   void aTokenThatOnlyAnotherHistoryMadeIsKept() throws IOException {
     Image state = found.disk("a", history).images.get(0);
     create("dpo");
