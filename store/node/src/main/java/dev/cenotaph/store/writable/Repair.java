@@ -37,8 +37,8 @@ final class Repair {
 
   /** The half-made successor of an only copy cannot take the shard over by itself. */
   private static final String TAKE_FROM_SUCCESSOR =
-      "stop both nodes, replace this node's data folder of the shard by a copy of that one's, start"
-          + " both, and ask again with --from and this node's name";
+      "stop both nodes, replace the shard's data folder and its log's writes folder here by copies"
+          + " of that node's, start both, and ask again";
 
   private final CopyContext context;
   private final DataFolder data;
