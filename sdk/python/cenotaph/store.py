@@ -60,6 +60,10 @@ class _Shard:
     urls: Sequence[str]
 
 
+class _Split(Exception):
+    """The shard has been split since the request was made up."""
+
+
 @dataclass
 class _Pending:
     """`once` is the idempotency key of each of the write's sendings."""
@@ -127,10 +131,13 @@ class Store:
         """Takes jobs from the next shard that has any. One that is not acknowledged comes back."""
         shards = self._shards()
         first = next(self._turns)
-        for shard in (shards[(first + step) % len(shards)].number for step in range(len(shards))):
-            body = {"max": most, "visibility_s": visibility_s}
-            request = Request.post(f"/v1/jobs/take?shard={shard}", body)
-            jobs = self._transport.call(self._copies(shard), request).json()["items"]
+        for shard in (shards[(first + step) % len(shards)] for step in range(len(shards))):
+            path = f"/v1/jobs/take?shard={shard.number}&modulus={shard.modulus}"
+            request = Request.post(path, {"max": most, "visibility_s": visibility_s})
+            try:
+                jobs = self._transport.call(self._copies(shard), request).json()["items"]
+            except _Split:
+                return self.take(most, visibility_s)
             if jobs:
                 return [_job(job) for job in jobs]
         return []
@@ -195,10 +202,14 @@ class Store:
     def _owners(self, subject: str) -> Callable[[bool], Sequence[str]]:
         return lambda failed: self._shard_of(subject, afresh=failed).urls
 
-    def _copies(self, number: int) -> Callable[[bool], Sequence[str]]:
-        return lambda failed: [
-            url for shard in self._shards(failed) if shard.number == number for url in shard.urls
-        ]
+    def _copies(self, shard: _Shard) -> Callable[[bool], Sequence[str]]:
+        def urls(failed: bool) -> Sequence[str]:
+            for now in self._shards(failed):
+                if (now.number, now.modulus) == (shard.number, shard.modulus):
+                    return now.urls
+            raise _Split
+
+        return urls
 
     def _shard_of(self, subject: str, afresh: bool = False) -> _Shard:
         crc = zlib.crc32(checked(subject).encode("ascii"))
@@ -210,7 +221,8 @@ class Store:
             table = [_shard(one) for one in self._transport.items(lambda _: self._members, path)]
             if not table:
                 raise ValueError(f"{self._name} is no built-in store")
-            self._table = table
+            # Part-way through a split, a shard may serve no subject yet.
+            self._table = [shard for shard in table if shard.modulus]
         return self._table
 
 

@@ -55,6 +55,9 @@ interface Shard {
   copies: { node: string; http: string | null }[];
 }
 
+/** The shard has been split since the request was made up. */
+class Split extends Error {}
+
 /** A built-in store's rows and jobs. The calls need a writer's token. */
 export class Store {
   #table: Shard[] = [];
@@ -122,10 +125,11 @@ export class Store {
     const shards = await this.#shards();
     const first = this.#turns++;
     for (let step = 0; step < shards.length; step++) {
-      const { shard } = shards[(first + step) % shards.length]!;
+      const shard = shards[(first + step) % shards.length]!;
       const body = { max: most, visibility_s: visibilityMs / 1000 };
-      const request = post(`/v1/jobs/take?shard=${shard}`, body);
-      const response = await this.transport.call(this.#copies(shard), request);
+      const request = post(`/v1/jobs/take?shard=${shard.shard}&modulus=${shard.modulus}`, body);
+      const response = await this.transport.call(this.#copies(shard), request).catch(splitOnly);
+      if (response instanceof Split) return this.take(most, visibilityMs);
       const { items } = response.json<{ items: (Omit<Job, "value"> & { value: string })[] }>();
       if (items.length > 0) {
         return items.map((job) => ({ ...job, value: Buffer.from(job.value, "base64") }));
@@ -211,9 +215,12 @@ export class Store {
     return async (failed) => urlsOf(await this.#shardOf(subject, failed));
   }
 
-  #copies(shard: number): Nodes {
-    return async (failed) =>
-      urlsOf((await this.#shards(failed)).find((one) => one.shard === shard));
+  #copies({ shard, modulus }: Shard): Nodes {
+    return async (failed) => {
+      const now = (await this.#shards(failed)).find((one) => one.shard === shard);
+      if (now?.modulus !== modulus) throw new Split();
+      return urlsOf(now);
+    };
   }
 
   async #shardOf(subject: string, afresh = false): Promise<Shard | undefined> {
@@ -228,7 +235,8 @@ export class Store {
       for await (const one of this.transport.items<Shard>(() => this.members, path))
         table.push(one);
       if (table.length === 0) throw new RangeError(`${this.name} is no built-in store`);
-      this.#table = table;
+      // Part-way through a split, a shard may serve no subject yet.
+      this.#table = table.filter((one) => one.modulus > 0);
     }
     return this.#table;
   }
@@ -244,6 +252,11 @@ async function sideBySide<T>(items: T[], call: (item: T) => Promise<void>): Prom
 
 function ownError(error: unknown): CenotaphError {
   if (error instanceof CenotaphError) return error;
+  throw error;
+}
+
+function splitOnly(error: unknown): Split {
+  if (error instanceof Split) return error;
   throw error;
 }
 
