@@ -1292,6 +1292,7 @@ paths:
               properties:
                 node: {type: object, description: "As in cluster.json"}
                 token_sha256: {type: string}
+                zone: {type: string, description: "Of the node's host, if the hosts have zones"}
       responses:
         "200":
           description: Done

@@ -100,7 +100,8 @@ public final class AuthorityEdits {
             member.webhooks(),
             null,
             member.sealKey(),
-            member.archive());
+            member.archive(),
+            null);
     NodeFolder folder = NodeFolder.of(home, node.name());
     Secrets.createFolder(NodeFolder.parent(home));
     DurableFiles.createFolder(folder.path());

@@ -97,7 +97,7 @@ public final class ClusterEdits {
     return configsIn(dir).stream()
         .map(NodeConfig::read)
         .filter(config -> config.name().equals(node))
-        .map(config -> NodeJoin.of(config.self(), config.token()))
+        .map(config -> NodeJoin.of(config.self(), config.token(), config.zone()))
         .findAny()
         .orElseThrow(() -> new IllegalArgumentException(dir + " holds no node.json of " + node));
   }

@@ -268,7 +268,8 @@ public final class Deployment {
         node.store() == null ? WebhooksFile.read(dir) : List.of(),
         node.store() == null || node.hub() ? null : relays.of(host, node.name()),
         node.store() == null ? keys.sealKey() : null,
-        node.store() == null ? ArchiveFile.read(dir) : null);
+        node.store() == null ? ArchiveFile.read(dir) : null,
+        node.store() == null ? null : host.zone());
   }
 
   private ClusterFile clusterFile(ClusterFile.Tokens given) {

@@ -96,7 +96,7 @@ public final class Growth {
 
   /** What to tell the authority of a node that joins empty. */
   public NodeJoin joinOfNode(String node) {
-    return NodeJoin.of(map.node(node), requireNonNull(tokens.get(node)));
+    return NodeJoin.of(map.node(node), requireNonNull(tokens.get(node)), null);
   }
 
   /** Rewrites every node's configuration, and then cluster.json. */

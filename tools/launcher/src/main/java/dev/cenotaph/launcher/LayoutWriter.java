@@ -84,7 +84,8 @@ final class LayoutWriter {
               node.store() == null ? webhooks : List.of(),
               null,
               node.store() == null ? sealKey : null,
-              node.store() == null ? ArchiveFile.read(dir) : null));
+              node.store() == null ? ArchiveFile.read(dir) : null,
+              null));
     }
     DurableFiles.sync(NodeFolder.parent(dir));
   }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealKey on an authority node, the key of its seals. Only a cluster that 0.2.0 or earlier
  *     created lacks it, until its upgrade.
  * @param archive where an authority node copies its state, if anywhere
+ * @param zone the zone of a store node's host, if the topology gives one
  */
 public record NodeConfig(
     int format,
@@ -37,7 +38,8 @@ public record NodeConfig(
     List<Webhook> webhooks,
     @Nullable String relay,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sealKey,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ArchiveSettings archive) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ArchiveSettings archive,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zone) {
   public static final int FORMAT = 1;
 
   /** What a store node keeps apart from its data folder, so that a restore leaves it alone. */
@@ -83,10 +85,12 @@ public record NodeConfig(
       @Nullable Folders folders,
       List<Webhook> webhooks,
       @Nullable String relay) {
-    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, null, null);
+    this(
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, null, null,
+        null);
   }
 
-  /** With no archive. */
+  /** With no archive or zone. */
   public NodeConfig(
       int format,
       String name,
@@ -99,12 +103,15 @@ public record NodeConfig(
       List<Webhook> webhooks,
       @Nullable String relay,
       @Nullable String sealKey) {
-    this(format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, sealKey, null);
+    this(
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, sealKey, null,
+        null);
   }
 
   public NodeConfig withSealKey(String key) {
     return new NodeConfig(
-        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, key, archive);
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, key, archive,
+        zone);
   }
 
   public NodeConfig withNodes(List<NodeSpec> nodes, List<Grant> accepted) {
@@ -120,17 +127,20 @@ public record NodeConfig(
         webhooks,
         relay,
         sealKey,
-        archive);
+        archive,
+        zone);
   }
 
   public NodeConfig withWebhooks(List<Webhook> others) {
     return new NodeConfig(
-        format, name, cluster, bind, token, grants, tls, folders, others, relay, sealKey, archive);
+        format, name, cluster, bind, token, grants, tls, folders, others, relay, sealKey, archive,
+        zone);
   }
 
   public NodeConfig withArchive(@Nullable ArchiveSettings other) {
     return new NodeConfig(
-        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, sealKey, other);
+        format, name, cluster, bind, token, grants, tls, folders, webhooks, relay, sealKey, other,
+        zone);
   }
 
   /** Whether this is a loopback IP address. A name is not, since it may resolve to anything. */

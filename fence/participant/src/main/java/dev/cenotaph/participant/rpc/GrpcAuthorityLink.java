@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.rpc;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -77,7 +78,8 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   public GrpcAuthorityLink(NodeConfig config, NetworkThread thread, MeterRegistry meters) {
     self = config.self().identity();
     secondAgent = config.self().standby();
-    address = config.self().address();
+    address =
+        config.self().address().toBuilder().setZone(Strings.nullToEmpty(config.zone())).build();
     cluster = config.cluster();
     Function<NodeSpec, ManagedChannel> dial = Channels.peers(config, thread);
     connect =

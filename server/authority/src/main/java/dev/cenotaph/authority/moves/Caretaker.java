@@ -60,6 +60,9 @@ public final class Caretaker {
   private MovePlan.Builder repairs(MovePlanner.Facts store, long nowNanos) {
     StoreRoster roster = store.roster();
     var planner = new MovePlanner(store, node -> !downSinceNanos.containsKey(roster.name(node)));
+    if (roster.store().hasSplitting()) {
+      return planner.plan();
+    }
     long patienceNanos = TimeUnit.SECONDS.toNanos(roster.rebuildAfterS());
     for (int node : roster.nodes()) {
       long downNanos = nowNanos - downSinceNanos.getOrDefault(roster.name(node), nowNanos);

@@ -27,6 +27,10 @@ public record MoveOrders(Registration store, Intent intent) {
     if (order.hasPlan() && order.getPlan().getTableVersion() != tableVersion) {
       return Optional.of("The store's copies have changed since the plan was made. Ask again");
     }
+    if (store.hasSplitting() && order.getPlan().getMovesCount() > 0) {
+      return Optional.of(
+          store.getStore() + " is being split, and no copy can move until that ends");
+    }
     if (!order.hasAddNode()) {
       return Optional.empty();
     }

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.moves;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.authority.service.StoreMaps;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,12 +36,14 @@ public final class MovePlanner {
    * What a plan needs to know of a store.
    *
    * @param hosts by node. Nodes on loopback have none, and may share a shard
+   * @param zones by node, for those that have one
    */
   public record Facts(
       StoreRoster roster,
       long tableVersion,
       List<ShardState> states,
       Map<Integer, String> hosts,
+      Map<Integer, String> zones,
       boolean replica) {
     /** Of every store in service whose copies can move. */
     public static List<Facts> all(View view, StoreMaps maps) {
@@ -64,11 +68,21 @@ public final class MovePlanner {
           hosts.put(StoreRoster.number(node.getName()), host);
         }
       }
+      StoreRoster roster = view.roster(store).orElseThrow();
+      Map<String, NodeAddress> started = view.controls().saved().getAddresses().getStartedMap();
+      Map<Integer, String> zones =
+          Maps.toMap(
+              roster.nodes(),
+              node ->
+                  started
+                      .getOrDefault(roster.name(node), roster.entry(node).getAddress())
+                      .getZone());
       return new Facts(
-          view.roster(store).orElseThrow(),
+          roster,
           view.table(store).getVersion(),
           view.shards().states(store),
           hosts,
+          Maps.filterValues(zones, zone -> !zone.isEmpty()),
           builtIn(view, maps, store).map(StoreSpec::primary).isPresent());
     }
   }
@@ -196,7 +210,19 @@ public final class MovePlanner {
     return targets.stream()
         .filter(to -> !touched.get(shard).contains(to) && !sharesAHost(shard, from, to))
         .filter(to -> !facts.replica || mayFollow(shard, to))
-        .min(Comparator.comparingInt(load::count));
+        .filter(to -> zonesAfter(shard, from, to) >= zonesAfter(shard, from, from))
+        .min(
+            Comparator.<Integer>comparingLong(to -> -zonesAfter(shard, from, to))
+                .thenComparingInt(load::count));
+  }
+
+  /** How many zones a shard is known to span after a move. */
+  private long zonesAfter(int shard, int from, int to) {
+    return holders.get(shard).stream()
+        .map(node -> facts.zones.get(node == from ? to : node))
+        .filter(Objects::nonNull)
+        .distinct()
+        .count();
   }
 
   private boolean sharesAHost(int shard, int from, int to) {
@@ -206,8 +232,14 @@ public final class MovePlanner {
             .anyMatch(other -> other != from && host.equals(facts.hosts.get(other)));
   }
 
-  /** A replica's node follows one shard. One that was laid out for a shard may follow no other. */
+  /**
+   * A replica's node follows one of the shards that were laid out, with its children. One that was
+   * laid out for a shard may follow no other.
+   */
   private boolean mayFollow(int shard, int node) {
-    return load.count(node) == 0 && (node == shard || node >= holders.size());
+    int laidOut = facts.roster.laidOutShards();
+    return node < laidOut
+        ? node == shard % laidOut
+        : shardsOn(node).stream().allMatch(other -> other % laidOut == shard % laidOut);
   }
 }

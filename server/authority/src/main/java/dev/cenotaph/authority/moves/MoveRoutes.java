@@ -106,7 +106,7 @@ public final class MoveRoutes implements Consumer<Routes> {
     StoreRoutes.checkReachable(config, List.of(join.node()));
     var added =
         MoveOrder.AddNode.newBuilder()
-            .setAddress(join.node().address())
+            .setAddress(join.address())
             .setToken(join.token(builtIn(store)));
     order(context, store, MoveOrder.newBuilder().setAddNode(added));
     Bodies.write(context, Map.of("node", join.node().name()));
@@ -132,7 +132,7 @@ public final class MoveRoutes implements Consumer<Routes> {
           409,
           String.format(
               Locale.ROOT,
-              "No node that is up can take shard %d from %s. A node holds one copy of a shard at most, and so does a host. Run \"cenotaph node add %s\" first",
+              "No node that is up can take shard %d from %s. A node holds one copy of a shard at most, and so does a host. No move leaves a shard in fewer zones. Run \"cenotaph node add %s\" first",
               stuck.get(0),
               name,
               store));

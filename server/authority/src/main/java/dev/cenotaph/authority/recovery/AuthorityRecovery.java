@@ -12,7 +12,6 @@ import dev.cenotaph.authority.audit.AuditMerge;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
-import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.MemberChange;
@@ -20,6 +19,7 @@ import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Relocation;
+import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.http.NodeLock;
 import dev.cenotaph.http.SavedMembers;
 import dev.cenotaph.proof.KeyRing;
@@ -31,6 +31,7 @@ import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -149,10 +150,7 @@ public final class AuthorityRecovery implements Closeable {
             .setRecovered(SurvivingMembers.after(config, lists, order.lost, number));
     var hosting =
         new SurvivingHosting(config.cluster().hubs().size(), sources.standing(), survey.stores());
-    relocate(state, layout, stores, by);
-    registerForgotten(state, hosting.withNodesOfTheirOwn(stores), by);
-    // A store that the state had forgotten has no moves yet.
-    relocate(state, layout, stores, by);
+    catchUp(state, layout, hosting.withNodesOfTheirOwn(stores), by);
     hosting.registerForgotten(state, by);
     Set<String> external =
         config.cluster().stores().stream()
@@ -256,33 +254,44 @@ public final class AuthorityRecovery implements Closeable {
   }
 
   /**
-   * Registers the stores and copies that the state has forgotten. This comes before any fence is
-   * added, because an erasure that precedes every store would be complete at once.
+   * Repeats the joins, splits, moves and raises that the state has forgotten. This comes before any
+   * fence is added, because an erasure that precedes every store would be complete at once.
    */
-  private static void registerForgotten(Image state, List<Register> stores, String by) {
-    View before = state.view();
-    for (Register store : stores) {
-      Change.Builder change = Change.newBuilder().setBy(by);
-      if (!before.shards().states(store.getStore()).isEmpty()) {
-        state.apply(change.setAddCopies(store));
-      } else if (!before.isRetired(store.getStore())) {
-        state.apply(change.setRegister(store));
+  private static void catchUp(
+      Image state, SurvivingLayout layout, List<Register> stores, String by) {
+    List<Register> inService =
+        stores.stream().filter(store -> !state.view().isRetired(store.getStore())).toList();
+    for (Register store : inService) {
+      if (state.view().shards().states(store.getStore()).isEmpty()) {
+        state.apply(Change.newBuilder().setBy(by).setRegister(store));
       }
+    }
+    new SurvivingSplits(layout.configured(), layout.known())
+        .steps()
+        .forEach(step -> state.apply(Change.newBuilder().setBy(by).setSplit(step)));
+    for (String store : Lists.transform(inService, Register::getStore)) {
+      // The operator may have abandoned it since.
+      if (state.view().table(store).getSplit() == SplitPhase.PREPARING) {
+        state.apply(
+            Change.newBuilder()
+                .setBy(by)
+                .setSplit(SplitStep.newBuilder().setStore(store).setAbandon(true)));
+      }
+      relocate(state, layout, store, by);
+      int shards = state.view().shards().states(store).size();
+      state.apply(Change.newBuilder().setBy(by).setAddCopies(layout.layout(store, shards)));
     }
   }
 
-  /** Repeats the moves that the state has forgotten. */
-  private void relocate(Image state, SurvivingLayout layout, List<Register> stores, String by) {
-    for (Register store : stores) {
-      String name = store.getStore();
-      boolean replica =
-          config.cluster().stores().stream()
-              .anyMatch(spec -> spec.name().equals(name) && spec.primary() != null);
-      for (ShardState newest : layout.moved(name).values()) {
-        if (!newest.equals(state.view().shards().state(name, newest.getShard()))) {
-          var found = Relocation.newBuilder().setStore(name).setNewest(newest).setReplica(replica);
-          state.apply(Change.newBuilder().setBy(by).setRelocate(found));
-        }
+  private static void relocate(Image state, SurvivingLayout layout, String store, String by) {
+    boolean replica =
+        layout.configured().stream()
+            .anyMatch(spec -> spec.name().equals(store) && spec.primary() != null);
+    List<ShardState> held = state.view().shards().states(store);
+    for (ShardState newest : layout.moved(store).headMap(held.size()).values()) {
+      if (!held.contains(newest)) {
+        var found = Relocation.newBuilder().setStore(store).setNewest(newest).setReplica(replica);
+        state.apply(Change.newBuilder().setBy(by).setRelocate(found));
       }
     }
   }

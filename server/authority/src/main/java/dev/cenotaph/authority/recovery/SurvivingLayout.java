@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -40,7 +41,10 @@ record SurvivingLayout(
     List<StoreStatus> registered,
     List<ShardState> known,
     List<String> newcomers) {
-  /** Each store that is configured, or that any survivor knows of and none knows to be retired. */
+  /**
+   * Each store that is configured, or that any survivor knows of and none knows to be retired. A
+   * configured one has the shards that it was laid out with.
+   */
   List<Register> stores() {
     Map<String, Integer> shards = new LinkedHashMap<>();
     // One that joined after a backup may be known only by its nodes' tokens.
@@ -53,11 +57,16 @@ record SurvivingLayout(
     return stores;
   }
 
-  /** The newest state of each of a store's shards that has ever moved, by shard. */
+  /**
+   * The newest state of each of a store's shards that has ever moved, by shard. A child begins
+   * wherever its parent then is, so once any shard has moved, every child counts as moved.
+   */
   SortedMap<Integer, ShardState> moved(String store) {
     SortedMap<Integer, ShardState> newest = new TreeMap<>();
-    for (ShardState state : known) {
-      if (state.getMoved() && storeOf(state).equals(store)) {
+    List<ShardState> own = known.stream().filter(state -> storeOf(state).equals(store)).toList();
+    boolean anyMoved = own.stream().anyMatch(ShardState::getMoved);
+    for (ShardState state : own) {
+      if (state.getMoved() || (anyMoved && isChild(store, state.getShard()))) {
         newest.merge(
             state.getShard(), state, BinaryOperator.maxBy(comparingLong(ShardState::getVersion)));
       }
@@ -65,15 +74,22 @@ record SurvivingLayout(
     return newest;
   }
 
-  private static String storeOf(ShardState state) {
+  private boolean isChild(String store, int shard) {
+    return configured.stream()
+        .anyMatch(spec -> spec.name().equals(store) && shard >= spec.shards());
+  }
+
+  static String storeOf(ShardState state) {
     return CopyId.of(state.getCopies(0).getNode()).store();
   }
 
   /** The nodes that the newest known state of each of their shards shows as written off. */
   Set<String> writtenOff() {
     Map<CopyId, ShardState> newest = new HashMap<>();
+    Map<String, Map<Integer, ShardState>> moved = new HashMap<>();
     for (ShardState any : known) {
-      ShardState state = moved(storeOf(any)).getOrDefault(any.getShard(), any);
+      ShardState state =
+          moved.computeIfAbsent(storeOf(any), this::moved).getOrDefault(any.getShard(), any);
       for (CopyPlace place : state.getCopiesList()) {
         newest.merge(
             new CopyId(place.getNode(), state.getShard()),
@@ -93,7 +109,8 @@ record SurvivingLayout(
     return Maps.filterValues(off, all -> all).keySet();
   }
 
-  private Register layout(String store, int shards) {
+  /** The places of a store's first so many shards. */
+  Register layout(String store, int shards) {
     List<List<Place>> sources = new ArrayList<>();
     registered.stream()
         .filter(status -> status.name().equals(store))
@@ -103,10 +120,15 @@ record SurvivingLayout(
         .filter(state -> storeOf(state).equals(store))
         .map(s -> s.getCopiesList().stream().map(c -> place(c.getNode(), s.getShard())).toList())
         .forEach(sources::add);
+    Optional<StoreSpec> inFile =
+        configured.stream().filter(spec -> spec.name().equals(store)).findAny();
     Stream.concat(
-            configured.stream().filter(spec -> spec.name().equals(store)),
-            Stream.of(byTokens(store, shards)))
-        .forEach(spec -> sources.add(Placement.of(spec).getPlacesList()));
+            inFile.stream(),
+            Stream.of(byTokens(store, inFile.map(StoreSpec::shards).orElse(shards))))
+        .forEach(
+            spec ->
+                sources.add(
+                    Placement.splitInto(shards, Placement.of(spec).build()).getPlacesList()));
     Register.Builder layout = Register.newBuilder().setStore(store).setShards(shards);
     Map<Integer, ShardState> moved = moved(store);
     for (int shard = 0; shard < shards; shard++) {

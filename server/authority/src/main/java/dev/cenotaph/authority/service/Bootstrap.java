@@ -2,6 +2,7 @@ package dev.cenotaph.authority.service;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.base.Strings;
 import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.StoreStatus;
@@ -158,6 +159,7 @@ final class Bootstrap {
   }
 
   static Change.Builder registration(StoreSpec store) {
-    return Change.newBuilder().setRegister(Placement.of(store));
+    return Change.newBuilder()
+        .setRegister(Placement.of(store).setPrimary(Strings.nullToEmpty(store.primary())));
   }
 }

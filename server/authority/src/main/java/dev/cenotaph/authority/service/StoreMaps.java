@@ -56,7 +56,9 @@ public final class StoreMaps {
   private static NodeAddress address(View view, NodeSpec node) {
     NodeAddress laidOut = node.address();
     NodeAddress started =
-        view.controls().saved().getAddresses().getStartedOrDefault(node.name(), laidOut);
+        view.controls().saved().getAddresses().getStartedOrDefault(node.name(), laidOut).toBuilder()
+            .clearZone()
+            .build();
     return started.getVersion() > 0 || started.equals(laidOut)
         ? started
         : started.toBuilder().setVersion(1).build();

@@ -28,6 +28,10 @@ final class AddressLedger {
       return false;
     }
     long version = known != null || everRecovered ? revision : 0;
+    if (known != null
+        && known.toBuilder().clearVersion().setZone(address.getZone()).build().equals(address)) {
+      version = known.getVersion();
+    }
     saved =
         saved.toBuilder()
             .putStarted(address.getName(), address.toBuilder().setVersion(version).build())

@@ -16,6 +16,9 @@ record CopyRaise(StoreCopies copies, Register request) {
     if (addsCopies() && copies.store().getMovesCount() > 0) {
       return Optional.of("A copy of " + request.getStore() + " is being moved");
     }
+    if (addsCopies() && copies.splitting()) {
+      return Optional.of(request.getStore() + " is being split");
+    }
     if (!copies.present().stream()
         .allMatch(member -> request.getPlacesList().contains(member.copy().getPlace()))) {
       return Optional.of(

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -32,5 +33,18 @@ public final class Placement {
       }
     }
     return request;
+  }
+
+  /**
+   * The same store with so many shards, each child in the places of the shard that it came from.
+   */
+  public static Register splitInto(int shards, Register laidOut) {
+    Register.Builder split = laidOut.toBuilder().setShards(shards);
+    for (int first = laidOut.getShards(); first < shards; first += laidOut.getShards()) {
+      for (Place place : laidOut.getPlacesList()) {
+        split.addPlaces(place.toBuilder().setShard(first + place.getShard()));
+      }
+    }
+    return split.build();
   }
 }

@@ -1,8 +1,10 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.moves.StoreRoster;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Split;
 import dev.cenotaph.protocol.config.Hubs;
 import java.util.List;
 import java.util.Optional;
@@ -45,9 +47,36 @@ record RegistryRules(Registry registry) {
               + " exists, with another kind or level. Raise a level with cenotaph store level");
     }
     String primary = request.getPrimary();
+    if (known == null
+        && registry
+            .active()
+            .anyMatch(store -> store.getStore().equals(primary) && store.hasSplitting())) {
+      return Optional.of(primary + " is being split. Add its replica afterwards");
+    }
     return primary.isEmpty() || inService(primary)
         ? Optional.empty()
         : Optional.of("A replica needs a primary in service, and " + primary + " is not");
+  }
+
+  /**
+   * A request has the shards that its store was laid out with. This gives it those that the store
+   * has now, or that a new replica's primary has.
+   */
+  Register afterSplits(Register request) {
+    return model(request)
+        .filter(store -> new StoreRoster(store).laidOutShards() == request.getShards())
+        .map(store -> Placement.splitInto(store.getShards(), request))
+        .orElse(request);
+  }
+
+  /** A new replica counts as having been split with its primary. */
+  List<Split> splitsOf(Register request) {
+    return model(request).map(Registration::getSplitsList).orElse(List.of());
+  }
+
+  private Optional<Registration> model(Register request) {
+    return Optional.ofNullable(registry.store(request.getStore()))
+        .or(() -> Optional.ofNullable(registry.store(request.getPrimary())));
   }
 
   private boolean inService(String store) {

@@ -52,14 +52,15 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
       order.addAll(nodes);
     }
     ShardState.Builder state =
-        ShardState.newBuilder()
-            .setShard(held.getShard())
+        held.toBuilder()
+            .clearClaimant()
+            .clearPrimary()
+            .clearInSync()
+            .clearStoppedBecause()
+            .clearPreferred()
             .setVersion(number)
             .setEpoch(number)
-            .setAnyPair(!raising)
-            .addAllCopies(held.getCopiesList())
-            .addAllShedding(held.getSheddingList())
-            .setMoved(held.getMoved());
+            .setAnyPair(!raising);
     order.forEach(node -> state.addInSync(ids(node, newestFirst)));
     return state.build();
   }

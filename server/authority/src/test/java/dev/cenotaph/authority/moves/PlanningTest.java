@@ -2,6 +2,7 @@ package dev.cenotaph.authority.moves;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.authority.state.v1.Move;
 import dev.cenotaph.authority.state.v1.MoveOrder;
 import dev.cenotaph.authority.state.v1.MovePlan;
@@ -43,7 +44,15 @@ class PlanningTest {
           .forEach(node -> state.addInSyncBuilder().setNode(name + "-" + (char) node));
       states.add(state.setPrimary(state.getInSync(0).getNode()).build());
     }
-    return new MovePlanner.Facts(new StoreRoster(entry.build()), 1, states, hosts, false);
+    return new MovePlanner.Facts(new StoreRoster(entry.build()), 1, states, hosts, Map.of(), false);
+  }
+
+  /** Each letter is a node's zone. */
+  private static MovePlanner.Facts inZones(String zones, String... shards) {
+    MovePlanner.Facts plain = store("kv", zones.length(), Map.of(), shards);
+    Map<Integer, String> byNode =
+        Maps.toMap(plain.roster().nodes(), node -> zones.substring(node, node + 1));
+    return new MovePlanner.Facts(plain.roster(), 1, plain.states(), Map.of(), byNode, false);
   }
 
   private static List<String> moves(MovePlanOrBuilder plan) {
@@ -126,5 +135,30 @@ class PlanningTest {
     assertThat(orders).hasSize(1);
     assertThat(moves(orders.get(0).getPlan())).containsExactly("0: 2>3");
     assertThat(orders.get(0).getPlan().getLostList()).containsExactly(2);
+  }
+
+  @Test
+  void noPlanLeavesAShardInFewerZones() {
+    assertThat(new MovePlanner(inZones("abcb", "012"), node -> true).drain(0)).containsExactly(0);
+
+    var rebuilding = new MovePlanner(inZones("abcac", "01-2"), node -> node != 2);
+    rebuilding.rebuild(2);
+    assertThat(moves(rebuilding.plan())).containsExactly("0: 2>4");
+
+    var zoneDown = new MovePlanner(inZones("abcac", "01-2"), node -> node != 2 && node != 4);
+    zoneDown.rebuild(2);
+    assertThat(moves(zoneDown.plan())).isEmpty();
+
+    var balancing = new MovePlanner(inZones("abcb", "012", "012"), node -> true);
+    balancing.balance();
+    assertThat(moves(balancing.plan())).containsExactly("0: 1>3");
+  }
+
+  @Test
+  void aMoveWidensAShardsZonesIfItCan() {
+    var planner = new MovePlanner(inZones("aabac", "012"), node -> true);
+    planner.drain(0);
+
+    assertThat(moves(planner.plan())).containsExactly("0: 0>4");
   }
 }

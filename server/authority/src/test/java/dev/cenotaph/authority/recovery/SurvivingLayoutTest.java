@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.StoreStatus;
+import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.NodeCustody;
@@ -63,5 +64,21 @@ class SurvivingLayoutTest {
       StoreSpec expected, StoreSpec configured, List<ShardState> known, List<String> newcomers) {
     var layout = new SurvivingLayout(List.of(configured), List.of(BACKED_UP), known, newcomers);
     assertThat(layout.stores()).containsExactly(Placement.of(expected).build());
+  }
+
+  @Test
+  void aChildIsWhereItsOwnStateSaysOnceItsParentHasMoved() {
+    ShardState.Builder parent = ShardState.newBuilder().setMoved(true);
+    parent.addCopiesBuilder().setNode("ledger-5");
+    ShardState.Builder child = ShardState.newBuilder().setShard(1);
+    child.addCopiesBuilder().setNode("ledger-4");
+    var layout =
+        new SurvivingLayout(
+            List.of(SOLE), List.of(BACKED_UP), List.of(parent.build(), child.build()), List.of());
+
+    assertThat(layout.moved("ledger")).containsOnlyKeys(0, 1);
+    assertThat(layout.layout("ledger", 2).getPlacesList())
+        .extracting(Place::getNode)
+        .containsExactly(5, 4);
   }
 }

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.MoveOrder;
 import dev.cenotaph.authority.state.v1.MovePlan;
 import dev.cenotaph.authority.state.v1.Recover;
+import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.CopyProcess;
@@ -218,5 +219,20 @@ class MoveLedgerTest extends CopiesFixture {
             .setReportPlace(PlaceReport.newBuilder().setNode("kv-0").setCaughtUp(true)));
     assertThat(state().getPrimary()).isEqualTo("kv-0");
     assertThat(ask(0).getKind()).isEqualTo(PlaceRuling.Kind.HOLD);
+  }
+
+  @Test
+  void noMoveBeginsDuringASplit() {
+    register(1, 3);
+    addNode(3, "a");
+    apply(
+        Change.newBuilder()
+            .setSplit(
+                SplitStep.newBuilder()
+                    .setStore("kv")
+                    .setFromShards(1)
+                    .setBegin(SplitStep.Begin.getDefaultInstance())));
+
+    assertThat(order(MoveOrder.newBuilder().setPlan(plan(2, 3)))).contains("being split");
   }
 }

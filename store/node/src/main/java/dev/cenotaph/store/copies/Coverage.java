@@ -2,6 +2,7 @@ package dev.cenotaph.store.copies;
 
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,13 @@ record Coverage(ShardState state, Collection<CopyProcess> heard) {
     }
     if (state.getAnyPair() && set.size() == 2) {
       return gapInRecoveredMove();
+    }
+    // No survivor knew a set of this new child, so whichever of all its logs is best has every
+    // write.
+    if (state.getAnyPair()
+        && state.getSplit() == SplitPhase.CUTTING
+        && set.stream().allMatch(member -> member.getLogId() == 0 && answers(member))) {
+      return null;
     }
     int firsts = state.getAnyPair() ? set.size() : Math.min(1, set.size());
     for (int i = 0; i < firsts; i++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,5 +42,17 @@ class CoverageTest {
     CopyProcess restarted = SOURCE.toBuilder().setBootId(7).build();
 
     assertThat(new Coverage(recovered, List.of(restarted, TARGET)).gap()).isNull();
+  }
+
+  @Test
+  void aChildThatNoSurvivorKnewASetOfNeedsAllItsCopies() {
+    List<CopyProcess> all = List.of(SOURCE, TARGET, TARGET.toBuilder().setNode("ledger-2").build());
+    ShardState.Builder child =
+        ShardState.newBuilder().setAnyPair(true).setSplit(SplitPhase.CUTTING);
+    all.forEach(copy -> child.addInSyncBuilder().setNode(copy.getNode()));
+
+    assertThat(new Coverage(child.build(), all.subList(0, 2)).gap()).isNotNull();
+    assertThat(new Coverage(child.build(), all).gap()).isNull();
+    assertThat(new Coverage(child.clearSplit().build(), all).gap()).isNotNull();
   }
 }
