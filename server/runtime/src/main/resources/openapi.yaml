@@ -1759,6 +1759,7 @@ paths:
       security: [{token: [writer]}]
       parameters:
         - {$ref: "#/components/parameters/Shard"}
+        - {$ref: "#/components/parameters/Modulus"}
         - {name: cursor, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer}}
       responses:
@@ -1782,6 +1783,7 @@ paths:
       security: [{token: [writer]}]
       parameters:
         - {$ref: "#/components/parameters/Shard"}
+        - {$ref: "#/components/parameters/Modulus"}
         - {name: q, in: query, schema: {type: string}}
         - {name: limit, in: query, description: "The matches in all pages together", schema: {type: integer}}
         - {name: cursor, in: query, description: "The last page's next, if the matches' values did not fit in it", schema: {type: string}}
@@ -1843,7 +1845,7 @@ paths:
       tags: [store]
       summary: Take jobs from a queue
       security: [{token: [writer]}]
-      parameters: [{$ref: "#/components/parameters/Shard"}]
+      parameters: [{$ref: "#/components/parameters/Shard"}, {$ref: "#/components/parameters/Modulus"}]
       requestBody:
         required: true
         content:
@@ -1874,7 +1876,7 @@ paths:
       tags: [store]
       summary: "Acknowledge a job, even one that was swept; 404 if this shard never handed out the id"
       security: [{token: [writer]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/Shard"}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/Shard"}, {$ref: "#/components/parameters/Modulus"}]
       responses:
         "200":
           description: Done
@@ -1895,6 +1897,7 @@ paths:
       security: [{token: [writer]}]
       parameters:
         - {$ref: "#/components/parameters/Shard"}
+        - {$ref: "#/components/parameters/Modulus"}
         - {name: cursor, in: query, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer}}
       responses:
@@ -1973,8 +1976,13 @@ components:
     Shard:
       name: shard
       in: query
-      description: "In a store with three copies and several shards, a listing or search needs it. Without it, take and ack use every shard that the node leads, and accept-loss every copy that waits for it"
+      description: "In a store with several shards that has three copies, or has been split or given nodes, a listing or search needs it. Without it, take and ack use every shard that the node leads, and accept-loss every copy that waits for it"
       schema: {type: integer, minimum: 0}
+    Modulus:
+      name: modulus
+      in: query
+      description: "The shard's, as the shard table gives it; any other is a 421. Once the store has been split, a listing or search needs it"
+      schema: {type: integer, minimum: 1}
   securitySchemes: {token: {type: http, scheme: bearer}}
   responses:
     Problem:

@@ -2,6 +2,7 @@ package dev.cenotaph.client;
 
 import com.google.common.base.Throwables;
 import dev.cenotaph.protocol.ShardMap;
+import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
@@ -70,6 +71,8 @@ record Scope(int shard, Supplier<ShardMap> table) {
       return ownsAll(scan.getShard(), scan.getModulus());
     } else if (request instanceof SearchRequest search) {
       return ownsAll(search.getShard(), search.getModulus());
+    } else if (request instanceof AckRequest ack) {
+      return ack.getModulus() == 0 || ownsAll(ack.getShard(), ack.getModulus());
     }
     return true;
   }

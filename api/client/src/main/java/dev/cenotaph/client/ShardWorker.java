@@ -8,8 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -155,13 +153,8 @@ final class ShardWorker {
   }
 
   private void ack(List<Job> jobs) {
-    // A job that was taken before a split may be another shard's by now.
-    Map<Integer, List<Long>> ids = new TreeMap<>();
-    jobs.forEach(
-        job ->
-            ids.computeIfAbsent(queue.shardOf(job.subject()), first -> new ArrayList<>())
-                .add(job.id()));
-    Futures.all(List.copyOf(ids.entrySet()), owner -> queue.ack(owner.getKey(), owner.getValue()))
+    queue
+        .ack(jobs)
         .whenComplete(
             (done, failure) -> {
               // A shard may not know the ids from before a repair. It hands those jobs out again.

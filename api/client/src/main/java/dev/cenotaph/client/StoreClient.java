@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.AckRequest;
 import dev.cenotaph.protocol.v1.CatchUpReply;
@@ -30,7 +31,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -291,6 +294,8 @@ public final class StoreClient {
 
   /**
    * Takes jobs from one shard of a queue. {@link Workers} does this and the rest of a worker's job.
+   * Ask for the number of {@link #shards} afresh in each round, since a split gives jobs to new
+   * ones.
    *
    * @param visibility how long until a job that is not acknowledged is handed out again
    * @param wait how long to wait for a job if there is none
@@ -315,7 +320,28 @@ public final class StoreClient {
    * take effect and the call fails with NOT_FOUND.
    */
   public CompletableFuture<Void> ack(int shard, Collection<Long> jobIds) {
-    AckRequest request = AckRequest.newBuilder().setShard(shard).addAllJobIds(jobIds).build();
+    return ack(shard, 0, jobIds);
+  }
+
+  /** Removes each job from the shard that has its subject now, which a split may have changed. */
+  CompletableFuture<?> ack(List<Job> jobs) {
+    return Scope.acrossSplits(
+        () -> {
+          ShardMap table = routes.owners();
+          Map<Integer, List<Long>> ids = new TreeMap<>();
+          jobs.forEach(
+              job ->
+                  ids.computeIfAbsent(table.shardOf(job.subject()), first -> new ArrayList<>())
+                      .add(job.id()));
+          return Futures.all(
+              List.copyOf(ids.entrySet()),
+              own -> ack(own.getKey(), table.modulus(own.getKey()), own.getValue()));
+        });
+  }
+
+  private CompletableFuture<Void> ack(int shard, int modulus, Collection<Long> jobIds) {
+    AckRequest request =
+        AckRequest.newBuilder().setShard(shard).setModulus(modulus).addAllJobIds(jobIds).build();
     return call(shards.get(shard), RowsGrpc.getAckMethod(), request)
         .thenAccept(
             reply -> {

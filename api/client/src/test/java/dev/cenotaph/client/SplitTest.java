@@ -1,6 +1,7 @@
 package dev.cenotaph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
@@ -10,22 +11,24 @@ import dev.cenotaph.client.FakeRows.Received;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Row;
+import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.ShardTable;
+import io.grpc.Status;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/**
- * A store goes from one shard to two, whose primaries differ. The nodes are fakes, since no real
- * one splits yet.
- */
+/** A store goes from one shard to two, whose primaries differ. The nodes are fakes. */
 @Timeout(60)
 class SplitTest {
   private static final ShardMap HALVES = new ShardMap(2);
@@ -117,6 +120,48 @@ class SplitTest {
 
     assertThat(child.acked).containsOnly(1L, 2L);
     assertThat(parent.acked).isEmpty();
+  }
+
+  @Test
+  void aReadThatSetOutForTheParentEndsAtTheChild() throws Exception {
+    map.change(shards -> shards.getShardsBuilder(0).removeCopies(2).removeCopies(1));
+    await().until(() -> store.copies(0).size() == 1);
+    parent.refusal = Status.ABORTED;
+    child.blobs.put("key", ByteString.copyFromUtf8("value"));
+    var row = store.get("ann", "key");
+    var bytes = new ByteArrayOutputStream();
+    var download = new FutureTask<>(() -> store.download("ann", "key", bytes));
+    new Thread(download).start();
+    await().until(() -> parent.reads.get() > 10);
+
+    map.change(
+        shards -> {
+          shards
+              .addShardsBuilder()
+              .setShard(1)
+              .setPrimary("jobs-1")
+              .addCopiesBuilder()
+              .setNode("jobs-1");
+          shards.getTableBuilder().setVersion(9).addRowsBuilder().setModulus(2);
+          shards.getTableBuilder().addRowsBuilder().setResidue(1).setModulus(2);
+        });
+
+    assertThat(row.get()).isPresent();
+    assertThat(download.get()).isTrue();
+    assertThat(bytes.size()).isEqualTo(5);
+  }
+
+  @Test
+  void aScansPositionPassesToEveryShardThatItsOwnHasBecome() {
+    RowPage page = RowPage.newBuilder().setNext("a.b~c").build();
+    String cursor = ScanCursor.parse("", HALVES).after(page).getNext();
+
+    assertThat(ScanCursor.parse(cursor, new ShardMap(8, Set.of(2, 3))).left())
+        .extracting(part -> part.residue() + "/" + part.modulus() + " " + part.position())
+        .containsExactly("0/8 a.b~c", "2/4 a.b~c", "4/8 a.b~c", "1/8 ", "3/4 ", "5/8 ");
+    assertThatThrownBy(() -> ScanCursor.parse(cursor, new ShardMap(3)))
+        .hasMessageContaining("cursor");
+    assertThatThrownBy(() -> store.scan("5000", 1)).hasMessageContaining("cursor");
   }
 
   private void publish(int parentModulus, int childModulus) {

@@ -44,7 +44,8 @@ final class ShardMemory {
         kept.addStates(earlier);
       }
     }
-    states.set(kept.build(), state.getCopiesCount() > 1 || state.getMoved());
+    states.set(
+        kept.build(), state.getCopiesCount() > 1 || state.getMoved() || state.getModulus() != 0);
   }
 
   private static List<String> listedIn(ShardState state) {

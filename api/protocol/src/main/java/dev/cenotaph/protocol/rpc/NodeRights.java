@@ -43,6 +43,7 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.v1.Levels",
           "cenotaph.v1.Moves",
           "cenotaph.v1.Participation",
+          "cenotaph.v1.Rows/PassAck",
           "cenotaph.v1.Shards",
           "cenotaph.v1.Spools",
           "cenotaph.v1.Tokens",

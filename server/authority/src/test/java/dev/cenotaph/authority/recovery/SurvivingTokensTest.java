@@ -165,8 +165,7 @@ class SurvivingTokensTest {
             null,
             List.of(),
             null,
-            "secret",
-            null);
+            "secret");
     List.of("dpo", "leaver", "third").forEach(this::create);
     List<Image> images = found.backup(history).images;
     history.control(SealKey.configured(founded).adoption().getControlBuilder());

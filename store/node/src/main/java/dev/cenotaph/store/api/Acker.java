@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
  * Finishes jobs for one call. It first passes the gate as a read does, because only that tells the
  * node that the caller's token is revoked, or that the store must serve nobody.
  */
-record Acker(BoundedReads reads, Claim claim, BooleanSupplier tokenStands) {
+record Acker(BoundedReads reads, OtherHalves halves, Claim claim, BooleanSupplier tokenStands) {
   /** The caller's token was revoked by the time that its ack had passed the gate. */
   static final class RevokedException extends RuntimeException {
     RevokedException() {
@@ -18,14 +18,19 @@ record Acker(BoundedReads reads, Claim claim, BooleanSupplier tokenStands) {
     }
   }
 
-  /** As {@link Store#ack}. */
-  CompletableFuture<List<Long>> ack(Store queue, List<Long> jobIds) {
+  /** As {@link Store#ack}, but in every half of a split unless the call names a modulus. */
+  CompletableFuture<List<Long>> ack(Store queue, NamedShard named, List<Long> jobIds) {
     return reads
         .atGate(claim, () -> queue.passGate().thenApply(passed -> tokenStands.getAsBoolean()))
         .thenCompose(
             stands ->
-                stands
-                    ? queue.ack(jobIds)
-                    : CompletableFuture.failedFuture(new RevokedException()));
+                stands ? queue.ack(jobIds) : CompletableFuture.failedFuture(new RevokedException()))
+        .thenCompose(
+            unknown -> {
+              named.requireModulus(queue);
+              return named.modulus() == 0
+                  ? halves.ack(queue, jobIds, unknown)
+                  : CompletableFuture.completedFuture(unknown);
+            });
   }
 }

@@ -43,7 +43,7 @@ final class LedQueues {
               already ->
                   already
                       ? CompletableFuture.completedFuture(true)
-                      : caller.ack(copy, List.of(id)).thenApply(List::isEmpty));
+                      : caller.ack(copy, NamedShard.NONE, List.of(id)).thenApply(List::isEmpty));
     }
     return known;
   }

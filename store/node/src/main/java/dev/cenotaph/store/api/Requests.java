@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,42 +40,64 @@ record Requests(Router router, MeterRegistry meters) {
 
   Read<Optional<OpenRow>> get(String subject, String key) {
     Ids.key(key);
-    return new Read<>(
-        router.bySubject(subject),
+    Store copy = router.bySubject(subject);
+    return checked(
+        copy,
         (engine, filter, budget) ->
-            OpenRow.current(engine.get(subject, key, filter, budget), engine, filter));
+            OpenRow.current(engine.get(subject, key, filter, budget), engine, filter),
+        row -> {
+          if (row.isEmpty()) {
+            router.requireOwner(copy, subject);
+          }
+        });
   }
 
   Read<Page> list(String subject, String cursor, long limit) {
+    int rows = rows(limit, Limits.PAGE_ROWS);
     Store copy = router.bySubject(subject);
-    int rows = rows(limit, Limits.PAGE_ROWS);
-    return new Read<>(
-        copy, (engine, filter, budget) -> engine.list(subject, cursor, rows, filter, budget));
+    return checked(
+        copy,
+        (engine, filter, budget) -> engine.list(subject, cursor, rows, filter, budget),
+        page -> router.requireOwner(copy, subject));
   }
 
-  Read<Page> scan(@Nullable Long shard, String cursor, long limit) {
+  Read<Page> scan(NamedShard shard, String cursor, long limit) {
     int rows = rows(limit, Limits.PAGE_ROWS);
-    return new Read<>(
-        router.byShard(shard),
-        (engine, filter, budget) -> engine.scan(cursor, rows, filter, budget));
+    return byShard(shard, (engine, filter, budget) -> engine.scan(cursor, rows, filter, budget));
   }
 
-  Read<Page> search(@Nullable Long shard, String query, String cursor, long limit) {
+  Read<Page> search(NamedShard shard, String query, String cursor, long limit) {
     requireKind(StoreKind.SEARCH, "a search store");
     checkArgument(!query.isBlank(), "The query is empty");
     int rows = rows(limit, DEFAULT_MATCHES);
-    return new Read<>(
-        router.byShard(shard),
+    return byShard(
+        shard,
         (engine, filter, budget) ->
             ((TextSearch) engine).search(query, cursor, rows, filter, budget));
   }
 
-  Read<Page> deadLetters(@Nullable Long shard, String cursor, long limit) {
+  Read<Page> deadLetters(NamedShard shard, String cursor, long limit) {
     requireKind(StoreKind.QUEUE, "a queue");
     int rows = rows(limit, Limits.PAGE_ROWS);
-    return new Read<>(
-        router.byShard(shard),
+    return byShard(
+        shard,
         (engine, filter, budget) -> ((JobQueue) engine).deadLetters(cursor, rows, filter, budget));
+  }
+
+  private Read<Page> byShard(NamedShard shard, Store.Query<Page> query) {
+    Store copy = router.byShard(shard.number());
+    return checked(copy, query, page -> shard.requireWhole(copy));
+  }
+
+  /** A split may come while the query runs and hide rows from it, so the check comes afterwards. */
+  private static <T> Read<T> checked(Store copy, Store.Query<T> query, Consumer<T> check) {
+    return new Read<>(
+        copy,
+        (engine, filter, budget) -> {
+          T result = query.run(engine, filter, budget);
+          check.accept(result);
+          return result;
+        });
   }
 
   CompletableFuture<Long> count(String subject, boolean onPrimary, Caller caller) {
@@ -104,7 +127,14 @@ record Requests(Router router, MeterRegistry meters) {
             places.entrySet().stream()
                 .map(each -> countInto(counts, each.getKey(), each.getValue(), subjects, count))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(all -> counts);
+        .thenApply(
+            all -> {
+              if (shard == null) {
+                places.forEach(
+                    (copy, own) -> own.forEach(i -> router.requireOwner(copy, subjects.get(i))));
+              }
+              return counts;
+            });
   }
 
   private static CompletableFuture<Void> countInto(
@@ -124,9 +154,11 @@ record Requests(Router router, MeterRegistry meters) {
             });
   }
 
-  Store queue(@Nullable Long shard) {
+  Store queue(NamedShard shard) {
     requireKind(StoreKind.QUEUE, "a queue");
-    return router.byShard(shard);
+    Store copy = router.byShard(shard.number());
+    shard.requireModulus(copy);
+    return copy;
   }
 
   BoundedReads.Take take(BoundedReads.Jobs from, long max, Duration visibility, Duration wait) {
@@ -135,10 +167,10 @@ record Requests(Router router, MeterRegistry meters) {
     return new BoundedReads.Take(from, rows(max, 1), visibility, wait);
   }
 
-  CompletableFuture<List<Long>> ack(@Nullable Long shard, List<Long> jobIds, Acker caller) {
+  CompletableFuture<List<Long>> ack(NamedShard shard, List<Long> jobIds, Acker caller) {
     checkArgument(jobIds.size() <= MAX_ACKS, "One call may finish at most %s jobs", MAX_ACKS);
     jobIds.forEach(Requests::jobId);
-    return caller.ack(queue(shard), jobIds);
+    return caller.ack(queue(shard), shard, jobIds);
   }
 
   static long jobId(long id) {

@@ -5,6 +5,7 @@ import static java.lang.Integer.toUnsignedLong;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.CallCosts;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.rpc.NetworkThread;
@@ -29,6 +30,7 @@ import dev.cenotaph.protocol.v1.SearchRequest;
 import dev.cenotaph.protocol.v1.TakeRequest;
 import dev.cenotaph.protocol.v1.WriteBatch;
 import dev.cenotaph.protocol.v1.WriteReply;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -37,17 +39,18 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The gRPC API. Its methods run on network threads, and none blocks. */
 final class RowsService extends RowsGrpc.RowsImplBase {
   private final BoundedReads reads;
   private final Requests requests;
+  private final OtherHalves halves;
   private final Executor files;
   private final AtomicInteger writeStreams = new AtomicInteger();
   private final WriteShares shares = new WriteShares();
 
-  RowsService(BoundedReads reads, Requests requests, Executor files) {
+  RowsService(BoundedReads reads, Requests requests, OtherHalves halves, Executor files) {
+    this.halves = halves;
     this.reads = reads;
     this.requests = requests;
     this.files = files;
@@ -108,7 +111,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
         client,
         () ->
             requests.scan(
-                shard(request.hasShard(), request.getShard()),
+                shard(request.hasShard(), request.getShard(), request.getModulus()),
                 request.getCursor(),
                 toUnsignedLong(request.getLimit())));
   }
@@ -119,7 +122,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
         client,
         () ->
             requests.search(
-                shard(request.hasShard(), request.getShard()),
+                shard(request.hasShard(), request.getShard(), request.getModulus()),
                 request.getQuery(),
                 request.getCursor(),
                 toUnsignedLong(request.getLimit())));
@@ -132,7 +135,9 @@ final class RowsService extends RowsGrpc.RowsImplBase {
         client,
         () ->
             requests.deadLetters(
-                shard(request.hasShard(), request.getShard()), request.getCursor(), limit));
+                shard(request.hasShard(), request.getShard(), request.getModulus()),
+                request.getCursor(),
+                limit));
   }
 
   @Override
@@ -158,7 +163,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
             caller.memory(),
             () ->
                 requests.countEach(
-                    shard(request.hasShard(), request.getShard()),
+                    shard(request.hasShard(), request.getShard(), 0).number(),
                     request.getSubjectsList(),
                     request.getOnPrimary(),
                     caller)),
@@ -173,7 +178,7 @@ final class RowsService extends RowsGrpc.RowsImplBase {
             ? Requests.DEFAULT_VISIBILITY
             : Duration.ofMillis(toUnsignedLong(request.getVisibilityMs()));
     Duration wait = Duration.ofMillis(toUnsignedLong(request.getWaitMs()));
-    Long shard = shard(request.hasShard(), request.getShard());
+    NamedShard shard = shard(request.hasShard(), request.getShard(), request.getModulus());
     var jobs =
         start(
             () ->
@@ -192,13 +197,27 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   @Override
   public void ack(AckRequest request, StreamObserver<AckReply> client) {
     Callers.require(Role.WRITER);
-    var caller = new Acker(reads, CallCosts.claim(), Callers.standing());
+    finish(request, client);
+  }
+
+  @Override
+  public void passAck(AckRequest request, StreamObserver<AckReply> client) {
+    if (!StoreSpec.storeOfNode(Callers.require(Role.NODE).name()).equals(requests.spec().name())) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("Only the store's own nodes pass acks on")
+          .asRuntimeException();
+    }
+    finish(request, client);
+  }
+
+  private void finish(AckRequest request, StreamObserver<AckReply> client) {
+    var caller = new Acker(reads, halves, CallCosts.claim(), Callers.standing());
     answer(
         client,
         start(
             () ->
                 requests.ack(
-                    shard(request.hasShard(), request.getShard()),
+                    shard(request.hasShard(), request.getShard(), request.getModulus()),
                     request.getJobIdsList(),
                     caller)),
         unknown -> AckReply.newBuilder().addAllUnknownJobIds(unknown).build());
@@ -230,8 +249,8 @@ final class RowsService extends RowsGrpc.RowsImplBase {
             });
   }
 
-  private static @Nullable Long shard(boolean named, int shard) {
-    return named ? toUnsignedLong(shard) : null;
+  private static NamedShard shard(boolean named, int shard, int modulus) {
+    return new NamedShard(named ? toUnsignedLong(shard) : null, toUnsignedLong(modulus));
   }
 
   /** Makes a bad argument fail the same way as anything later. */

@@ -18,27 +18,30 @@ public final class StoreApi implements AutoCloseable {
 
   private final BoundedReads reads;
   private final Requests requests;
+  private final OtherHalves halves;
   private final ActionAudit actions;
   private final ExecutorService files = threads("transfers-%d", FILE_THREADS);
 
   public StoreApi(NodeCopies copies, Node node, ActionAudit actions) {
     this.actions = actions;
+    halves = new OtherHalves(copies, node.config());
     reads = new BoundedReads(Capacity.ofProcess());
     requests = new Requests(new Router(copies), node.meters());
   }
 
   public BindableService service() {
-    return new RowsService(reads, requests, files);
+    return new RowsService(reads, requests, halves, files);
   }
 
   public void routes(Routes routes) {
-    new StoreRoutes(reads, requests).addTo(routes);
+    new StoreRoutes(reads, requests, halves).addTo(routes);
     new OperatorRoutes(requests.router(), actions).addTo(routes);
   }
 
   @Override
   public void close() {
     files.shutdown();
+    halves.close();
   }
 
   /** Each open call queues a task or two at most, which is what bounds the queue. */

@@ -36,10 +36,12 @@ final class StoreRoutes {
 
   private final BoundedReads reads;
   private final Requests requests;
+  private final OtherHalves halves;
   private final LedQueues led;
   private final RowsJson rows;
 
-  StoreRoutes(BoundedReads reads, Requests requests) {
+  StoreRoutes(BoundedReads reads, Requests requests, OtherHalves halves) {
+    this.halves = halves;
     this.reads = reads;
     led = new LedQueues(requests.router());
     this.requests = requests;
@@ -64,17 +66,17 @@ final class StoreRoutes {
     routes.get(SUBJECT + "/count", this::count, WRITER, OPERATOR, AUDITOR);
     routes.get(
         "/v1/rows",
-        page(call -> requests.scan(shard(call), query(call, "cursor"), limit(call))),
+        page(call -> requests.scan(named(call), query(call, "cursor"), limit(call))),
         WRITER);
     routes.get(
         "/v1/search",
         page(
             call ->
-                requests.search(shard(call), query(call, "q"), query(call, "cursor"), limit(call))),
+                requests.search(named(call), query(call, "q"), query(call, "cursor"), limit(call))),
         WRITER);
     routes.get(
         "/v1/jobs/dead",
-        page(call -> requests.deadLetters(shard(call), query(call, "cursor"), limit(call))),
+        page(call -> requests.deadLetters(named(call), query(call, "cursor"), limit(call))),
         WRITER);
     routes.post("/v1/jobs/take", this::take, WRITER);
     routes.post("/v1/jobs/{id}/ack", this::ack, WRITER);
@@ -133,7 +135,7 @@ final class StoreRoutes {
       throw new IllegalArgumentException("\"max\" must be at least 1");
     }
     Duration visibility = seconds(take.visibilityS(), Requests.DEFAULT_VISIBILITY);
-    BoundedReads.Jobs queue = onLedShards(call) ? led::take : requests.queue(shard(call))::take;
+    BoundedReads.Jobs queue = onLedShards(call) ? led::take : requests.queue(named(call))::take;
     Exchange exchange = Exchange.of(call);
     // A job that went to a closed connection would be hidden, and count as delivered.
     BoundedReads.Jobs from =
@@ -153,12 +155,12 @@ final class StoreRoutes {
 
   private void ack(Context call) {
     long id = Requests.jobId(number("A job's id", call.pathParam("id")));
-    var caller = new Acker(reads, Exchange.of(call).memory(), Routes.standing(call));
+    var caller = new Acker(reads, halves, Exchange.of(call).memory(), Routes.standing(call));
     AsyncReply.answer(
         call,
         onLedShards(call)
             ? led.ack(id, caller).thenApply(StoreRoutes::requireLed)
-            : requests.ack(shard(call), List.of(id), caller).thenApply(List::isEmpty),
+            : requests.ack(named(call), List.of(id), caller).thenApply(List::isEmpty),
         known -> {
           if (!known) {
             throw new Problem(
@@ -185,6 +187,11 @@ final class StoreRoutes {
     return shard(call) == null
         && requests.router().needsShard()
         && requests.spec().kind() == StoreKind.QUEUE;
+  }
+
+  private static NamedShard named(Context call) {
+    String modulus = call.queryParam("modulus");
+    return new NamedShard(shard(call), modulus == null ? 0 : number("The modulus", modulus));
   }
 
   static @Nullable Long shard(Context call) {
