@@ -125,6 +125,17 @@ class NodeMovesTest {
     assertThat(new LeftShard(node.config(), 0).isMarked()).isFalse();
   }
 
+  @Test
+  void theNodeKeepsWhatItHasHeardOfTokensAndMembers() throws Exception {
+    stop();
+    for (String heard : List.of("tokens.json", "members.json")) {
+      Files.writeString(node.layout().log().resolve(heard), "{}");
+    }
+    new LeftShard(node.config(), 0).delete();
+
+    assertThat(files()).containsOnly("shard-0-left.json", "tokens.json", "members.json");
+  }
+
   /** The mark is written and the data is gone, but the backups and the log are not. */
   private void crashWhileDeleting() throws Exception {
     stop();

@@ -181,7 +181,7 @@ class MovedCopiesTest {
     for (Path stored : List.of(folder.data(), folder.log(), folder.backups())) {
       assertThat(FileTrees.walk(stored))
           .filteredOn(Files::isRegularFile)
-          .allMatch(file -> file.toString().endsWith("-left.json"));
+          .allMatch(file -> file.toString().matches(".*(-left|/tokens|/members)\\.json"));
     }
   }
 

@@ -20,12 +20,12 @@ record SurvivingSplits(List<StoreSpec> stores, List<ShardState> known) {
   List<SplitStep> steps() {
     return stores.stream()
         .filter(store -> store.primary() == null)
-        .flatMap(store -> steps(store).stream())
+        .flatMap(store -> stepsOf(store).stream())
         .toList();
   }
 
   /** A replica is another team's store, so its word alone splits nothing. */
-  private List<SplitStep> steps(StoreSpec store) {
+  private List<SplitStep> stepsOf(StoreSpec store) {
     List<String> replicas =
         stores.stream()
             .filter(other -> store.name().equals(other.primary()))

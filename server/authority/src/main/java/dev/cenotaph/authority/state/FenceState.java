@@ -401,7 +401,9 @@ public final class FenceState {
         .map(known -> new MoveLedger(registry.copiesOf(known), copies, shards, save, intent));
   }
 
-  private Outcome.Builder register(Register request, Intent intent) {
+  private Outcome.Builder register(Register laidOut, Intent intent) {
+    var rules = new RegistryRules(registry);
+    Register request = rules.afterSplits(laidOut);
     if (request.getHubs() && registry.hubs().isPresent()) {
       registry = registry.with(copies.add(registry.hubs().get(), request.getPlacesList(), intent));
       return Outcome.newBuilder();
@@ -423,6 +425,7 @@ public final class FenceState {
                   .setStore(request.getStore())
                   .setShards(request.getShards())
                   .setPrimary(request.getPrimary())
+                  .addAllSplits(rules.splitsOf(request))
                   .setFirstNode(first)
                   .addAllCopies(StoreCopies.numbered(places, first))
                   .setRegistered(stamp(intent))
@@ -441,7 +444,8 @@ public final class FenceState {
     return new SplitLedger(registry, copies, changed -> registry = changed, intent);
   }
 
-  private Outcome.Builder addCopies(Register request, Intent intent) {
+  private Outcome.Builder addCopies(Register laidOut, Intent intent) {
+    Register request = new RegistryRules(registry).afterSplits(laidOut);
     Registration known = registry.store(request.getStore());
     if (known == null || known.hasRetired() || known.getShards() != request.getShards()) {
       return conflict(

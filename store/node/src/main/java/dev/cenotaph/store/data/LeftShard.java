@@ -19,6 +19,10 @@ import java.util.List;
 public record LeftShard(NodeConfig config, int shard) {
   private static final int FORMAT = 1;
 
+  /** Other copies and marks, and what the node has heard of revoked tokens and of the authority. */
+  private static final List<String> OF_THE_NODE =
+      List.of(Layout.SUBFOLDER, "tokens.json", "members.json", "lost+found");
+
   /** {@code diskId} is 0 if the node had no files of the shard. */
   record Mark(int format, long diskId) {
     Mark {
@@ -57,15 +61,14 @@ public record LeftShard(NodeConfig config, int shard) {
     DurableFiles.sync(folder());
   }
 
-  /** The node's own folders also hold its other copies and its marks, and may hold each other. */
+  /** The node's own folders hold more than its first copy, and may hold each other. */
   private void empty(Path folder) throws IOException {
     Layout node = Layout.of(config);
     List<Path> kept = List.of(node.data(), node.log(), node.backups(), node.auditSpool());
     DurableFiles.createFolder(folder);
     for (Path entry : MoreFiles.listFiles(folder)) {
       String name = entry.getFileName().toString();
-      if (!name.startsWith(Layout.SUBFOLDER)
-          && !name.equals("lost+found")
+      if (OF_THE_NODE.stream().noneMatch(name::startsWith)
           && kept.stream().noneMatch(other -> other.startsWith(entry))) {
         FileTrees.delete(entry);
       }

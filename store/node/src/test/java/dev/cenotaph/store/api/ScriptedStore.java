@@ -18,6 +18,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Rejection;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.store.BackupInfo;
 import dev.cenotaph.store.MisdirectedException;
 import dev.cenotaph.store.Outcomes;
@@ -53,6 +54,7 @@ final class ScriptedStore implements Store {
   final AtomicInteger openUploads = new AtomicInteger();
   volatile Function<Write, Rejection> verdict = write -> null;
   volatile boolean leads = true;
+  volatile int splits;
   volatile BooleanSupplier wanted = () -> true;
   volatile RuntimeException readFailure;
   volatile RuntimeException backupFailure;
@@ -72,7 +74,8 @@ final class ScriptedStore implements Store {
 
   @Override
   public Portion portion() {
-    return Portion.first(shard, spec.shards());
+    return new Portion(
+        shard, spec.shards(), spec.shards() << splits, SplitPhase.NOT_SPLITTING, null);
   }
 
   @Override
