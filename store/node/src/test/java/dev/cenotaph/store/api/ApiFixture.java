@@ -97,7 +97,7 @@ final class ApiFixture implements NodeCopies, AutoCloseable {
 
   @Override
   public boolean replicated() {
-    return spec.copies() > 1;
+    return store.splits > 0 || spec.copies() > 1;
   }
 
   @Override
