@@ -56,6 +56,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Wires one authority node to its disk, threads and ports. */
 public final class AuthorityServer implements AutoCloseable {
@@ -129,30 +130,26 @@ public final class AuthorityServer implements AutoCloseable {
             : own(
                 new Archiver(
                     config.archive(), config, replication, authority.controls(), backups::writeTo));
-    own(
-        HttpServer.start(
-            node,
-            () -> authority.ready() && replication.audit().caughtUp(),
-            api.andThen(proof)
-                .andThen(own(new Webhooks(node, authority.controls(), proof::acknowledgedAtMs)))
-                .andThen(new ConsoleFiles())
-                .andThen(new CsvRoutes())
-                .andThen(new UpgradeRoutes(authority.controls(), levels))
-                .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
-                .andThen(nodes)
-                .andThen(new MoveRoutes(config, authority.controls(), nodes::down))
-                .andThen(new SplitRoutes(config, authority.controls()))
-                .andThen(
-                    new MemberRoutes(
-                        authority.controls(),
-                        () -> sightings(logic, members),
-                        config.tls() != null))
-                .andThen(new ArchiveRoute(archiver, node.meters()))
-                .andThen(backups)));
+    var routes =
+        api.andThen(proof)
+            .andThen(own(new Webhooks(node, authority.controls(), proof::acknowledgedAtMs)))
+            .andThen(new ConsoleFiles())
+            .andThen(new CsvRoutes())
+            .andThen(new UpgradeRoutes(authority.controls(), levels))
+            .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
+            .andThen(nodes)
+            .andThen(new MoveRoutes(config, authority.controls(), nodes::down))
+            .andThen(new SplitRoutes(config, authority.controls()))
+            .andThen(
+                new MemberRoutes(
+                    authority.controls(), () -> sightings(logic, members), config.tls() != null))
+            .andThen(new ArchiveRoute(archiver, node.meters()))
+            .andThen(backups);
     StateMeters.bind(fences, node.meters());
     ShardMeters.bind(fences, node.meters());
     ErasureMeters.bind(authority, fences, node.meters());
-    replication.start();
+    BooleanSupplier ready = () -> authority.ready() && replication.audit().caughtUp();
+    replication.startBeside(() -> own(HttpServer.start(node, ready, routes)));
     if (archiver != null) {
       archiver.start(archived);
     } else {

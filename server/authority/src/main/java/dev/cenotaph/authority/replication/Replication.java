@@ -1,6 +1,10 @@
 package dev.cenotaph.authority.replication;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.members.Membership;
@@ -10,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** An authority node's membership of the fence group and the audit group. */
 public final class Replication implements AutoCloseable {
@@ -65,8 +70,27 @@ public final class Replication implements AutoCloseable {
 
   /** Loads the machines and opens the Raft ports. It does not wait for a leader. */
   public void start() throws IOException {
-    fence.start();
-    audit.start();
+    startBeside(() -> {});
+  }
+
+  /**
+   * The same, while this thread does other work. No store takes a write during a start of the whole
+   * authority, and most of its time goes into loading classes, which three threads can share.
+   */
+  public void startBeside(Io.Action other) throws IOException {
+    CompletableFuture<Void> groups = CompletableFuture.allOf(startApart(fence), startApart(audit));
+    other.run();
+    try {
+      groups.join();
+    } catch (CompletionException e) {
+      Io.checked(() -> Throwables.throwIfUnchecked(requireNonNull(e.getCause())));
+      throw e;
+    }
+  }
+
+  private static CompletableFuture<Void> startApart(Member member) {
+    return CompletableFuture.runAsync(
+        () -> Io.run(member::start), task -> new Thread(task, "start").start());
   }
 
   /** The newest member list that this node has heard of. */
