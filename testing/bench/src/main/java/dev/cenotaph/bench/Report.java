@@ -117,6 +117,9 @@ final class Report {
             .map(us -> us.isPresent() ? time(us.getAsLong(), S) : null)
             .toList());
     put("burst_writes_per_s", run.meters.bursts.stream().map(BurstMeter::writesPerS).toList());
+    put("measured_from_ms", run.clock.wallTime(run.clock.atUs(0)).toEpochMilli());
+    put("writes_by_second", run.meters.acknowledgedBySecond.values());
+    put("longest_wait_ms_by_second", run.meters.longestWaitMsBySecond.values());
   }
 
   void addDisk(OptionalLong bytes, Meters meters) {

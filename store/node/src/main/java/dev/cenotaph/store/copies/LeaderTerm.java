@@ -198,6 +198,7 @@ final class LeaderTerm {
         copy.state().getInSyncList().stream().map(CopyProcess::getNode).toList());
     if (now.isActive() && !applying) {
       applying = true;
+      LOG.info("Applying the last {} records", now.opening() - keeper.applier.applied());
       keeper.log.commit(now.opening());
       now.beat(false);
       keeper.applier.handOff(keeper.log.epochId()).thenRun(() -> loop.execute(this::serve));

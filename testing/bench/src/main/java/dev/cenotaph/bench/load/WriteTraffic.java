@@ -104,6 +104,7 @@ public final class WriteTraffic implements OpenLoop.Sender {
       meters.accepted.increment();
       if (run.clock.measured(doneUs)) {
         meters.acknowledged.increment();
+        meters.acknowledgedBySecond.add(run.clock.elapsedUs(doneUs), 1);
         for (BurstMeter burst : meters.bursts) {
           burst.acknowledged(run.clock.elapsedUs(doneUs));
         }
@@ -119,6 +120,7 @@ public final class WriteTraffic implements OpenLoop.Sender {
     meters.writesByStore.get(draft.store()).add(waitUs);
     meters.waited(dueUs, waitUs);
     meters.settling.add(run.clock.elapsedUs(dueUs), waitUs, accepted);
+    meters.longestWaitMsBySecond.add(run.clock.elapsedUs(dueUs), waitUs / 1000);
     if (!accepted) {
       run.failures.count(meters.bystanderFailures, shard.number(), doneUs);
     }

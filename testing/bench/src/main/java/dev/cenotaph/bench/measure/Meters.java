@@ -31,6 +31,11 @@ public final class Meters {
 
   public final List<BurstMeter> bursts;
   public final Settling settling;
+  public final BySecond acknowledgedBySecond;
+
+  /** By the second in which the writes were due. */
+  public final BySecond longestWaitMsBySecond;
+
   public final List<Stall> stalls = new CopyOnWriteArrayList<>();
 
   /** This and the counters below cover the whole run. */
@@ -105,6 +110,8 @@ public final class Meters {
             .toList();
     boolean steady = bursts.isEmpty() && workload.faultsInTime().isEmpty();
     settling = new Settling(steady ? 0 : workload.durationS());
+    acknowledgedBySecond = new BySecond(steady ? 0 : workload.durationS(), Long::sum);
+    longestWaitMsBySecond = new BySecond(steady ? 0 : workload.durationS(), Math::max);
     writesByStore = Stream.generate(Latencies::new).limit(stores).toList();
     confirmsByStore = Stream.generate(Latencies::new).limit(stores).toList();
   }

@@ -27,6 +27,10 @@ public final class RunClock {
     return ChronoUnit.MICROS.between(origin, wallTime);
   }
 
+  public Instant wallTime(long timeUs) {
+    return origin.plus(timeUs, ChronoUnit.MICROS);
+  }
+
   /** Starts the warm-up now. */
   public void startTraffic(double warmupS, double durationS) {
     fromUs = nowUs() + (long) (warmupS * US_PER_S);
