@@ -6,7 +6,7 @@ package dev.cenotaph.client;
  */
 final class Budget {
   private final ClientOptions limits;
-  private final Congestion congestion = new Congestion(System.nanoTime());
+  private final Congestion congestion = new Congestion();
   private int writes;
   private long bytes;
 
@@ -33,7 +33,7 @@ final class Budget {
 
   /** Notes accepted writes, and when the newest of them was queued. */
   synchronized void accepted(int count, long queuedAtNanos, long nowNanos) {
-    congestion.accepted(count, nowNanos - queuedAtNanos, nowNanos);
+    congestion.accepted(count, queuedAtNanos, nowNanos);
   }
 
   /** Moves a write's room to another shard's budget, however full that is. */

@@ -1,96 +1,93 @@
 package dev.cenotaph.client;
 
-import java.time.Duration;
+import com.google.common.primitives.Doubles;
 
 /**
- * Tells when one shard is sent more than it can store, and then limits the writes in flight to what
- * it accepts in a tenth of a second. The excess is turned away at once, and costs the node nothing.
- * Not thread-safe.
+ * Decides when a client turns its own writes to one shard away. It is the only place where load is
+ * shed, because a node just makes writes wait. Not thread-safe.
  *
- * <p>A node cannot see the writes that wait in sockets and clients, so this goes by the client's
- * own waits. They must have grown through a whole second in which the shard kept accepting writes.
- * A shard that is silent, as in a takeover, or that is catching up after that, is not overloaded.
- * journal/client-overload.md has the alternatives.
+ * <p>Writes are late either because the app sends more or because the shard does less, as in a
+ * takeover. The first is overload. The second passes, and the shortest waits then come from keeping
+ * every write in its place in the queue. So while writes are late, the client may have in flight
+ * the larger of two amounts:
+ *
+ * <ul>
+ *   <li>what the shard accepts from it in a second, which keeps the shard busy
+ *   <li>what it would have sent at its <i>usual rate</i>, with some slack, since the last accepted
+ *       write was queued
+ * </ul>
+ *
+ * <p>The usual rate is what it sent while the shard kept up. It is forgotten once a working shard
+ * has fallen 5 s behind. journal/peak-takeovers.md has the alternatives.
  */
 final class Congestion {
-  private static final long SAMPLE_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** A shard that accepts nothing for this long has stalled, which is no overload. */
-  private static final long STALL_NANOS = 3 * SAMPLE_NANOS;
-
+  /** So many writes are always allowed. */
   static final int LEAST_LIMIT = 64;
 
-  private long answeredAt;
-  private long sampleAt;
-  private int sampleWrites;
-  private long sampleWaitNanos = Long.MAX_VALUE;
+  private static final double NANOS_PER_S = 1e9;
+  private static final double LATE_S = 0.25;
+  private static final double SLACK = 1.25;
 
-  // Of the present run of samples in which every write was late.
-  private long lateSince;
-  private long firstWaitNanos;
-  private long lateWrites;
+  /** In a period of a second or more, waits that grow by less than this count as steady. */
+  private static final double STEADY_S = 0.1;
 
-  private int limit;
-  private long limitedUntil;
-  private boolean refused;
+  private static final double FORGETS_BEHIND_S = 5;
+  private static final int SMOOTHING = 4;
 
-  Congestion(long nowNanos) {
-    answeredAt = nowNanos;
-    sampleAt = nowNanos;
-    lateSince = nowNanos;
-    limitedUntil = nowNanos;
-  }
+  // Of the last accepted write.
+  private long queuedAt;
+  private double waitS;
+
+  private boolean begun;
+  private long periodBeganAt;
+  private double waitAtBeginningS;
+  private long periodWrites;
+  private boolean turnedAway;
+
+  private double acceptedPerS;
+  private double usualPerS = Double.POSITIVE_INFINITY;
+  private double behindS;
 
   boolean hasRoom(int inFlight, long nowNanos) {
-    if (inFlight < limit || nowNanos - limitedUntil >= 0) {
-      return true;
-    }
-    refused = true;
-    return false;
+    double usualWrites = SLACK * usualPerS * ((nowNanos - queuedAt) / NANOS_PER_S + LATE_S);
+    boolean room =
+        waitS < LATE_S
+            || inFlight < LEAST_LIMIT + Math.max(Math.max(acceptedPerS, periodWrites), usualWrites);
+    turnedAway |= !room;
+    return room;
   }
 
-  /** Notes accepted writes, and how long the newest of them had waited. */
-  void accepted(int writes, long waitNanos, long nowNanos) {
-    if (waitNanos < SAMPLE_NANOS || nowNanos - answeredAt > STALL_NANOS) {
-      beginRun(waitNanos, nowNanos);
+  /** Notes accepted writes, and when the newest of them was queued. */
+  void accepted(int writes, long queuedAtNanos, long nowNanos) {
+    queuedAt = queuedAtNanos;
+    waitS = (nowNanos - queuedAtNanos) / NANOS_PER_S;
+    periodWrites += writes;
+    double periodS = (nowNanos - periodBeganAt) / NANOS_PER_S;
+    if (begun && periodS < 1) {
+      return;
     }
-    answeredAt = nowNanos;
-    sampleWrites += writes;
-    lateWrites += writes;
-    sampleWaitNanos = Math.min(sampleWaitNanos, waitNanos);
-    if (nowNanos - sampleAt >= SAMPLE_NANOS) {
-      judge(nowNanos);
-      sampleAt = nowNanos;
-      sampleWrites = 0;
-      sampleWaitNanos = Long.MAX_VALUE;
-      refused = false;
+    if (begun) {
+      learn(periodS, waitS - waitAtBeginningS);
     }
+    begun = true;
+    periodBeganAt = nowNanos;
+    waitAtBeginningS = waitS;
+    periodWrites = 0;
+    turnedAway = false;
   }
 
-  private void judge(long nowNanos) {
-    if (refused && nowNanos - limitedUntil < 0) {
-      // The limit never falls. If it did, it would lower the rate that it is worked out from.
-      limit = Math.max(limit, perSample(sampleWrites, nowNanos - sampleAt));
-      limitedUntil = nowNanos + SECOND_NANOS;
-    } else if (nowNanos - lateSince >= SECOND_NANOS) {
-      if (sampleWaitNanos - Math.max(firstWaitNanos, SAMPLE_NANOS) >= SAMPLE_NANOS) {
-        limit = Math.max(LEAST_LIMIT, perSample(lateWrites, nowNanos - lateSince));
-        limitedUntil = nowNanos + SECOND_NANOS;
-        beginRun(sampleWaitNanos, nowNanos);
-      } else if (sampleWaitNanos < firstWaitNanos) {
-        beginRun(sampleWaitNanos, nowNanos);
-      }
+  private void learn(double periodS, double waitGrewS) {
+    acceptedPerS = periodWrites / periodS;
+    double sentPerS = periodWrites / Math.max(STEADY_S, periodS - waitGrewS);
+    if (Double.isInfinite(usualPerS)) {
+      usualPerS = sentPerS;
+    } else if (waitGrewS < STEADY_S && !turnedAway) {
+      usualPerS += (sentPerS - usualPerS) / SMOOTHING;
     }
-  }
-
-  private void beginRun(long waitNanos, long nowNanos) {
-    lateSince = nowNanos;
-    firstWaitNanos = waitNanos;
-    lateWrites = 0;
-  }
-
-  private static int perSample(long writes, long nanos) {
-    return (int) ((double) writes * SAMPLE_NANOS / nanos);
+    // A silence of any length lies in one period, and counts for a second.
+    behindS = Doubles.constrainToRange(behindS + Math.min(1, waitGrewS), 0, Math.max(0, waitS));
+    if (behindS >= FORGETS_BEHIND_S) {
+      usualPerS = 0;
+    }
   }
 }

@@ -5,56 +5,88 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard as a queue, in steps of a millisecond. */
 class CongestionTest {
   private static final long MS = 1_000_000;
 
-  private final Congestion congestion = new Congestion(0);
+  private final Congestion congestion = new Congestion();
   private final Queue<Long> sentAt = new ArrayDeque<>();
+  private long leastWaitMs;
   private long now;
   private long accepted;
   private long turnedAway;
   private long lastWaitMs;
 
-  @Test
-  void aBurstGetsAllOfTheCapacityAndLeavesNoBacklog() {
-    run(2000, 10, 50);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void aBurstGetsAllOfTheCapacityAndSoonLeavesNoBacklog(int leastWaitMs) {
+    this.leastWaitMs = leastWaitMs;
+    run(5000, 10, 50);
+    run(2000, 150, 50);
     accepted = 0;
     run(10_000, 150, 50);
 
-    assertThat(accepted).isEqualTo(10 + 9_999 * 50);
-    assertThat(lastWaitMs).isLessThanOrEqualTo(105);
+    assertThat(accepted).isEqualTo(10_000 * 50);
+    assertThat(lastWaitMs).isLessThanOrEqualTo(1010);
 
     turnedAway = 0;
-    run(200, 10, 50);
-    assertThat(sentAt).containsOnly(now);
+    run(2000, 10, 50);
+    assertThat(lastWaitMs).isLessThanOrEqualTo(leastWaitMs + 1);
     assertThat(turnedAway).isZero();
   }
 
   @Test
-  void aSmallExcessIsFoundToo() {
-    run(30_000, 51, 50);
+  void aBurstIsNoticedWithinHalfASecond() {
+    run(5000, 10, 50);
+    run(500, 150, 50);
 
-    assertThat(lastWaitMs).isLessThanOrEqualTo(105);
+    assertThat(turnedAway).isPositive();
   }
 
-  @Test
-  void everyWriteRidesOutAStallAndTheCatchingUp() {
+  @ParameterizedTest
+  @ValueSource(ints = {51, 60})
+  void aLastingExcessIsFoundBeforeAnyDeadlinePasses(int sentPerMs) {
+    for (int second = 0; second < 300; second++) {
+      run(1000, sentPerMs, 50);
+      assertThat(lastWaitMs).isLessThan(8000);
+    }
+    assertThat(lastWaitMs).isLessThanOrEqualTo(1010);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 9000})
+  void everyWriteRidesOutAStallAndTheCatchingUp(int stallMs) {
     run(2000, 40, 50);
-    run(3000, 40, 0);
-    run(13_000, 40, 50);
+    run(stallMs, 40, 0);
+    run(4 * stallMs + 1000, 40, 50);
 
     assertThat(sentAt).containsOnly(now);
     assertThat(turnedAway).isZero();
+  }
+
+  @Test
+  void everyWriteRidesOutANewPrimaryThatIsSlowAtFirst() {
+    leastWaitMs = 200;
+    run(5000, 40, 50);
+    run(1000, 40, 0);
+    run(2000, 40, 10);
+    run(3000, 40, 30);
+    run(20_000, 40, 50);
+
+    assertThat(turnedAway).isZero();
+    assertThat(lastWaitMs).isEqualTo(leastWaitMs);
   }
 
   @Test
   void theLimitEndsWithTheOverload() {
-    run(5000, 150, 50);
-    run(2000, 10, 50);
+    run(20_000, 150, 50);
+    run(15_000, 10, 50);
     turnedAway = 0;
     run(3000, 10, 0);
+    run(3000, 10, 50);
 
     assertThat(turnedAway).isZero();
   }
@@ -62,10 +94,9 @@ class CongestionTest {
   private void run(int millis, int sentPerMs, int storedPerMs) {
     for (int step = 0; step < millis; step++) {
       now += MS;
-      for (int i = 0; i < storedPerMs && !sentAt.isEmpty(); i++) {
-        long waited = now - sentAt.remove();
-        congestion.accepted(1, waited, now);
-        lastWaitMs = waited / MS;
+      for (int i = 0; i < storedPerMs && hasWaitedEnough(); i++) {
+        lastWaitMs = (now - sentAt.element()) / MS;
+        congestion.accepted(1, sentAt.remove(), now);
         accepted++;
       }
       for (int i = 0; i < sentPerMs; i++) {
@@ -76,5 +107,9 @@ class CongestionTest {
         }
       }
     }
+  }
+
+  private boolean hasWaitedEnough() {
+    return !sentAt.isEmpty() && now - sentAt.element() >= leastWaitMs * MS;
   }
 }

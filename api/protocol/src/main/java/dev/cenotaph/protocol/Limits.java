@@ -7,6 +7,10 @@ public final class Limits {
 
   public static final int BLOB_BYTES = 64 << 20;
   public static final int MESSAGE_BYTES = 16 << 20;
+
+  /** Roughly what the objects around a write occupy in a node. It counts beside its length. */
+  public static final int WRITE_OVERHEAD_BYTES = 256;
+
   public static final int PAGE_ROWS = 1000;
   public static final int SUBJECTS_PER_CALL = 10_000;
 

@@ -21,58 +21,67 @@ class OverloadedGateTest extends Scenario {
   private static final int CAPACITY = 4;
   private static final Row[] ROWS = Collections.nCopies(30, new Row("live", 1)).toArray(Row[]::new);
 
+  /** So many batches weigh 16 MiB. */
+  private static final int LEAST_BACKLOG = 445;
+
   private record Sent(Batch batch, int atMs) {}
 
   private final List<Sent> unjudged = new ArrayList<>();
   private final Queue<Batch> backlog = new ArrayDeque<>();
   private final List<Integer> shedAfterMs = new ArrayList<>();
-  private boolean slowsWhenHeld;
   private int nowMs;
   private int settled;
 
   @Test
-  void aCrowdsExcessIsTurnedAwayQuicklyWhileTheStoreWorksAtCapacity() {
-    run(2000, 1, CAPACITY);
-    run(6000, 3 * CAPACITY, CAPACITY);
-    settled = 0;
-    run(3000, 3 * CAPACITY, CAPACITY);
+  void callersAreSlowedDownWhileTheStoreWorksAtCapacityAndReadsPass() {
+    for (int step = 0; step < 2000; step++) {
+      run(STEP_MS, unjudged.size() < 1000 ? 3 * CAPACITY : 0, CAPACITY);
+      assertThat(backlog).hasSizeLessThan(LEAST_BACKLOG + 2);
+    }
 
-    assertThat(settled).isEqualTo(CAPACITY * 3000 / STEP_MS);
-    assertThat(backlog).hasSizeLessThan(CAPACITY * 300 / STEP_MS);
-    assertThat(shedAfterMs).isNotEmpty().allMatch(ms -> ms <= 100);
-    assertThat(authority.audited).isEmpty();
+    assertThat(settled).isEqualTo(CAPACITY * 2000);
+    assertThat(shedAfterMs).isEmpty();
     var read = node.gate().read(filter -> completedFuture("row"));
     pass(STEP_MS);
     assertThat(read).isCompleted();
-
-    run(100, 1, CAPACITY);
-    shedAfterMs.clear();
-    run(1000, 1, CAPACITY);
-    assertThat(shedAfterMs).isEmpty();
-    assertThat(unjudged).isEmpty();
-    assertThat(backlog).isEmpty();
   }
 
   @Test
   void aStallAfterWhichTheStoreCatchesUpCostsNoWrite() {
     run(2000, CAPACITY - 1, CAPACITY);
     run(4000, CAPACITY - 1, 0);
-    assertThat(unjudged).isEmpty();
     run(13_000, CAPACITY - 1, CAPACITY);
 
     assertThat(shedAfterMs).isEmpty();
+    assertThat(unjudged).isEmpty();
     assertThat(backlog).isEmpty();
   }
 
   @Test
-  void aBulkLoaderIsSlowedDownAndLosesNoWrite() {
-    slowsWhenHeld = true;
-    for (int step = 0; step < 2000; step++) {
-      run(STEP_MS, unjudged.size() < 1000 ? 3 * CAPACITY : 0, CAPACITY);
-    }
+  void norDoesAStoreThatIsSlowForSomeSeconds() {
+    run(4000, CAPACITY - 1, 1);
+    run(9000, CAPACITY - 1, CAPACITY);
 
     assertThat(shedAfterMs).isEmpty();
-    assertThat(backlog).hasSizeLessThan(CAPACITY * 300 / STEP_MS);
+    assertThat(unjudged).isEmpty();
+  }
+
+  @Test
+  void aQuickStoreHoldsNothingBackDuringAShortStall() {
+    run(2500, 30, 30);
+    run(400, 30, 0);
+
+    assertThat(backlog).hasSizeGreaterThan(2 * LEAST_BACKLOG);
+    assertThat(unjudged).isEmpty();
+  }
+
+  @Test
+  void aWriteThatIsHeldBackUntilTheDeadlineIsNeitherStoredNorAudited() {
+    run(16_000, 1, 0);
+
+    assertThat(shedAfterMs).isNotEmpty().allMatch(ms -> ms >= 10_000 && ms <= 10_200);
+    assertThat(backlog).hasSizeLessThan(LEAST_BACKLOG + 2);
+    assertThat(authority.audited).isEmpty();
   }
 
   @ParameterizedTest
@@ -118,7 +127,6 @@ class OverloadedGateTest extends Scenario {
       for (int i = 0; i < offeredEachStep; i++) {
         Batch batch = new Batch(ROWS);
         batch.mayLand = new CompletableFuture<>();
-        batch.slowsWhenHeld = slowsWhenHeld;
         unjudged.add(new Sent(batch, nowMs));
         node.gate().write(batch);
       }

@@ -15,11 +15,6 @@ public interface Outcomes {
     return true;
   }
 
-  /** See {@link Writes#slowsWhenHeld}. */
-  default boolean slowsWhenHeld() {
-    return true;
-  }
-
   /** The writes are durable. They come in the order submitted. */
   void accepted(List<Write> writes);
 

@@ -13,6 +13,7 @@ import dev.cenotaph.participant.audit.AuditShipper;
 import dev.cenotaph.participant.barrier.Barrier;
 import dev.cenotaph.participant.barrier.BarrierPacer;
 import dev.cenotaph.participant.barrier.HeldLease;
+import dev.cenotaph.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,17 +31,12 @@ import java.util.function.Function;
  * The gate's waiting room. It holds each request, within a memory budget, until a barrier sent
  * after its arrival has passed or a lease covers it, and then gives it to {@link Admission}.
  *
- * <p>Under {@link Overload}, writes are held back after their barrier until the store has room.
- * Reads and replays pass them. Nothing is judged or logged for a write that cannot wait so long.
+ * <p>While the {@link Backlog} is full, writes are held back in order after their barrier. Reads and
+ * replays pass them. Nothing is judged or logged for a write that cannot wait so long.
  */
 public final class FencedGate implements Gate {
-  /** Roughly what the objects around a write or a read occupy. */
-  private static final long WRITE_OVERHEAD_BYTES = 256;
-
+  /** Roughly what the objects around a read occupy. */
   private static final long READ_BYTES = 16 << 10;
-
-  /** How long a write is held back if that does not slow its caller down. */
-  private static final long SHED_AFTER_NANOS = Duration.ofMillis(60).toNanos();
 
   // Heartbeats share the gate's thread, so a long queue passes in turns of a few milliseconds.
   private static final long BYTES_PER_TURN = 4 << 20;
@@ -101,7 +97,7 @@ public final class FencedGate implements Gate {
 
   private final Deque<Request> waiting = new ArrayDeque<>();
   private final Deque<Replay> replays = new ArrayDeque<>();
-  private final Overload overload;
+  private final Backlog backlog;
   private final Deque<WriteRequest<?>> heldBack = new ArrayDeque<>();
   private boolean looksForRoom;
   private boolean releasesNextTurn;
@@ -114,7 +110,7 @@ public final class FencedGate implements Gate {
     this.admission = admission;
     this.node = node;
     this.pacer = pacer;
-    overload = new Overload(settings.memoryBytes(), loop.nanos());
+    backlog = new Backlog(settings.memoryBytes(), loop.nanos());
   }
 
   public long heldBytes() {
@@ -134,7 +130,7 @@ public final class FencedGate implements Gate {
 
   /** {@code judged} is run once the batch has its verdicts. */
   private <W extends Claim> void write(Writes<W> batch, Admission by, Runnable judged) {
-    long bytes = batch.bytes() + WRITE_OVERHEAD_BYTES * batch.writes().size();
+    long bytes = batch.bytes() + (long) Limits.WRITE_OVERHEAD_BYTES * batch.writes().size();
     if (node.spoolFull()) {
       batch.turnAway(batch.writes(), "The node's audit spool is full");
     } else if (!reserve(bytes)) {
@@ -238,11 +234,14 @@ public final class FencedGate implements Gate {
   }
 
   public void expireTimedOut() {
-    overload.sample(loop.nanos(), heldBytes.get());
+    backlog.followPace(loop.nanos());
     collect();
     long cutoff = loop.nanos() - settings.deadline().toNanos();
     while (!waiting.isEmpty() && waiting.peek().arrivedAt - cutoff <= 0) {
       waiting.remove().expire();
+    }
+    while (!heldBack.isEmpty() && heldBack.peek().arrivedAt - cutoff <= 0) {
+      heldBack.remove().turnAway(OVERLOADED);
     }
     admission.flush();
   }
@@ -314,11 +313,9 @@ public final class FencedGate implements Gate {
 
   private void lookForRoom() {
     looksForRoom = false;
-    long now = loop.nanos();
-    while (!heldBack.isEmpty() && overload.hasRoom() && node.condition() == Condition.SERVING) {
+    while (!heldBack.isEmpty() && backlog.hasRoom() && node.condition() == Condition.SERVING) {
       heldBack.remove().judge();
     }
-    heldBack.removeIf(request -> request.shedIfDue(now));
     admission.flush();
     lookForRoomSoon();
   }
@@ -327,7 +324,6 @@ public final class FencedGate implements Gate {
     private final Writes<W> batch;
     private final Admission by;
     private final Runnable judged;
-    private long shedAt;
 
     WriteRequest(Writes<W> batch, long bytes, Admission by, Runnable judged) {
       super(bytes);
@@ -338,13 +334,9 @@ public final class FencedGate implements Gate {
 
     @Override
     void pass() {
-      if (heldBack.isEmpty() && overload.hasRoom()) {
+      if (heldBack.isEmpty() && backlog.hasRoom()) {
         judge();
       } else {
-        shedAt =
-            batch.slowsWhenHeld()
-                ? arrivedAt + settings.deadline().toNanos()
-                : loop.nanos() + SHED_AFTER_NANOS;
         heldBack.add(this);
         lookForRoomSoon();
       }
@@ -357,22 +349,14 @@ public final class FencedGate implements Gate {
       }
       Admission.Judged verdicts = by.write(batch);
       judged.run();
-      overload.admitted(bytes);
+      backlog.admitted(bytes);
       verdicts
           .stored()
           .whenComplete(
               (ignored, error) -> {
-                overload.settled(bytes);
+                backlog.settled(bytes);
                 releaseAfter(verdicts.refused(), bytes);
               });
-    }
-
-    boolean shedIfDue(long nowNanos) {
-      boolean due = nowNanos - shedAt >= 0;
-      if (due) {
-        turnAway(OVERLOADED);
-      }
-      return due;
     }
 
     @Override

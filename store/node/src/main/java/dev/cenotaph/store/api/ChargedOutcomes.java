@@ -5,25 +5,18 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Write;
+import dev.cenotaph.protocol.Limits;
 import java.util.List;
 
 /** Passes on the outcomes of writes that hold part of a share, and gives that back. */
 record ChargedOutcomes(WriteShares.Share share, Outcomes told) implements Outcomes {
-  /** What the gate charges a write beyond its length. */
-  private static final int WRITE_BYTES = 256;
-
   static long bytes(List<Write> writes) {
-    return Batch.of(writes).heldBytes() + (long) WRITE_BYTES * writes.size();
+    return Batch.of(writes).heldBytes() + (long) Limits.WRITE_OVERHEAD_BYTES * writes.size();
   }
 
   @Override
   public boolean permitted() {
     return told.permitted();
-  }
-
-  @Override
-  public boolean slowsWhenHeld() {
-    return told.slowsWhenHeld();
   }
 
   @Override

@@ -178,12 +178,6 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     return tokenStands.getAsBoolean();
   }
 
-  /** Each client limits what it has in flight, but a crowd's limits add up to seconds of work. */
-  @Override
-  public boolean slowsWhenHeld() {
-    return openStreams.get() < CROWD_STREAMS;
-  }
-
   @Override
   public synchronized void accepted(List<Write> durable) {
     Batch writes = Batch.of(durable);

@@ -49,11 +49,6 @@ public record ClientBatch(
   }
 
   @Override
-  public boolean slowsWhenHeld() {
-    return answers.outcomes().slowsWhenHeld();
-  }
-
-  @Override
   public boolean passesAsItLies(int index, Fences fences) {
     return writes.object(index) == null
         && fences.isFirst(

@@ -66,11 +66,6 @@ final class SimWrites implements Writes<Write>, Outcomes {
   }
 
   @Override
-  public boolean slowsWhenHeld() {
-    return false;
-  }
-
-  @Override
   public boolean passesAsItLies(int index, Fences fences) {
     return batch.passesAsItLies(index, fences);
   }
