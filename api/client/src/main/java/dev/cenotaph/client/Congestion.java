@@ -41,7 +41,7 @@ final class Congestion {
   private boolean begun;
   private long periodBeganAt;
   private double waitAtBeginningS;
-  private long periodWrites;
+  private double periodWrites;
   private boolean turnedAway;
 
   private double acceptedPerS;

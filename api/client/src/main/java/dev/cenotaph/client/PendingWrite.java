@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import dev.cenotaph.protocol.Limits;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -25,6 +26,11 @@ final class PendingWrite extends Sendings {
     bytes = write.bytes();
     this.urgent = urgent;
     this.callback = callback;
+  }
+
+  /** What it takes of a node's window. */
+  int weight() {
+    return bytes + Limits.WRITE_OVERHEAD_BYTES;
   }
 
   /** Notes the outcome, to be delivered once no lock is held. */

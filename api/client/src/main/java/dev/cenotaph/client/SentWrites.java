@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ final class SentWrites {
   private long nextId = 1;
   private long newestBatchId;
   private long highestAnsweredId;
+  private long weight;
 
   /** Writes from this id on have not been sent on the present stream. */
   private long resendFromId = 1;
@@ -34,12 +36,20 @@ final class SentWrites {
     newestBatchId = nextId;
     nextId += writes.length;
     resendFromId = nextId;
+    for (PendingWrite pending : writes) {
+      weight += pending.weight();
+    }
     byFirstId.put(newestBatchId, new Batch(writes, nowNanos));
     return newestBatchId;
   }
 
   boolean isEmpty() {
     return byFirstId.isEmpty();
+  }
+
+  /** What the writes take of the node's window. */
+  long weight() {
+    return weight;
   }
 
   /** No write with a lower id will be sent again. */
@@ -126,6 +136,7 @@ final class SentWrites {
   /** Ends a run of writes, passing over any that have already ended. */
   void answer(long firstId, long count, Outcome outcome, List<PendingWrite> ended) {
     long end = firstId + count;
+    int endedBefore = ended.size();
     highestAnsweredId = Math.max(highestAnsweredId, end - 1);
     Map.Entry<Long, Batch> entry = byFirstId.floorEntry(firstId);
     if (entry == null) {
@@ -138,6 +149,9 @@ final class SentWrites {
       }
       entry = byFirstId.higherEntry(base);
     }
+    for (int i = endedBefore; i < ended.size(); i++) {
+      weight -= ended.get(i).weight();
+    }
   }
 
   /** Moves the writes that {@code taken} accepts, with their ids, to a child that has sent none. */
@@ -147,14 +161,19 @@ final class SentWrites {
     for (SentWrites half : List.of(this, child)) {
       half.byFirstId.values().removeIf(batch -> batch.unanswered == 0);
       half.resendFromId = half.settledBelow();
+      half.weight = half.unanswered().mapToLong(PendingWrite::weight).sum();
     }
   }
 
   /** Whether any write may be stored, or may yet be. */
   boolean anyMaybeStored() {
+    return unanswered().anyMatch(PendingWrite::maybeStored);
+  }
+
+  private Stream<PendingWrite> unanswered() {
     return byFirstId.values().stream()
         .flatMap(batch -> Arrays.stream(batch.writes))
-        .anyMatch(pending -> pending != null && pending.maybeStored());
+        .filter(Objects::nonNull);
   }
 
   /** Gives up on every write that was first sent no later than the given time. */
@@ -167,6 +186,7 @@ final class SentWrites {
       }
       for (PendingWrite pending : batch.writes) {
         if (pending != null) {
+          weight -= pending.weight();
           ended.add(pending.ending(how.apply(pending)));
         }
       }

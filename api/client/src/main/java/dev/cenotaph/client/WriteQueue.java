@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import dev.cenotaph.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,6 +45,7 @@ final class WriteQueue {
   private final Deque<PackedBatch> queue = new ArrayDeque<>(2);
   private int queuedWrites;
   private int lastBatchBytes;
+  private long windowBytes = Long.MAX_VALUE;
 
   /** How many writes must leave before no urgent one is left. */
   private int throughLastUrgent;
@@ -60,16 +62,23 @@ final class WriteQueue {
     return queue.isEmpty();
   }
 
+  /** Takes a node's word on how much it wants to have unanswered. */
+  void window(long bytes) {
+    windowBytes = bytes;
+  }
+
+  /** Writes wait here more cheaply than in a node, which would have to turn them away. */
+  boolean windowIsFull() {
+    return sent.weight() >= windowBytes;
+  }
+
   /** A write that {@code joins} the one before it goes in the same batch, however full. */
   void add(PendingWrite pending, boolean joins) {
     PackedBatch last = queue.peekLast();
     if (last != null || !sent.isEmpty()) {
       overlapUntilNanos = pending.queuedAtNanos + OVERLAP_MEMORY_NANOS;
     }
-    if (last == null
-        || (!joins
-            && (last.size() >= MAX_BATCH_WRITES
-                || last.length() + pending.bytes > MAX_BATCH_BYTES))) {
+    if (last == null || (!joins && !hasRoom(last, pending))) {
       last = new PackedBatch(pending.bytes + Math.min(lastBatchBytes, WORTHWHILE_BYTES));
       queue.add(last);
     }
@@ -78,6 +87,13 @@ final class WriteQueue {
     if (pending.urgent) {
       throughLastUrgent = queuedWrites;
     }
+  }
+
+  /** The last batch may overshoot the window, so each is a small part of it. */
+  private boolean hasRoom(PackedBatch batch, PendingWrite pending) {
+    return batch.size() < MAX_BATCH_WRITES
+        && batch.length() + pending.bytes <= MAX_BATCH_BYTES
+        && batch.length() + (long) batch.size() * Limits.WRITE_OVERHEAD_BYTES < windowBytes / 4;
   }
 
   PackedBatch takeBatch() {

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.Mutation;
 import dev.cenotaph.protocol.v1.Rejection;
 import dev.cenotaph.protocol.v1.RowsGrpc;
 import dev.cenotaph.protocol.v1.Sender;
@@ -40,6 +41,13 @@ final class WriteStream {
 
   /** The first few after a failure only find out whether the node takes writes. */
   private static final int PROBE_WRITES = 16;
+
+  /** A node of 0.3.0 ignores packed writes in silence. It rejects this one, whose id is 0. */
+  private static final WriteBatch FOR_OLD_NODES =
+      WriteBatch.newBuilder()
+          .setForOldNodes(true)
+          .addWrites(Mutation.newBuilder().setGeneration(-1))
+          .build();
 
   /** A shard that was split off this one, and its subjects. */
   private record Child(WriteStream writes, Predicate<String> serves) {}
@@ -174,6 +182,12 @@ final class WriteStream {
     queue.expire(now, () -> notStored, ended);
   }
 
+  /** For a node that has taken no notice of the present stream's writes, and never will. */
+  private void endAllAsInvalid(String why, List<PendingWrite> ended) {
+    sent.forEach(Sendings::notReceived);
+    endAll(new Outcome.Invalid(why), ended);
+  }
+
   private Outcome timedOut(PendingWrite pending) {
     String detail = why("did not answer in time");
     return pending.maybeStored() ? new Outcome.Unknown(detail) : new Outcome.Unreachable(detail);
@@ -263,6 +277,7 @@ final class WriteStream {
     opening.node.redial();
     opening.rpc.start(opening, new Metadata());
     opening.rpc.request(Integer.MAX_VALUE);
+    opening.rpc.sendMessage(FOR_OLD_NODES);
     boolean probed;
     synchronized (this) {
       opening.started = true;
@@ -295,7 +310,10 @@ final class WriteStream {
     if (!on.equals(call) || !on.started || (!on.caughtUp && !resend(on, nowNanos))) {
       return;
     }
-    while (on.equals(call) && queue.due(nowNanos, scheduled, crowded) && on.rpc.isReady()) {
+    while (on.equals(call)
+        && queue.due(nowNanos, scheduled, crowded)
+        && !queue.windowIsFull()
+        && on.rpc.isReady()) {
       PackedBatch batch = queue.takeBatch();
       PendingWrite[] writes = batch.writes();
       transmit(on, sent.add(writes, nowNanos), writes, batch.packed(), nowNanos);
@@ -326,6 +344,7 @@ final class WriteStream {
     WriteBatch.Builder batch =
         WriteBatch.newBuilder()
             .setFirstId(firstId)
+            .setShard(route.scope().shard())
             .setPacked(packed)
             .setTimeoutMs(Ints.saturatedCast(Math.max(0, NANOSECONDS.toMillis(leftNanos)) + 1))
             .setSender(
@@ -404,6 +423,9 @@ final class WriteStream {
         everAnswered = true;
         expecting = false;
         crowded = reply.getCrowded();
+        if (reply.getWindowBytes() > 0) {
+          queue.window(reply.getWindowBytes());
+        }
         accept(reply, ended);
         Rejection passing = reject(reply, ended);
         if (passing != null) {
@@ -447,6 +469,11 @@ final class WriteStream {
     private @Nullable Rejection reject(WriteReply reply, List<PendingWrite> ended) {
       Rejection passing = null;
       for (Rejection rejection : reply.getRejectionsList()) {
+        if (rejection.getId() == FOR_OLD_NODES.getFirstId()) {
+          String why = " runs a release before 0.4.0. Upgrade the cluster before its clients";
+          endAllAsInvalid(node.node() + why, ended);
+          return rejection;
+        }
         for (int i = 0; i <= rejection.getMore(); i++) {
           if (!settle(rejection.getId() + i, rejection, ended)) {
             passing = rejection;
@@ -490,8 +517,7 @@ final class WriteStream {
         }
         trouble = Outcomes.describe(node.node(), status);
         if (Outcomes.barred(status) && !everAnswered) {
-          sent.forEach(Sendings::notReceived);
-          endAll(new Outcome.Invalid(trouble), ended);
+          endAllAsInvalid(trouble, ended);
         }
         retryAfter(search.failed(status));
       }

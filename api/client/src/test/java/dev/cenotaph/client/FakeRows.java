@@ -66,6 +66,10 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   final AtomicInteger uploadsToBreak = new AtomicInteger();
 
   volatile Status refusal = Status.OK;
+
+  /** Whether it knows only the fields that release 0.3.0 does. */
+  volatile boolean old;
+
   volatile boolean silentReads;
   volatile boolean silentUploads;
   volatile boolean stallsAfterOnePiece;
@@ -74,6 +78,10 @@ class FakeRows extends RowsGrpc.RowsImplBase {
     void accept() {
       LogMark.Builder confirmed = LogMark.newBuilder().setOffset(id);
       reply(WriteReply.newBuilder().addAccepted(id).addAccepted(1).setConfirmed(confirmed));
+    }
+
+    void acceptWithWindow(long bytes) {
+      reply(WriteReply.newBuilder().addAccepted(id).addAccepted(1).setWindowBytes(bytes));
     }
 
     void refuse(Reason reason, boolean auditPending) {
@@ -137,6 +145,13 @@ class FakeRows extends RowsGrpc.RowsImplBase {
     ((ServerCallStreamObserver<WriteReply>) replies).setOnCancelHandler(() -> {});
     return observer(
         batch -> {
+          if (batch.getForOldNodes() && old) {
+            new Received(batch.getFirstId(), batch.getSender(), batch.getWrites(0), replies)
+                .turnAway(TurnedAway.Cause.INVALID);
+          }
+          if (batch.getForOldNodes() || old) {
+            return;
+          }
           batches.incrementAndGet();
           if (batch.hasConfirmed()) {
             recalledOffsets.add(batch.getConfirmed().getOffset());

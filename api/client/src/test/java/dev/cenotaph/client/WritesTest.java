@@ -82,6 +82,44 @@ class WritesTest {
   }
 
   @Test
+  void anOldNodeIsNamedAsTheCauseAtOnce() throws Exception {
+    node.old = true;
+    StoreClient ledger = ledger(OPTIONS.withDeadline(Duration.ofHours(1)));
+
+    for (String key : List.of("a", "b")) {
+      assertThat(ledger.write(put(key)).get())
+          .isInstanceOf(Outcome.Invalid.class)
+          .asString()
+          .contains("ledger-0 runs a release before 0.4.0");
+    }
+    node.old = false;
+    assertThat(ledger.write(put("c")).get()).isEqualTo(Outcomes.ACCEPTED);
+  }
+
+  @Test
+  void writesBeyondTheNodesWindowWaitInTheClient() throws Exception {
+    node.script = write -> write.acceptWithWindow(100 * Limits.WRITE_OVERHEAD_BYTES);
+    StoreClient ledger = ledger(OPTIONS);
+    ledger.write(put("first")).get();
+    node.writes.clear();
+    node.staySilent();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      outcomes.add(ledger.tryWrite(put("k" + i)));
+    }
+
+    for (int answered = 0; answered < outcomes.size(); ) {
+      await().pollInterval(Duration.ofMillis(10)).until(() -> !node.writes.isEmpty());
+      int unanswered = node.writes.size();
+      assertThat(unanswered).isLessThanOrEqualTo(125);
+      for (int i = 0; i < unanswered; i++, answered++) {
+        node.writes.remove().accept();
+      }
+    }
+    assertThat(Futures.all(outcomes, outcome -> outcome).get()).containsOnly(Outcomes.ACCEPTED);
+  }
+
+  @Test
   void writesGoToTheOwningShardInOrder() throws Exception {
     FakeRows[] shards = {new FakeRows(), new FakeRows(), new FakeRows()};
     cluster.store("wide", StoreKind.KEY_VALUE, shards);

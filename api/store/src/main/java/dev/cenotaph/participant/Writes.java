@@ -26,14 +26,6 @@ public interface Writes<W extends Claim> {
     return Duration.ofDays(1);
   }
 
-  /**
-   * Whether holding the batch back makes its caller send less. If not, an overloaded gate turns it
-   * away after a moment.
-   */
-  default boolean slowsWhenHeld() {
-    return true;
-  }
-
   /** The node's fences, for a store that keeps its writes as bytes. */
   interface Fences {
     /** Whether the subject whose id lies here has never been erased, and this is its generation. */

@@ -35,7 +35,6 @@ abstract class Scenario {
     CompletableFuture<Void> inCharge = CompletableFuture.completedFuture(null);
 
     Duration timeout = Duration.ofDays(1);
-    boolean slowsWhenHeld = true;
 
     Batch(Row... writes) {
       this.writes = List.of(writes);
@@ -49,11 +48,6 @@ abstract class Scenario {
     @Override
     public Duration timeout() {
       return timeout;
-    }
-
-    @Override
-    public boolean slowsWhenHeld() {
-      return slowsWhenHeld;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.cenotaph.store;
 
-import dev.cenotaph.participant.Writes;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import java.util.List;

@@ -31,8 +31,8 @@ import java.util.function.Function;
  * The gate's waiting room. It holds each request, within a memory budget, until a barrier sent
  * after its arrival has passed or a lease covers it, and then gives it to {@link Admission}.
  *
- * <p>While the {@link Backlog} is full, writes are held back in order after their barrier. Reads and
- * replays pass them. Nothing is judged or logged for a write that cannot wait so long.
+ * <p>While the {@link Backlog} is full, writes are held back in order after their barrier. Reads
+ * and replays pass them. Nothing is judged or logged for a write that cannot wait so long.
  */
 public final class FencedGate implements Gate {
   /** Roughly what the objects around a read occupy. */

@@ -1,11 +1,11 @@
 package dev.cenotaph.store.api;
 
+import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Write;
-import dev.cenotaph.protocol.Limits;
 import java.util.List;
 
 /** Passes on the outcomes of writes that hold part of a share, and gives that back. */

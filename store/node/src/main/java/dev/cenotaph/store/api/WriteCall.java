@@ -113,6 +113,10 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     if (closingError != null) {
       return;
     }
+    if (batch.getForOldNodes()) {
+      client.request(1);
+      return;
+    }
     Batch writes;
     try {
       writes = Batch.of(batch);
@@ -311,6 +315,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       if (copy != null && reply.getAcceptedCount() > 0) {
         reply.setConfirmed(copy.confirmed());
       }
+      reply.setWindowBytes(windowBytes());
       client.onNext(reply.setCrowded(openStreams.get() >= CROWD_STREAMS).build());
     }
     boolean resume;
@@ -331,6 +336,15 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     } else if (resume) {
       client.request(1);
     }
+  }
+
+  /** A stream that has yet to reach a shard has no limit, which is 0. */
+  private synchronized long windowBytes() {
+    long sum = 0;
+    for (WriteShares.Share share : shareByShard.values()) {
+      sum += share.windowBytes();
+    }
+    return sum;
   }
 
   private synchronized WriteReply.@Nullable Builder takeReply() {

@@ -3,11 +3,28 @@ package dev.cenotaph.store.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.participant.Settings;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteSharesTest {
   private static final int BATCH_BYTES = 64 << 10;
+
+  @Test
+  void onlyStreamsWithWritesInFlightShareTheWindow() {
+    WriteShares shares = new WriteShares();
+    WriteShares.Share loader = shares.open("a", 0);
+    WriteShares.Share other = shares.open("b", 0);
+    long whole = loader.windowBytes();
+
+    assertThat(loader.take(BATCH_BYTES)).isTrue();
+    assertThat(loader.windowBytes()).isEqualTo(whole);
+    assertThat(other.take(BATCH_BYTES)).isTrue();
+    assertThat(loader.windowBytes()).isEqualTo(whole / 2);
+    other.release(Long.MAX_VALUE);
+    other.release(BATCH_BYTES);
+    assertThat(loader.windowBytes()).isEqualTo(whole);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 30})
