@@ -20,7 +20,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ReplicaWatch {
   private static final long SAMPLE_GAP_US = 100_000;
-  private static final long SHORTEST_POLL_GAP_US = 1_000;
+
+  /** Each poll is a read with its own barrier. Waiting between them can only overstate a lag. */
+  private static final long SHORTEST_POLL_GAP_US = 20_000;
+
   private static final long NOTABLE_LAG_S = 5;
   private static final int POLLS_PER_WAIT = 8;
   private static final long LONGEST_LAG_US = 5 * Tasks.PATIENCE.toNanos() / 1000;
