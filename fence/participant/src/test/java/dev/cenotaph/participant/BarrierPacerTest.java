@@ -3,6 +3,7 @@ package dev.cenotaph.participant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,7 @@ class BarrierPacerTest extends Scenario {
     burst();
     pass(3);
     CompletableFuture<String> read = read();
-    pass(0);
+    pass(5);
     assertThat(read).isNotDone();
 
     burst();
@@ -25,9 +26,24 @@ class BarrierPacerTest extends Scenario {
     burst();
     pass(3);
     CompletableFuture<String> read = read();
-    pass(2);
+    pass(6);
 
     assertThat(read).isCompleted();
+  }
+
+  @Test
+  void aBurstThatTakesMostOfAMillisecondToArriveSharesOneRound() {
+    burst();
+    pass(8);
+    Batch first = send();
+    loop.pass(Duration.ofNanos(900_000));
+    assertThat(first.admitted).isEmpty();
+
+    Batch last = send();
+    loop.pass(Duration.ofNanos(100_000));
+
+    assertThat(first.admitted).hasSize(1);
+    assertThat(last.admitted).hasSize(1);
   }
 
   @Test

@@ -23,13 +23,13 @@ public final class BarrierPacer {
   private static final long BURST_MEMORY_NANOS = Duration.ofMillis(40).toNanos();
 
   /** Time for the rest of a burst to arrive. */
-  private static final long GATHER_NANOS = 400_000;
+  private static final long GATHER_NANOS = Duration.ofMillis(1).toNanos();
 
   /**
-   * How long a read waits to share the next burst's round. It exceeds the clients' shorter flush
+   * How long a read waits to share the next burst's round. It exceeds the clients' longer flush
    * interval.
    */
-  private static final long READS_WAIT_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long READS_WAIT_NANOS = Duration.ofMillis(9).toNanos();
 
   private final Loop loop;
   private final long intervalNanos;

@@ -2,6 +2,8 @@ package dev.cenotaph.participant.barrier;
 
 import dev.cenotaph.core.Loop;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Remembers that someone wants a {@link Barrier} round, and wakes the barrier when the {@link
@@ -11,10 +13,12 @@ final class BarrierTimer {
   private final Loop loop;
   private final BarrierPacer pacer;
   private final Runnable wake;
+
+  /** When the timers that are set will fire, the soonest first. None can be cancelled. */
+  private final Deque<Long> timers = new ArrayDeque<>();
+
   private boolean wanted;
   private long wantedAt;
-  private boolean timerSet;
-  private long timerAt;
 
   BarrierTimer(Loop loop, BarrierPacer pacer, Runnable wake) {
     this.loop = loop;
@@ -41,15 +45,14 @@ final class BarrierTimer {
 
   /** Wakes the barrier at this time, unless it will be woken sooner anyway. */
   void wakeAt(long nanos) {
-    if (timerSet && nanos - timerAt >= 0) {
+    if (!timers.isEmpty() && nanos - timers.element() >= 0) {
       return;
     }
-    timerSet = true;
-    timerAt = nanos;
+    timers.push(nanos);
     loop.schedule(
         Duration.ofNanos(nanos - loop.nanos()),
         () -> {
-          timerSet &= timerAt != nanos;
+          timers.remove(nanos);
           wake.run();
         });
   }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Leader}'s lock.
  */
 final class ReadRounds {
-  private static final long FREQUENT_NANOS = Duration.ofMillis(8).toNanos();
+  /** This exceeds the clients' beat, so one frame for each beat counts as frequent. */
+  private static final long FREQUENT_NANOS = Duration.ofMillis(10).toNanos();
+
   private static final int SMOOTHING = 8;
 
   private record BehindFrame(long last, CompletableFuture<Void> reads) {}
