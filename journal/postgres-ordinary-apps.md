@@ -45,3 +45,12 @@ A function that ran the team's expression over hidden rows would have run it wit
 A trial is `attach --prepare`, with a note in place of each refusal. A write that is let through gets a wrong stamp, and a child's stamp is
 never looked up again. Mending those stamps would need a second set of ownership rules. So the attach that ends a trial starts over, at the
 price of a second back-fill.
+
+## A second tester's schema
+
+Someone who had not written these features tried `blank`, back-fills, declared tables and a trial on a real cluster, with a partitioned ledger, a
+shared address, odd names and a reopened subject. It took two scripts and no faults. Nothing erased showed, and nothing kept was lost.
+
+One promise failed. `carry_each_row` overrode a stale generation that the same transaction had stated with `carry`, so that update was stored. It now
+gives way to `carry`. Two things were right but unstated. A `tsvector` that a trigger fills keeps a blanked name, and after an update under
+`carry_each_row` the transaction may also insert for that subject, which the team's history triggers need.

@@ -9,8 +9,10 @@ BEGIN
   PERFORM set_config('cenotaph.each_row', 'on', true);
 END $$;
 
+-- A transaction that has stated a generation has data from outside, so it is judged as any other.
 CREATE OR REPLACE FUNCTION cenotaph_private.carries_each_row() RETURNS boolean STABLE
-RETURN current_setting('cenotaph.each_row', true) IS NOT DISTINCT FROM 'on';
+RETURN current_setting('cenotaph.each_row', true) IS NOT DISTINCT FROM 'on'
+  AND coalesce(current_setting('cenotaph.declared', true), '') = '';
 
 -- For a table's owner. Gives a value to a column wherever a hidden row has none, and runs no trigger of the team's.
 -- It takes no expression, since that would run with the agent's rights and see those rows.

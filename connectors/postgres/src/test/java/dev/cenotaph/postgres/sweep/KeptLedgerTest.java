@@ -95,6 +95,8 @@ class KeptLedgerTest extends AttachedBank {
     String require = "ALTER TABLE entries ALTER state SET NOT NULL";
 
     assertFails("CE001", app, backFill);
+    assertFails(
+        "CE001", app, "SELECT cenotaph.carry('3', 1), cenotaph.carry_each_row();" + backFill);
     sql(app, "SELECT cenotaph.carry_each_row();" + backFill);
     assertFails("23502", app, require);
     sql(app, "SELECT cenotaph.fill_hidden('entries', 'state', 'closed');" + require);
