@@ -15,6 +15,7 @@ import dev.cenotaph.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -48,7 +49,7 @@ public final class Cluster {
     world.note("cluster: " + members + " authority nodes", specs);
     authorities = new Authorities(world, new ClusterMap("simulated", specs, List.of()), members);
     authorities.hosts().forEach(Host::start);
-    shard = replicated ? new SimShard(world, authorities, LEDGER) : null;
+    shard = replicated ? new SimShard(world, authorities, LEDGER, 0) : null;
     specs.forEach(this::add);
     if (world.chance(0.5)) {
       stores.forEach(this::drawRelay);
@@ -74,6 +75,15 @@ public final class Cluster {
     return Optional.ofNullable(shard);
   }
 
+  /** The same, or its child once that has a copy and serves the subject. */
+  SimShard shardOf(String subject) {
+    return stores.stream()
+        .filter(host -> host.store().equals(LEDGER) && host.serves(subject))
+        .findFirst()
+        .flatMap(StoreHost::shard)
+        .orElse(shard);
+  }
+
   /** Starts the ledger's other copies, once the authority knows of them. */
   void raise(StoreSpec raised) {
     if (world.chance(0.5)) {
@@ -91,6 +101,20 @@ public final class Cluster {
     shard.add(host);
     stores.add(host);
     host.start();
+  }
+
+  /** Starts the copy that a split gives a parent's node. It has a process of its own. */
+  void addChild(StoreHost parent, SimShard half, Consumer<StoreHost> fill) {
+    var identity =
+        new Identity(authorities.map().id(), parent.identity().store(), 1, parent.name());
+    StoreHost primary = parent.primary() == null ? null : half.copies().get(0);
+    StoreHost child = new StoreHost(world, authorities, identity, settings(), primary);
+    fill.accept(child);
+    if (primary == null) {
+      half.add(child);
+    }
+    stores.add(child);
+    child.start();
   }
 
   /** Stands for the deletion of a copy's files. */

@@ -218,7 +218,7 @@ final class Convergence {
   private Optional<String> silence(StoreHost any) {
     StoreHost node =
         any.primary() == null ? any.shard().map(SimShard::guessPrimary).orElse(any) : any;
-    String subject = Workload.BYSTANDERS.stream().filter(node.identity()::owns).findFirst().get();
+    String subject = Workload.BYSTANDERS.stream().filter(node::serves).findFirst().get();
     boolean reads =
         answer(then -> run.apps().read(node, subject, () -> then.accept(true))).isPresent();
     boolean writes =

@@ -28,10 +28,14 @@ final class CopiesRun {
   private long seenAt;
 
   CopiesRun(Simulation run) {
+    this(run, run.cluster().shard().orElseThrow(), run.copies());
+  }
+
+  CopiesRun(Simulation run, SimShard shard, ShardChecks checks) {
     this.run = run;
-    checks = run.copies();
+    this.checks = checks;
     world = run.world();
-    shard = run.cluster().shard().orElseThrow();
+    this.shard = shard;
   }
 
   void run() {
@@ -79,7 +83,7 @@ final class CopiesRun {
     run.operator().raise(raised, () -> run.cluster().raise(raised));
   }
 
-  private void watchForStop() {
+  void watchForStop() {
     world.after(POLL, this::watchForStop);
     if (shard.state().getVersion() != seenVersion) {
       seenVersion = shard.state().getVersion();

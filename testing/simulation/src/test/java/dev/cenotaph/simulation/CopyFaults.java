@@ -35,9 +35,13 @@ final class CopyFaults {
   private boolean healed;
 
   CopyFaults(Simulation run) {
+    this(run, run.cluster().shard().orElseThrow());
+  }
+
+  CopyFaults(Simulation run, SimShard shard) {
     world = run.world();
     cluster = run.cluster();
-    shard = cluster.shard().orElseThrow();
+    this.shard = shard;
     add("copy crashes", copy -> copy.crash(spell()));
     add("copy restarts at once", copy -> copy.crash(world.between(1, 100)));
     add("copy pauses", copy -> copy.process().pause(spell()));

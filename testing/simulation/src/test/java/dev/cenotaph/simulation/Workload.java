@@ -59,7 +59,9 @@ final class Workload {
 
   /** They write in bursts, so that followers sync several frames at once. */
   private void startResenders(SimShard shard) {
-    Stream.generate(() -> new Resender(world, run.apps(), shard)).limit(3).forEach(resenders::add);
+    Stream.generate(() -> new Resender(world, run.apps(), run.cluster()::shardOf))
+        .limit(3)
+        .forEach(resenders::add);
     repeat(
         world.between(60, 300),
         () ->

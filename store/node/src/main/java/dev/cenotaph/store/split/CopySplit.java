@@ -7,6 +7,7 @@ import static java.util.function.Predicate.not;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.DutyCycle;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.v1.Cut;
@@ -121,7 +122,9 @@ public final class CopySplit implements AutoCloseable {
     if (loop.nanos() - restUntilNanos < 0) {
       return;
     }
-    if (!now.equals(done) && !(now.store().opened() && doPart(now))) {
+    // A copy in quarantine would hand erased rows on to its child.
+    boolean serves = now.store().fencing().condition() == Condition.SERVING;
+    if (!now.equals(done) && !(serves && doPart(now))) {
       return;
     }
     done = now;

@@ -184,6 +184,11 @@ public final class Repeats {
 
   /** The answer to a write that must get no audit event now, or null if it may be refused. */
   @Nullable TurnedAway insteadOfRefusing(Write write, Reason now) {
+    Portion portion = ownership.portion();
+    if (portion.hasSplit() && !portion.owns(write.subject())) {
+      // The other half will judge it, and would not know of this refusal.
+      return OTHER_HALF;
+    }
     Sender sender = write.sender();
     if (sender == null) {
       return null;

@@ -189,7 +189,10 @@ public final class WritableCopy implements NodeRole {
       return Optional.empty();
     }
     String node = context.identity().node();
-    return Acks.blank(writer)
+    // Passing the gate first puts the cut behind the refusals that it is logging.
+    return now.store()
+        .pass(CompletableFuture.completedFuture(null))
+        .thenCompose(passed -> Acks.blank(writer))
         .thenApply(at -> Optional.of(ChildStart.cutAt(log.lineage(), at, node, new SecureRandom())))
         .orTimeout(CONFIRM_PATIENCE_S, TimeUnit.SECONDS)
         .exceptionally(replaced -> Optional.empty())

@@ -56,7 +56,7 @@ public final class RowChecks {
   }
 
   private static String shardOf(StoreHost node) {
-    return node.store() + "/" + node.identity().shard();
+    return node.store() + "/" + node.identity().shard() % node.identity().store().shards();
   }
 
   private Consumer<Verdict> judge(
@@ -132,7 +132,10 @@ public final class RowChecks {
   public Optional<Row> missingFrom(StoreHost node) {
     StoreHost source = node.primary() == null ? node : node.primary();
     return firstMissing(
-        acceptedByShard.get(shardOf(source)), node.program().engine().rows().values());
+        acceptedByShard.get(shardOf(source)).stream()
+            .filter(row -> node.serves(row.subject()))
+            .toList(),
+        node.program().engine().rows().values());
   }
 
   /** A live row that a node holds, and its primary or another copy does not. */

@@ -21,12 +21,23 @@ public final class ShardChecks implements SimShard.Observer {
   private final History history;
   private final RowChecks rows;
   private final SimShard shard;
-  private final Set<Row> onTwoDisks = new HashSet<>();
+  private final Set<Row> onTwoDisks;
   private final Map<Long, Row> committed = new TreeMap<>();
   private final Map<Row, Long> offsets = new HashMap<>();
   private final Set<StoreHost> tamperedWith = new HashSet<>();
 
   public ShardChecks(World world, History history, RowChecks rows, SimShard shard) {
+    this(world, history, rows, shard, new HashSet<>());
+  }
+
+  /** For the child of a split, which may confirm a resent write that only this shard has logged. */
+  public ShardChecks ofChild(SimShard child) {
+    return new ShardChecks(world, history, rows, child, onTwoDisks);
+  }
+
+  private ShardChecks(
+      World world, History history, RowChecks rows, SimShard shard, Set<Row> onTwoDisks) {
+    this.onTwoDisks = onTwoDisks;
     this.world = world;
     this.history = history;
     this.rows = rows;
@@ -123,6 +134,7 @@ public final class ShardChecks implements SimShard.Observer {
   public Optional<String> lostCommit() {
     var held = shard.lastPrimary().program().engine().rows();
     return committed.values().stream()
+        .filter(row -> shard.lastPrimary().serves(row.subject()))
         .filter(row -> isLive(row) && !held.containsEntry(row.subject(), row))
         .map(row -> shard.lastPrimary() + " lacks " + row)
         .findFirst();

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.authority.state.v1.MoveOrder;
 import dev.cenotaph.authority.state.v1.Newcomer;
+import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -171,6 +172,10 @@ public final class Operator {
                 .read(view -> order.apply(view).setStore(store).build())
                 .thenCompose(made -> authority.controls().move(made, Requester.named(NAME))),
         acknowledged);
+  }
+
+  public void split(SplitStep step) {
+    insist(authority -> authority.controls().split(step, Requester.named(NAME)), () -> {});
   }
 
   public void retire(String store) {

@@ -7,6 +7,7 @@ import dev.cenotaph.simulation.store.StoreHost;
 import dev.cenotaph.simulation.store.Verdict;
 import dev.cenotaph.simulation.world.World;
 import java.util.List;
+import java.util.function.Function;
 
 /** A client that sends one batch at a time, again and again until some copy has judged it. */
 public final class Resender {
@@ -14,16 +15,16 @@ public final class Resender {
 
   private final World world;
   private final Apps apps;
-  private final SimShard shard;
+  private final Function<String, SimShard> shardOf;
   private final long id;
   private long nextWrite = 1;
   private List<Row> unsettled;
   private StoreHost lastAccepted;
 
-  public Resender(World world, Apps apps, SimShard shard) {
+  public Resender(World world, Apps apps, Function<String, SimShard> shardOf) {
     this.world = world;
     this.apps = apps;
-    this.shard = shard;
+    this.shardOf = shardOf;
     id = world.nextId();
   }
 
@@ -49,7 +50,10 @@ public final class Resender {
       return;
     }
     var sender = Sender.newBuilder().setId(id).setSettledBelow(firstId).setResent(attempt > 0);
-    StoreHost node = attempt == 0 && lastAccepted != null ? lastAccepted : shard.guessPrimary();
+    StoreHost node =
+        attempt == 0 && lastAccepted != null
+            ? lastAccepted
+            : shardOf.apply(batch.get(0).subject()).guessPrimary();
     apps.send(node, batch, sender.build(), verdicts -> answered(node, batch, verdicts));
     world.after(world.between(20, 1000), () -> send(batch, firstId, attempt + 1));
   }
@@ -61,7 +65,7 @@ public final class Resender {
     }
     if (verdict instanceof Verdict.Accepted && world.chance(0.3)) {
       // A primary that has been replaced would not show the write.
-      shard.copies().stream()
+      shardOf.apply(batch.get(0).subject()).copies().stream()
           .filter(copy -> copy != by)
           .forEach(copy -> apps.read(copy, batch.get(0).subject(), () -> {}));
     }

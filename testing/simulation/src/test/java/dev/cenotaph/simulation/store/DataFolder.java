@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param marker how much of which log the rows reflect
  * @param residue removed rows whose bytes are still in the files
  * @param stamps never changed
+ * @param heldModulus 0 until the other half of a split has been dropped
  */
 public record DataFolder(
     List<Row> rows,
@@ -21,7 +22,8 @@ public record DataFolder(
     Positions progress,
     List<Row> residue,
     Positions purged,
-    StoredWrites stamps) {
+    StoredWrites stamps,
+    int heldModulus) {
   static final DataFolder EMPTY =
       new DataFolder(
           List.of(),
@@ -29,14 +31,19 @@ public record DataFolder(
           Positions.NONE,
           List.of(),
           Positions.NONE,
-          new StoredWrites(new StoredWrites.Bounds(1 << 20, 1 << 10, KeyBounds.newest(16))));
+          new StoredWrites(new StoredWrites.Bounds(1 << 20, 1 << 10, KeyBounds.newest(16))),
+          0);
 
   DataFolder holding(List<Row> now, LogMarker newMarker, Positions newProgress) {
-    return new DataFolder(now, newMarker, newProgress, residue, purged, stamps);
+    return new DataFolder(now, newMarker, newProgress, residue, purged, stamps, heldModulus);
   }
 
   DataFolder remembering(StoredWrites now) {
-    return new DataFolder(rows, marker, progress, residue, purged, now);
+    return new DataFolder(rows, marker, progress, residue, purged, now, heldModulus);
+  }
+
+  DataFolder holdingOnly(int modulus) {
+    return new DataFolder(rows, marker, progress, residue, purged, stamps, modulus);
   }
 
   DataFolder at(LogMarker newMarker) {
@@ -54,16 +61,18 @@ public record DataFolder(
         progress,
         Stream.concat(residue.stream(), Stream.of(removed)).toList(),
         purged,
-        stamps);
+        stamps,
+        heldModulus);
   }
 
   DataFolder purgedOf(Positions swept) {
-    return new DataFolder(rows, marker, progress, List.of(), swept, stamps);
+    return new DataFolder(rows, marker, progress, List.of(), swept, stamps, heldModulus);
   }
 
   /** As a replica gets it. The checks expect a planted row only on the node where it was put. */
   DataFolder asSeed() {
-    return new DataFolder(unplanted(rows), marker, progress, unplanted(residue), purged, stamps);
+    return new DataFolder(
+        unplanted(rows), marker, progress, unplanted(residue), purged, stamps, heldModulus);
   }
 
   Snapshot snapshot() {

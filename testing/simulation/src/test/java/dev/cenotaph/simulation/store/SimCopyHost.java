@@ -130,6 +130,11 @@ final class SimCopyHost implements CopyHost, CopyLink {
     };
   }
 
+  @Override
+  public void heard(ShardState state) {
+    process.ownership().heard(state);
+  }
+
   /** Only a repair and a queue read the lineage that is kept beside the data. */
   @Override
   public void follow(Lineage lineage) {}

@@ -22,6 +22,7 @@ final class SimCustody implements RowScan, Purger {
   private final SimData data;
   private final SimRole role;
   private boolean scanned;
+  private boolean purging;
 
   SimCustody(World world, StoreProcess process, SimData data, SimRole role) {
     this.world = world;
@@ -93,9 +94,17 @@ final class SimCustody implements RowScan, Purger {
     if (!data.opened()) {
       throw new IOException("The node's data has not caught up, so it cannot purge");
     }
-    role.awaitApplied();
-    data.checkpoint();
-    role.purge(swept, tombstones);
+    if (purging) {
+      throw new IOException("Another purge is under way");
+    }
+    purging = true;
+    try {
+      role.awaitApplied();
+      data.checkpoint();
+      role.purge(swept, tombstones);
+    } finally {
+      purging = false;
+    }
     world.count("state: node purges");
     disks.data = disks.data.purgedOf(swept);
   }

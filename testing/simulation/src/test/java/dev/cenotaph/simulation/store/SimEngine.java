@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -84,6 +85,14 @@ public final class SimEngine implements Engine, Verifier {
                   .littered(row);
         });
     return found.isPresent();
+  }
+
+  /** A real journal redoes even a sweep that found nothing, so a commit covers these rows too. */
+  void keepOnly(Predicate<String> subjects) {
+    rows.values().stream()
+        .filter(row -> !subjects.test(row.subject()))
+        .forEach(sweptSinceCommit::add);
+    rows.keySet().removeIf(subjects.negate());
   }
 
   DataFolder snapshot(LogMarker applied) {

@@ -30,7 +30,6 @@ import dev.cenotaph.store.replication.Recovery;
 import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.Retention;
 import dev.cenotaph.store.replication.Snapshot;
-import dev.cenotaph.store.split.Ownership;
 import dev.cenotaph.store.writable.Repeats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -216,7 +215,7 @@ final class SimPrimary implements SimRole {
   CompletableFuture<List<Verdict>> write(List<Write> writes, Runnable admitted) {
     if (writer != log.writer()) {
       writer = log.writer();
-      repeats = new Repeats(process.engine().stamps()::copy, new Ownership(0, 1));
+      repeats = new Repeats(process.engine().stamps()::copy, process.ownership());
     }
     var batch =
         new SimWrites(

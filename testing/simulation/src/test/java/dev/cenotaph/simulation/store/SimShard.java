@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** The machines of a store's one shard, and the newest state that the authority has for it. */
+/** The machines of one shard, and the newest state that the authority has for it. */
 public final class SimShard {
   /** A moment in a takeover or a change of the in-sync set, at which a fault can be aimed. */
   public enum Step {
@@ -47,9 +47,9 @@ public final class SimShard {
   private Observer observer;
   private boolean lossAccepted;
 
-  public SimShard(World world, Authorities authorities, String store) {
+  public SimShard(World world, Authorities authorities, String store, int number) {
     this.world = world;
-    authorities.observe(view -> view.shards().states(store).forEach(this::heard));
+    authorities.observe(view -> heard(view.shards().state(store, number)));
   }
 
   public void add(StoreHost copy) {

@@ -61,6 +61,18 @@ public final class StoreHost extends Host {
     return identity;
   }
 
+  /** Whether its shard serves the subject, by the newest state that the authority has. */
+  public boolean serves(String subject) {
+    int modulus = shard().map(held -> held.state().getModulus()).orElse(0);
+    return identity.holding(Math.max(modulus, identity.heldModulus())).owns(subject);
+  }
+
+  /** Gives the child of a split its first data. Only before its first start. */
+  void inherit(DataFolder rows) {
+    original = rows;
+    disks.data = rows;
+  }
+
   public String store() {
     return identity.store().name();
   }

@@ -16,6 +16,8 @@ import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.SimProcess;
 import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.copies.CopyLog;
+import dev.cenotaph.store.replication.NotPrimaryException;
+import dev.cenotaph.store.split.Ownership;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -38,18 +40,22 @@ public final class StoreProcess implements Endpoint {
   private final SimEngine engine;
   private final SimRole role;
   private final SimData data;
+  private final Ownership ownership;
   private Participant participant;
+  private SimCopySplit split;
   private Condition lastCondition = Condition.STARTING;
 
   StoreProcess(World world, StoreHost host, SimProcess process) {
     this.world = world;
     this.host = host;
-    identity = host.identity();
     disks = host.disks();
+    ownership = new Ownership(host.identity().shard(), host.identity().store().shards());
     inbox = process.loop("network");
     engineLoop = process.loop("engine");
     readLoop = process.loop("reads");
     role = host.primary() == null ? new SimPrimary(world, this) : new SimReplica(world, this);
+    identity =
+        host.identity().holding(Math.max(host.identity().heldModulus(), disks.data.heldModulus()));
     engine = new SimEngine(world, disks, host.ailments(), host.removedByPatrol());
     data = new SimData(world, engine, disks, engineLoop, role.values(), host::committed);
     inbox.execute(this::start);
@@ -62,6 +68,15 @@ public final class StoreProcess implements Endpoint {
 
   public StoreHost host() {
     return host;
+  }
+
+  public Ownership ownership() {
+    return ownership;
+  }
+
+  /** Null until the process has started. */
+  public SimCopySplit split() {
+    return split;
   }
 
   public StoreDisks disks() {
@@ -159,11 +174,18 @@ public final class StoreProcess implements Endpoint {
                   .thenCompose(confirmed -> data.applier().caughtUp())
                   .thenApplyAsync(
                       caughtUp ->
-                          engine.rows().get(subject).stream()
+                          rowsOf(subject).stream()
                               .filter(row -> filter.shows(subject, row.generation()))
                               .toList(),
                       readLoop);
             });
+  }
+
+  private List<Row> rowsOf(String subject) {
+    if (ownership.portion().hasSplit() && !ownership.portion().owns(subject)) {
+      throw new NotPrimaryException();
+    }
+    return engine.rows().get(subject);
   }
 
   /** Answers another node's barrier. */
@@ -187,11 +209,16 @@ public final class StoreProcess implements Endpoint {
             new SimLink(world.network(), inbox, host.authorities(), host.relay()),
             world.random(),
             new CompositeMeterRegistry());
-    Custody custody = new SimCustody(world, this, data, role).custody();
+    var purger = new SimCustody(world, this, data, role);
+    Custody custody = purger.custody();
+    split = new SimCopySplit(world, this, purger);
     participant =
         Participant.start(
             identity, host.settings(), env, new Participant.Storage(engine, engine, custody));
     data.attach(participant);
+    if (host.primary() != null) {
+      participant.shard().listen(ownership::heard);
+    }
     role.start(data, participant);
     engineLoop.every(UPKEEP, this::upkeep);
   }
