@@ -148,7 +148,7 @@ public final class ReplicaWatch {
   private CompletableFuture<Boolean> shows(Draft marker) {
     return clients
         .checking(store)
-        .get(run.names.subject(subject), Names.key(marker.key()))
+        .get(run.names.subject(marker.subject()), Names.key(marker.key()))
         .handle((row, failure) -> failure == null && row.isPresent());
   }
 
