@@ -71,6 +71,11 @@ final class TestNode implements AutoCloseable {
   final Set<String> erased;
   final ScriptedFencing.NodeRecord record = new ScriptedFencing.NodeRecord();
 
+  final ScriptedFencing.NodeRecord childRecord = new ScriptedFencing.NodeRecord();
+
+  /** What the latest participant of shard 0 was told to sweep by. */
+  volatile int heldModulus;
+
   /** The replicas in the configuration, which a repair waits for. */
   List<String> replicas = List.of("copy");
 
@@ -287,6 +292,11 @@ final class TestNode implements AutoCloseable {
             config(),
             tuning,
             (copy, opened) -> {
+              if (copy.identity().shard() != 0) {
+                childRecord.node = name();
+                return new ScriptedFencing(erased, childRecord);
+              }
+              heldModulus = copy.identity().heldModulus();
               openStore = opened;
               upkeep = copy.upkeep();
               onOpen.run();
@@ -360,8 +370,12 @@ final class TestNode implements AutoCloseable {
   }
 
   Outcome write(Write write) throws Exception {
+    return write(node, write);
+  }
+
+  static Outcome write(Store copy, Write write) throws Exception {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    node.writer()
+    copy.writer()
         .write(
             List.of(write),
             new Outcomes() {

@@ -15,7 +15,9 @@ final class Quarantine {
 
   /** What the node's data must have been swept of before it serves. */
   static Positions owed(StartReply record) {
-    return Positions.from(record.getConfirmed()).plus(Positions.range(1, record.getRegisteredAt()));
+    return Positions.from(record.getConfirmed())
+        .plus(Positions.from(record.getExempt()))
+        .plus(Positions.range(1, record.getRegisteredAt()));
   }
 
   Positions positions() {

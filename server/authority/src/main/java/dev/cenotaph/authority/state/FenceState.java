@@ -311,7 +311,7 @@ public final class FenceState {
         .setHead(log.head())
         .setEra(epoch.number())
         .setShard(shards.book().state(member.id()))
-        .setRegisteredAt(Math.max(member.registered().getPosition(), epoch.position()));
+        .setRegisteredAt(Math.max(member.sweepsFirstThrough(), epoch.position()));
   }
 
   private Standing standing(Incarnation from) {

@@ -114,7 +114,11 @@ final class NodeLedger {
       incarnated.run();
       current = true;
     }
-    return StartReply.newBuilder()
+    StartReply.Builder reply = StartReply.newBuilder();
+    if (member.ofChild()) {
+      reply.setExempt(node.disk().exempt().toMessage());
+    }
+    return reply
         .setStanding(current ? Standing.CURRENT : Standing.SUPERSEDED)
         .setIncarnation(node.incarnation())
         .setEarlierLeaseMs(earlierLeaseMs)

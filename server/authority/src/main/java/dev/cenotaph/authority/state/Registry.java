@@ -58,6 +58,16 @@ final class Registry {
       return writtenOff() && !deleted();
     }
 
+    /** Whether a split made its shard. */
+    boolean ofChild() {
+      return store.getSplitsCount() > 0 && shard() >= store.getSplits(0).getFromShards();
+    }
+
+    /** See {@code StartReply.registered_at}. */
+    long sweepsFirstThrough() {
+      return (ofChild() ? store.getRegistered() : registered()).getPosition();
+    }
+
     Stamp registered() {
       return copy.hasRegistered() ? copy.getRegistered() : store.getRegistered();
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.SplitStep;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.shards.Cuts;
 import dev.cenotaph.protocol.shards.ShardMaps;
@@ -128,6 +129,19 @@ class SplitStateTest extends CopiesFixture {
     StartReply child = startCopy(2, 1, 1);
     assertThat(child.getShard().getCut()).isEqualTo(CUT);
     assertThat(child.getCustody().getLog()).isEqualTo(Cuts.childStart(CUT));
+  }
+
+  @Test
+  void aChildSweepsWhatIsCompleteBeforeItServesButNotItsParentsBacklog() {
+    long complete = eraseFor(1, 2);
+    confirmAll(0);
+    eraseFor(1, 2);
+    begin(1);
+    finish(PREPARING);
+
+    StartReply child = startCopy(0, 1, 1);
+    assertThat(Positions.from(child.getExempt())).isEqualTo(Positions.of(complete));
+    assertThat(child.getRegisteredAt()).isZero();
   }
 
   @Test

@@ -63,6 +63,7 @@ final class Births {
       folders.takeRows(store, start.marker());
       if (start.isHeldBy(parent.data().lineage(), store.applied()) && isStillWhole(portion)) {
         folders.begin(start);
+        LOG.info("Filled the folders of shard {}", child);
         return;
       }
     }

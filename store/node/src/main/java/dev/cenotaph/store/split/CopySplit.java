@@ -166,7 +166,12 @@ public final class CopySplit implements AutoCloseable {
       return true;
     }
     if (portion.cut() == null) {
-      role.cut().ifPresent(cut -> report(news(now).setCut(cut).build()));
+      role.cut()
+          .ifPresent(
+              cut -> {
+                LOG.info("Cut shard {} at offset {}", portion.shard(), cut.getOffset());
+                report(news(now).setCut(cut).build());
+              });
       return false;
     }
     if (!hasReachedCut(now)) {
