@@ -33,6 +33,7 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -50,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A built-in store's node without its servers: its copies of the store's shards. */
 public final class StoreNode implements NodeCopies, SplitHost, Closeable {
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
+
   private final NodeConfig config;
   private final StoreSpec spec;
   private final Tuning tuning;
@@ -64,6 +68,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
   private final Set<Integer> newborn = new HashSet<>();
 
   private final ThreadLoop opener = new ThreadLoop("open-copies");
+  private final AtomicBoolean looksAgain = new AtomicBoolean();
   private volatile List<Store> copies = List.of();
   private volatile Function<PlaceReport, PlaceRuling> authority =
       report -> {
@@ -114,9 +119,26 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
 
   private synchronized void open(Collection<Integer> shards) throws IOException {
     for (int shard : shards) {
-      if (isUnopened(shard) && !awaitsParent(shard)) {
+      if (!isUnopened(shard)) {
+        continue;
+      }
+      if (awaitsParent(shard)) {
+        lookAgainSoon();
+      } else {
         add(open(shard));
       }
+    }
+  }
+
+  /** A parent may finish cleaning without making a child that the node was given meanwhile. */
+  private void lookAgainSoon() {
+    if (!looksAgain.getAndSet(true)) {
+      opener.schedule(
+          LOOK_AGAIN,
+          () -> {
+            looksAgain.set(false);
+            openNewCopies();
+          });
     }
   }
 
@@ -160,7 +182,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
       synchronized (this) {
         newborn.remove(shard);
       }
-      opener.execute(this::openNewCopies);
+      lookAgainSoon();
     }
   }
 

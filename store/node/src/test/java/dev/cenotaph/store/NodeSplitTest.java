@@ -48,6 +48,7 @@ class NodeSplitTest {
   private volatile SplitPhase ruling = CUTTING;
 
   private TestNode node;
+  private String childsNode = "main-0";
   private Cut cut;
   private long version = 1;
 
@@ -149,6 +150,22 @@ class NodeSplitTest {
     until(() -> node.count(LEAVES) == 0);
   }
 
+  @Test
+  void aChildThatMovesInWhileItsParentIsCleaningIsOpenedAfterwards() throws Exception {
+    childsNode = "main-1";
+    fillAndCut();
+    node.count(STAYS);
+    Runnable release = node.hangEngine();
+    hear(NOT_SPLITTING);
+    until(() -> node.host().cleaning().availablePermits() == 0);
+
+    childsNode = node.name();
+    hear(NOT_SPLITTING);
+    release.run();
+
+    until(() -> node.host().copy(1) != null);
+  }
+
   private static boolean saysTheParentIsClean(PlaceReport report) {
     return report.getShard() == 0 && report.getSplit().getDone() == CLEANING;
   }
@@ -200,7 +217,11 @@ class NodeSplitTest {
     version++;
     for (int shard = 0; shard < 2; shard++) {
       ShardState.Builder state = map.addShardsBuilder().setShard(shard).setVersion(version);
-      state.setModulus(2).setSplit(phase).addCopiesBuilder().setNode(node.name());
+      state
+          .setModulus(2)
+          .setSplit(phase)
+          .addCopiesBuilder()
+          .setNode(shard == 0 ? node.name() : childsNode);
       Optional.ofNullable(cut).ifPresent(state::setCut);
       map.getTableBuilder().addRowsBuilder().setModulus(cut == null ? 1 - shard : 2);
     }
