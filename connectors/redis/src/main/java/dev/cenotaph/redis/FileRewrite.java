@@ -10,12 +10,14 @@ import java.io.StringReader;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.BuilderFactory;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.CommandObject;
 import redis.clients.jedis.Protocol;
+import redis.clients.jedis.exceptions.JedisDataException;
 
 /**
  * Has the server write its append-only file and its snapshot afresh. A server that has neither is
@@ -26,6 +28,9 @@ final class FileRewrite implements Purger {
   static final String MARK = "files_purged";
 
   private static final Duration POLL = Duration.ofMillis(20);
+
+  /** How a server refuses a command for good. One that is busy or loading has other words. */
+  private static final Pattern BLOCKED = Pattern.compile("ERR|NOPERM");
 
   private final Server server;
   private final @Nullable Boolean snapshot;
@@ -56,23 +61,36 @@ final class FileRewrite implements Purger {
 
   /** No command says whether the file exists, so this goes by what the server has done. */
   private boolean hasSnapshot(Properties state) throws IOException {
-    if (Boolean.TRUE.equals(snapshot) || !setting("save").isEmpty() || hasSaved(state)) {
+    if (Boolean.TRUE.equals(snapshot) || hasSaved(state)) {
       return true;
     }
     boolean loaded = isSet(state, "rdb_last_load_keys_loaded");
     boolean wasReplica = number(state, "second_repl_offset") != -1;
-    if (loaded && (!wasReplica || setting("repl-diskless-load").equals("disabled"))) {
+    if (loaded && !wasReplica) {
       return true;
     }
-    if (snapshot == null && (loaded || countersWereReset())) {
+    Map<String, String> settings = settings("save", "repl-diskless-load");
+    if (!settings.containsKey("save")) {
+      return asTold("The server does not show its settings");
+    }
+    if (!settings.get("save").isEmpty()) {
+      return true;
+    }
+    if (loaded) {
+      return "disabled".equals(settings.get("repl-diskless-load"))
+          || asTold("The server was a replica that may load without a file");
+    }
+    return countersWereReset() && asTold("The server's counters were reset");
+  }
+
+  private boolean asTold(String whyUnknown) throws IOException {
+    if (snapshot == null) {
       throw new IOException(
-          (loaded
-                  ? "The server was a replica that may load without a file"
-                  : "The server's counters were reset")
+          whyUnknown
               + ", so it cannot be told whether it has a snapshot. Set \"snapshot\" to true or false"
               + " in the store's file, and restart the agent");
     }
-    return false;
+    return snapshot;
   }
 
   /** The server counts that command after it has run. */
@@ -96,12 +114,23 @@ final class FileRewrite implements Purger {
     return Long.parseLong(state.getProperty(field, "-1"));
   }
 
-  private String setting(String name) throws IOException {
+  /** Empty if the server refuses CONFIG, as hosted ones do. */
+  private Map<String, String> settings(String first, String second) throws IOException {
     CommandObject<Map<String, String>> ask =
         new CommandObject<>(
-            new CommandArguments(Protocol.Command.CONFIG).add("GET").add(name),
+            new CommandArguments(Protocol.Command.CONFIG).add("GET").add(first).add(second),
             BuilderFactory.STRING_MAP);
-    return server.unguarded(redis -> redis.executeCommand(ask)).getOrDefault(name, "");
+    return server.unguarded(
+        redis -> {
+          try {
+            return redis.executeCommand(ask);
+          } catch (JedisDataException e) {
+            if (BLOCKED.matcher(String.valueOf(e.getMessage())).lookingAt()) {
+              return Map.of();
+            }
+            throw e;
+          }
+        });
   }
 
   private void rewrite(Protocol.Command command, String status, Throttle throttle)

@@ -45,7 +45,7 @@ public final class RedisCache {
   /** The server's errors that waiting can cure. It gives each before the script has begun. */
   private static final Pattern PASSING =
       Pattern.compile(
-          "OOM|LOADING|BUSY|READONLY|MASTERDOWN|MISCONF|NOREPLICAS|REDIRECT|ERR max number of clients");
+          "OOM|LOADING|BUSY|READONLY|MASTERDOWN|MISCONF|NOREPLICAS|REDIRECT|UNBLOCKED|ERR max number of clients");
 
   private final UnifiedJedis redis;
   private final KeyPattern pattern;

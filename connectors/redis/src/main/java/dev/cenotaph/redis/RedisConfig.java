@@ -2,12 +2,20 @@ package dev.cenotaph.redis;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.Trust;
 import java.net.URI;
+import java.net.URL;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.RedisClient;
+import redis.clients.jedis.util.JedisURIHelper;
 
 /**
  * A team's description of its cache.
@@ -15,8 +23,10 @@ import redis.clients.jedis.RedisClient;
  * @param url straight to the primary, with the database's number if that is not 0
  * @param pattern a {@link KeyPattern}
  * @param snapshot whether the server keeps a snapshot file, or null to go by what it has done
+ * @param caFile holds the only certificate authorities to trust, or is null for the JVM's own
  */
-public record RedisConfig(String url, String pattern, @Nullable Boolean snapshot) {
+public record RedisConfig(
+    String url, String pattern, @Nullable Boolean snapshot, @Nullable String caFile) {
   /** What the driver takes. It would fail only on connecting, and could quote the password. */
   private static final Pattern URL =
       Pattern.compile(
@@ -28,6 +38,11 @@ public record RedisConfig(String url, String pattern, @Nullable Boolean snapshot
         "url must be like redis://HOST:6379 or rediss://USER:PASSWORD@HOST:6379/0");
     checkArgument(pattern != null, "pattern is missing");
     pattern = new KeyPattern(pattern).toString();
+    checkArgument(caFile == null || url.startsWith("rediss:"), "ca_file needs a rediss:// url");
+  }
+
+  public RedisConfig(String url, String pattern, @Nullable Boolean snapshot) {
+    this(url, pattern, snapshot, null);
   }
 
   public RedisConfig(String url, String pattern) {
@@ -44,7 +59,23 @@ public record RedisConfig(String url, String pattern, @Nullable Boolean snapshot
 
   /** A pool of connections, which the caller closes. */
   public RedisClient connect() {
-    return RedisClient.create(URI.create(url));
+    URI address = URI.create(url);
+    // Left to itself, the driver accepts a certificate for any name.
+    SSLParameters checksName = new SSLParameters();
+    checksName.setEndpointIdentificationAlgorithm("HTTPS");
+    var client = DefaultJedisClientConfig.builder(address).sslParameters(checksName);
+    if (caFile != null) {
+      client.sslSocketFactory(trustIn(Path.of(caFile)).getSocketFactory());
+    }
+    return RedisClient.builder()
+        .hostAndPort(JedisURIHelper.getHostAndPort(address))
+        .clientConfig(client.build())
+        .build();
+  }
+
+  private static SSLContext trustIn(Path file) {
+    checkArgument(Files.isRegularFile(file), "ca_file %s: no such file", file);
+    return Trust.only(Io.call(() -> Files.readString(file)));
   }
 
   /** Leaves out the URL, which may hold a password. */

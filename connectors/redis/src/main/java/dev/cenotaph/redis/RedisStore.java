@@ -58,6 +58,7 @@ public final class RedisStore implements SharedStore, BarrierRequests {
   static RedisStore open(RedisConfig config, String node, String cluster) throws IOException {
     Server server = new Server(config.connect(), new Server.Setup(node, cluster, config.pattern()));
     try {
+      RedisAccess.check(server, config.keys());
       server.inspect();
       return new RedisStore(server, config);
     } catch (IOException e) {

@@ -8,8 +8,11 @@ import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisNoScriptException;
 
 /** A Lua script. Keys, arguments and answers are bytes, held one to a character (ISO 8859-1). */
@@ -34,6 +37,11 @@ final class Script {
 
   static final Script BARRIER = new Script("barrier.lua", "no-cluster,allow-oom");
 
+  static final Script ACCESS = new Script("access.lua", "no-cluster,allow-oom");
+
+  /** How a server says that it is a replica. */
+  private static final Pattern NOT_PRIMARY = Pattern.compile("READONLY|MASTERDOWN|REDIRECT");
+
   private final byte[] source;
   private final byte[] name;
 
@@ -54,12 +62,33 @@ final class Script {
     List<byte[]> allArgs = bytes(args.stream());
     Object answer;
     try {
-      answer = redis.evalsha(name, allKeys, allArgs);
-    } catch (JedisNoScriptException e) {
-      answer = redis.eval(source, allKeys, allArgs);
+      answer = evaluate(redis, allKeys, allArgs);
+    } catch (JedisDataException e) {
+      if (NOT_PRIMARY.matcher(String.valueOf(e.getMessage())).lookingAt()) {
+        hangUp(redis);
+      }
+      throw e;
     }
     return ((List<?>) answer)
         .stream().map(item -> item == null ? "" : new String((byte[]) item, ISO_8859_1)).toList();
+  }
+
+  private Object evaluate(UnifiedJedis redis, List<byte[]> keys, List<byte[]> args) {
+    try {
+      return redis.evalsha(name, keys, args);
+    } catch (JedisNoScriptException e) {
+      return redis.eval(source, keys, args);
+    }
+  }
+
+  /** A demoted primary keeps its connections open, and only a new one looks the name up again. */
+  @SuppressWarnings("deprecation") // Apps still pass a JedisPooled.
+  private static void hangUp(UnifiedJedis redis) {
+    if (redis instanceof RedisClient client) {
+      client.getPool().clear();
+    } else if (redis instanceof redis.clients.jedis.JedisPooled client) {
+      client.getPool().clear();
+    }
   }
 
   private static List<byte[]> bytes(Stream<String> texts) {

@@ -59,6 +59,11 @@ final class Server implements Closeable {
     run("inspect", claim.owner, List.of(), List.of(setup.node, setup.cluster, setup.pattern));
   }
 
+  /** Those of these calls that the server does not know, or would not let this user make. */
+  List<String> refused(List<String> calls) throws IOException {
+    return unguarded(pool -> Script.ACCESS.run(pool, List.of(), calls));
+  }
+
   synchronized String lastBeat() throws IOException {
     List<String> answer = run("last_beat", claim.owner, List.of(), List.of());
     long seen = serialOf(answer);

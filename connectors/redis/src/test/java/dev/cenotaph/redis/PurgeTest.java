@@ -125,7 +125,7 @@ class PurgeTest extends CacheFixture {
     }
   }
 
-  private static void purge(TestRedis on, boolean snapshot) throws IOException {
+  static void purge(TestRedis on, Boolean snapshot) throws IOException {
     RedisConfig config = new RedisConfig(on.config().url(), on.config().pattern(), snapshot);
     try (RedisStore told = RedisStore.open(config, "cache-0", "test")) {
       told.engine().shutOutEarlierWriters();

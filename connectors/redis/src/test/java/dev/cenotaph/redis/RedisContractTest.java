@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import redis.clients.jedis.Transaction;
 
+/** The agent has only the rights that {@code cenotaph redis acl} prints. */
 class RedisContractTest extends CustodyContract {
   @BeforeAll
   static void needsAServer() {
@@ -20,14 +21,14 @@ class RedisContractTest extends CustodyContract {
 
   @Override
   protected CustodyFixture newStore(Path folder) throws IOException {
-    return new Fixture(new TestRedis(folder, true));
+    return new Fixture(new TestRedis(folder, true, HostedServerTest.USERS));
   }
 
   private static final class Fixture extends ExternalFixture {
     private final TestRedis server;
 
     Fixture(TestRedis server) throws IOException {
-      super(() -> RedisStore.open(server.config(), "cache-0", "test"));
+      super(() -> RedisStore.open(HostedServerTest.as("agent", server), "cache-0", "test"));
       this.server = server;
     }
 
@@ -68,7 +69,7 @@ class RedisContractTest extends CustodyContract {
 
     @Override
     public void backUp() throws IOException {
-      NotedBackups.note(server.config(), "nightly", Duration.ofDays(7));
+      NotedBackups.note(HostedServerTest.as("agent", server), "nightly", Duration.ofDays(7));
       server.backUp();
     }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 
 /** A throw-away real server. REDIS_SERVER names its program. */
@@ -28,10 +30,15 @@ public final class TestRedis implements AutoCloseable {
   private final Path folder;
   private final int port;
   private final boolean appendOnly;
+  private final List<String> options;
   private Process process;
 
-  /** With {@code appendOnly} it syncs every write. Without, it keeps only what SAVE saves. */
-  public TestRedis(Path folder, boolean appendOnly) throws IOException {
+  /**
+   * With {@code appendOnly} it syncs every write. Without, it keeps only what SAVE saves. Each
+   * option is one more line of its configuration.
+   */
+  public TestRedis(Path folder, boolean appendOnly, String... options) throws IOException {
+    this.options = List.of(options);
     this.folder = folder;
     this.appendOnly = appendOnly;
     port = TestPorts.reserve();
@@ -57,6 +64,10 @@ public final class TestRedis implements AutoCloseable {
     RedisStore store = RedisStore.open(config(), "cache-0", "test");
     store.engine().shutOutEarlierWriters();
     return store;
+  }
+
+  HostAndPort address() {
+    return new HostAndPort(HOST, port);
   }
 
   Path data() {
@@ -149,6 +160,7 @@ public final class TestRedis implements AutoCloseable {
             HOST,
             port,
             withLog ? "yes" : "no"));
+    Files.write(settings, options, StandardOpenOption.APPEND);
     Process started =
         new ProcessBuilder(program().orElseThrow().toString(), settings.toString())
             .directory(data().toFile())

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.SelfSigned;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -15,8 +16,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.util.Base64;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -25,16 +24,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpsTest {
-  private static final String PASSWORD = "changeit";
-
   @TempDir Path dir;
 
   @ParameterizedTest
   @ValueSource(strings = {"EC", "RSA"})
   void aNodeWithTlsServesHttpsAlone(String algorithm) throws Exception {
-    KeyStore keys = selfSigned(algorithm);
-    String certificate = pem("CERTIFICATE", keys.getCertificate("node").getEncoded());
-    String key = pem("PRIVATE KEY", keys.getKey("node", PASSWORD.toCharArray()).getEncoded());
+    SelfSigned own = SelfSigned.create(dir, algorithm);
+    String certificate = own.certificatePem();
     NodeSpec self = new NodeSpec("a-0", "a", 0, "https://127.0.0.1:0", "", List.of(), "", "");
     NodeConfig config =
         new NodeConfig(
@@ -44,10 +40,10 @@ class HttpsTest {
             "127.0.0.1",
             "",
             List.of(),
-            new Tls(certificate, certificate, key),
+            new Tls(certificate, certificate, own.keyPem()),
             null);
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(keys);
+    trust.init(own.keys());
     SSLContext ssl = SSLContext.getInstance("TLS");
     ssl.init(null, trust.getTrustManagers(), null);
     HttpClient client = HttpClient.newBuilder().sslContext(ssl).build();
@@ -75,34 +71,5 @@ class HttpsTest {
   private static HttpRequest readyz(String scheme, HttpServer server) {
     return HttpRequest.newBuilder(URI.create(scheme + "://127.0.0.1:" + server.port() + "/readyz"))
         .build();
-  }
-
-  private KeyStore selfSigned(String algorithm) throws Exception {
-    Path file = dir.resolve("keys.p12");
-    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-    Process process =
-        new ProcessBuilder(
-                keytool,
-                "-genkeypair",
-                "-alias",
-                "node",
-                "-keyalg",
-                algorithm,
-                "-dname",
-                "CN=a-0",
-                "-ext",
-                "san=ip:127.0.0.1",
-                "-storepass",
-                PASSWORD,
-                "-keystore",
-                file.toString())
-            .start();
-    assertThat(process.waitFor()).isZero();
-    return KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
-  }
-
-  private static String pem(String label, byte[] der) {
-    return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
-        .formatted(label, Base64.getMimeEncoder().encodeToString(der), label);
   }
 }

@@ -12,7 +12,7 @@ import java.security.cert.Certificate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Makes HTTPS calls trust the cluster's own certificate authorities, and no other. */
+/** Makes TLS connections trust the given certificate authorities, and no other. */
 public final class Trust {
   private Trust() {}
 
@@ -25,15 +25,14 @@ public final class Trust {
               new ByteArrayInputStream(caPem.getBytes(US_ASCII)))) {
         anchors.setCertificateEntry("cluster-" + anchors.size(), ca);
       }
-      checkArgument(anchors.size() > 0, "ca_pem in cluster.json has no certificate");
+      checkArgument(anchors.size() > 0, "The CA's PEM text has no certificate");
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(anchors);
       SSLContext tls = SSLContext.getInstance("TLS");
       tls.init(null, trust.getTrustManagers(), null);
       return tls;
     } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalArgumentException(
-          "Cannot read ca_pem in cluster.json: " + e.getMessage(), e);
+      throw new IllegalArgumentException("Cannot read the CA's PEM text: " + e.getMessage(), e);
     }
   }
 }

@@ -1,14 +1,19 @@
 package dev.cenotaph.cli.redis;
 
 import dev.cenotaph.http.NodeProcess;
+import dev.cenotaph.redis.KeyPattern;
 import dev.cenotaph.redis.NotedBackups;
+import dev.cenotaph.redis.RedisAccess;
 import dev.cenotaph.redis.RedisConfig;
 import dev.cenotaph.redis.RedisStore;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code cenotaph redis}. */
 @Command(
@@ -22,8 +27,11 @@ import picocli.CommandLine.Parameters;
       "  cenotaph redis agent cache.json run/nodes/cache-0/node.json",
       "  cenotaph redis note-backup cache.json monday 7"
     })
+@SuppressWarnings("NullAway.Init") // picocli sets the field.
 public final class RedisCommand {
   private static final Duration AGENT_PATIENCE = Duration.ofSeconds(30);
+
+  @Spec CommandSpec spec;
 
   @Command(
       description = {
@@ -40,6 +48,16 @@ public final class RedisCommand {
       @Parameters(paramLabel = "NODE_JSON", description = "Of an external store.") String node) {
     RedisConfig config = RedisConfig.read(file);
     NodeProcess.run(new String[] {node}, started -> RedisStore.startAgent(started, config));
+  }
+
+  @Command(
+      description = "Print the ACL rules that the agent's user and the apps' user need.",
+      footer = {"%nExamples:", "  cenotaph redis acl cache.json"})
+  void acl(@Parameters(paramLabel = "FILE") Path file) {
+    KeyPattern keys = RedisConfig.read(file).keys();
+    PrintWriter out = spec.commandLine().getOut();
+    out.println("ACL SETUSER cenotaph-agent on " + RedisAccess.forAgent(keys));
+    out.println("ACL SETUSER cenotaph-app on " + RedisAccess.forApps(keys));
   }
 
   @Command(
