@@ -17,3 +17,11 @@ describes, so any leader makes the same one. Messages come from the same read as
 
 Addresses come only from configuration files, so an operator's token cannot point the authority at an internal service. The price
 is a rolling restart of the authority for each change. Throughput has not been measured.
+
+## An endpoint that is gone
+
+The convention says to disable an endpoint that answers 410. The first version did, and one slip silenced an endpoint until its node restarted.
+The second retried a 410 like any error, so an endpoint that really was gone got every message every ten minutes, for ever.
+
+Now a 410 stops the deliveries, keeps the messages, and leaves one probe whose wait doubles from 5 s to a day. A slip costs 5 s, and a dead endpoint gets 15 probes
+in its first two days. A durable "disabled" flag would have needed a command to clear it, and would still have lost a slip's messages until someone noticed.

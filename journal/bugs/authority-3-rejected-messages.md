@@ -16,7 +16,7 @@ from the request.
 
 ## Fix
 
-`Retries` gives untried messages and retries a share each, and probes take turns over both. A 410 is retried like any other answer.
+`Retries` gives untried messages and retries a share each, and probes take turns over both. After a 410 the endpoint is [still probed](../webhooks.md#an-endpoint-that-is-gone).
 The two messages of an erasure are dated no earlier than its certificate's `acknowledged_at`.
 
 ## Test

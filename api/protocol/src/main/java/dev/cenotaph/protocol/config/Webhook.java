@@ -2,6 +2,7 @@ package dev.cenotaph.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.io.BaseEncoding;
@@ -16,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param name what its progress is kept under
  * @param secrets each message is signed with all of them, so that one can be replaced
  * @param sinceMs nothing from before this time is sent
+ * @param caPem the only certificate authorities to trust for it, or null for the JVM's own
  */
-public record Webhook(String name, String url, List<String> secrets, long sinceMs) {
+public record Webhook(
+    String name,
+    String url,
+    List<String> secrets,
+    long sinceMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String caPem) {
   private static final String PREFIX = "whsec_";
   private static final int LEAST_KEY_BYTES = 24;
   private static final int MOST_KEY_BYTES = 64;
@@ -39,6 +46,15 @@ public record Webhook(String name, String url, List<String> secrets, long sinceM
         name);
     checkArgument(secrets != null && !secrets.isEmpty(), "webhook %s needs a secret", name);
     secrets.forEach(Webhook::key);
+    if (caPem != null) {
+      checkArgument(
+          "https".equals(address.getScheme()), "webhook %s has a CA, so it needs https", name);
+      Trust.only(caPem);
+    }
+  }
+
+  public Webhook(String name, String url, List<String> secrets, long sinceMs) {
+    this(name, url, secrets, sinceMs, null);
   }
 
   public static String newSecret() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
+import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.webhooks.Sender.Result;
@@ -43,6 +44,11 @@ final class DeliveryWorker implements Runnable {
   /** A round begins no retry after this long, so that slow ones keep no new message waiting. */
   private static final long RETRYING_MS = 1000;
 
+  /** A 410 may be a slip, so the endpoint is still probed, though ever more rarely. */
+  private static final long FIRST_GONE_REST_MS = 5000;
+
+  private static final long LONGEST_GONE_REST_MS = Duration.ofDays(1).toMillis();
+
   private final Webhook endpoint;
   private final Controls controls;
   private final Sender sender;
@@ -60,6 +66,10 @@ final class DeliveryWorker implements Runnable {
   private long startedAtMs;
   private String lastError = "";
   private long failuresInARow;
+
+  /** It is 0 unless the endpoint's last answers included a 410. */
+  private long goneRestMs;
+
   private long restsUntilMs;
   private long turn;
 
@@ -181,17 +191,25 @@ final class DeliveryWorker implements Runnable {
           failed(key, result);
         }
       }
-      if (down()) {
-        long probes = (failuresInARow - FAILURES_WHEN_DOWN) / IN_FLIGHT;
-        rest(FIRST_BACKOFF_MS << Math.min(probes, MAX_PROBE_DOUBLINGS));
-      }
+      restIfDown(results.stream().anyMatch(result -> result.join().gone()));
     }
     unsent.clear();
     return any;
   }
 
+  private void restIfDown(boolean gone) {
+    goneRestMs =
+        gone ? Longs.constrainToRange(2 * goneRestMs, FIRST_GONE_REST_MS, LONGEST_GONE_REST_MS) : 0;
+    if (gone) {
+      rest(goneRestMs);
+    } else if (down()) {
+      long probes = (failuresInARow - FAILURES_WHEN_DOWN) / IN_FLIGHT;
+      rest(FIRST_BACKOFF_MS << Math.min(probes, MAX_PROBE_DOUBLINGS));
+    }
+  }
+
   private boolean down() {
-    return failuresInARow >= FAILURES_WHEN_DOWN;
+    return goneRestMs > 0 || failuresInARow >= FAILURES_WHEN_DOWN;
   }
 
   private void rest(long forMs) {

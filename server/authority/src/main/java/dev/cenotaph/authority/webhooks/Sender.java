@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
+import dev.cenotaph.protocol.config.Trust;
 import dev.cenotaph.protocol.config.Webhook;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -29,6 +30,7 @@ final class Sender {
   private static final Duration OVERLOADED_REST = Duration.ofSeconds(5);
   private static final Set<Integer> OVERLOADED = Set.of(429, 502, 504);
   private static final int UNAVAILABLE = 503;
+  private static final int GONE = 410;
 
   /**
    * How an attempt ended.
@@ -36,21 +38,28 @@ final class Sender {
    * @param error null if the message was accepted
    * @param rest how long the endpoint asks to be left alone
    * @param up whether the endpoint judged this message, and so may judge the next differently
+   * @param gone whether the endpoint says that it wants no more messages
    */
-  record Result(@Nullable String error, Duration rest, boolean up) {}
+  record Result(@Nullable String error, Duration rest, boolean up, boolean gone) {
+    Result(@Nullable String error, Duration rest, boolean up) {
+      this(error, rest, up, /* gone= */ false);
+    }
+  }
 
   private final Webhook endpoint;
   private final String clusterId;
-  private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .followRedirects(HttpClient.Redirect.NEVER)
-          .connectTimeout(TIMEOUT)
-          .build();
+  private final HttpClient http;
 
   Sender(Webhook endpoint, String clusterId) {
     this.endpoint = endpoint;
     this.clusterId = clusterId;
+    HttpClient.Builder client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NEVER)
+            .connectTimeout(TIMEOUT);
+    Optional.ofNullable(endpoint.caPem()).map(Trust::only).ifPresent(client::sslContext);
+    http = client.build();
   }
 
   /** The future does not fail. */
@@ -105,6 +114,13 @@ final class Sender {
     int status = response.statusCode();
     if (status / 100 == 2) {
       return new Result(null, Duration.ZERO, true);
+    }
+    if (status == GONE) {
+      return new Result(
+          "Status 410: the endpoint is gone. Remove the webhook, or mend it",
+          Duration.ZERO,
+          /* up= */ false,
+          /* gone= */ true);
     }
     Duration rest =
         response

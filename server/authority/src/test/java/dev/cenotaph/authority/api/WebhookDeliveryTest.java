@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -125,6 +126,22 @@ class WebhookDeliveryTest extends ApiTest {
 
     awaitAccepted("erasure.acknowledged bob");
     awaitAccepted("erasure.acknowledged ann");
+  }
+
+  @Test
+  void anEndpointThatIsGoneIsOnlyProbedAndLosesNothing() throws Exception {
+    rejection = 410;
+    List<Long> arrivals = new CopyOnWriteArrayList<>();
+    int inFlight = 16;
+    accepts = message -> arrivals.add(System.nanoTime()) && arrivals.size() > inFlight;
+    List<String> subjects = IntStream.range(0, 40).mapToObj(i -> "'s" + i + "'").toList();
+    api.post("/v1/erasures/batch", "{'subjects': " + subjects + "}");
+
+    deliverSince(0);
+
+    await().atMost(Duration.ofSeconds(50)).until(() -> Set.copyOf(accepted).size() == 40);
+    assertThat(Duration.ofNanos(arrivals.get(inFlight) - arrivals.get(0)))
+        .isGreaterThan(Duration.ofSeconds(4));
   }
 
   @Test

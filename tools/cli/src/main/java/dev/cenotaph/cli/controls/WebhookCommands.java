@@ -6,10 +6,14 @@ import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.launcher.WebhooksFile;
 import dev.cenotaph.protocol.config.Webhook;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -44,6 +48,13 @@ public final class WebhookCommands {
     @Parameters(index = "1", paramLabel = "URL", description = "https, or http on loopback.")
     String url;
 
+    @Option(
+        names = "--ca-file",
+        paramLabel = "FILE",
+        description =
+            "Trust only these certificate authorities for it, in PEM. Default: the JVM's.")
+    @Nullable Path caFile;
+
     @Override
     protected void run() throws IOException {
       List<Webhook> all = new ArrayList<>(WebhooksFile.read(dir));
@@ -51,8 +62,10 @@ public final class WebhookCommands {
           all.stream().noneMatch(old -> old.name().equals(name)),
           "A webhook is already named %s",
           name);
+      checkArgument(caFile == null || Files.isRegularFile(caFile), "%s: no such file", caFile);
+      String caPem = caFile == null ? null : Files.readString(caFile);
       Webhook added =
-          new Webhook(name, url, List.of(Webhook.newSecret()), System.currentTimeMillis());
+          new Webhook(name, url, List.of(Webhook.newSecret()), System.currentTimeMillis(), caPem);
       all.add(added);
       WebhooksFile.write(dir, all);
       print(added, "The receiver's secret: " + added.secrets().get(0));
