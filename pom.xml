@@ -100,6 +100,13 @@
         <artifactId>logback-classic</artifactId>
         <version>1.6.10</version>
       </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
       <!-- The hubs' HTTP client and Javalin's server must be of one release. -->
       <dependency>
         <groupId>org.eclipse.jetty</groupId>

@@ -25,9 +25,13 @@ public interface Guest {
   /** Null if the store cannot be patrolled. */
   @Nullable RowScan scan();
 
-  /** Below the level fenced, the store keeps no progress, and the authority's record is used. */
   default StoreLevel level() {
     return StoreLevel.FENCED;
+  }
+
+  /** If the store keeps no progress with its rows, the authority's record is used. */
+  default boolean keepsProgress() {
+    return level() == StoreLevel.FENCED;
   }
 
   /** Gives it the way to announce its calls, before the first sweep. */

@@ -7,7 +7,6 @@ import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.maintenance.Maintenance;
 import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.participant.saga.SweepPass;
-import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.ReceiptReply;
@@ -75,7 +74,7 @@ public final class GuestSaga {
   }
 
   private boolean readsProgress() {
-    return !blind && guest.level() == StoreLevel.FENCED;
+    return !blind && guest.keepsProgress();
   }
 
   /** It is called on the store's own loops. */

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Judges any hosted store's writes and reads, behind a barrier that left after they arrived. */
@@ -42,18 +43,12 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
   }
 
   private void judge(Context context) throws IOException {
-    String store = context.pathParam("store");
-    if (!Routes.caller(context).mayUse(store)) {
-      throw new Problem(
-          403, "This token is limited to the stores " + Routes.caller(context).stores());
-    }
     Request request = Bodies.read(context, Request.class);
     List<GateCall.Asked> writes = new ArrayList<>();
     for (Write write : requireNonNullElse(request.writes, List.<@Nullable Write>of())) {
       checkArgument(write != null, "\"writes\" holds a null");
-      long generation = requireNonNullElse(write.generation, Generations.MISSING);
-      checkArgument(generation >= 0, "A generation cannot be negative");
-      writes.add(new GateCall.Asked(writes.size(), subject(write.subject), generation));
+      writes.add(
+          new GateCall.Asked(writes.size(), subject(write.subject), generation(write.generation)));
     }
     List<String> reads =
         requireNonNullElse(request.reads, List.<@Nullable String>of()).stream()
@@ -63,17 +58,25 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
         writes.size() + reads.size() <= Limits.SUBJECTS_PER_CALL,
         "A call takes at most %s writes and reads",
         Limits.SUBJECTS_PER_CALL);
+    answer(context, tenant -> tenant.judge(writes).thenCombine(read(reads), Answer::new));
+  }
+
+  /** Answers an app's call for the store that its path names. */
+  void answer(Context context, Function<Tenant, CompletableFuture<?>> work) {
+    String store = context.pathParam("store");
+    if (!Routes.caller(context).mayUse(store)) {
+      throw new Problem(
+          403, "This token is limited to the stores " + Routes.caller(context).stores());
+    }
     context.future(
         () ->
             tenants
                 .find(store)
-                .thenCompose(
+                .thenApply(
                     tenant ->
-                        tenant
-                            .orElseThrow(
-                                () -> new Problem(404, "The hubs serve no store with this name"))
-                            .judge(writes)
-                            .thenCombine(read(reads), Answer::new))
+                        tenant.orElseThrow(
+                            () -> new Problem(404, "The hubs serve no store with this name")))
+                .thenCompose(tenant -> work.apply(tenant).thenApply(Object.class::cast))
                 .whenCompleteAsync(
                     (answer, failure) -> {
                       if (failure == null) {
@@ -85,12 +88,18 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
                     Exchange.of(context).threads()));
   }
 
-  private static String subject(@Nullable String text) {
+  static long generation(@Nullable Long given) {
+    long generation = requireNonNullElse(given, Generations.MISSING);
+    checkArgument(generation >= 0, "A generation cannot be negative");
+    return generation;
+  }
+
+  static String subject(@Nullable String text) {
     checkArgument(text != null, "A subject is missing");
     return Ids.subject(text);
   }
 
-  private CompletableFuture<List<Reading>> read(List<String> subjects) {
+  CompletableFuture<List<Reading>> read(List<String> subjects) {
     if (subjects.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }

@@ -92,7 +92,9 @@ public final class HubMain {
             node,
             tenants::serving,
             routes -> {
-              new GateRoute(tenants, participant.gate(), participant.host().fences()).addTo(routes);
+              var gate = new GateRoute(tenants, participant.gate(), participant.host().fences());
+              gate.addTo(routes);
+              new ObjectRoutes(gate).addTo(routes);
               new StatusRoute(participant, tenants).addTo(routes);
             });
     parts.register(http::close);

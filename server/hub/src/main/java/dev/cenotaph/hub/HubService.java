@@ -8,11 +8,13 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.CountReply;
+import dev.cenotaph.protocol.v1.HostedPart;
 import dev.cenotaph.protocol.v1.HostedRead;
 import dev.cenotaph.protocol.v1.HubGrpc;
 import dev.cenotaph.protocol.v1.Identifier;
 import dev.cenotaph.protocol.v1.Resolved;
 import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.ValuePart;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,15 @@ final class HubService extends HubGrpc.HubImplBase {
   public void list(HostedRead request, StreamObserver<RowPage> reply) {
     String subject = Ids.subject(request.getSubject());
     answer(request.getStore(), reply, reads -> reads.list(subject, request.getCursor()));
+  }
+
+  @Override
+  public void readPart(HostedPart request, StreamObserver<ValuePart> reply) {
+    String subject = Ids.subject(request.getSubject());
+    answer(
+        request.getStore(),
+        reply,
+        reads -> reads.part(subject, request.getKey(), request.getOffset()));
   }
 
   @Override

@@ -54,7 +54,7 @@ final class StoreFiles implements AutoCloseable {
       throw new StoreFailure(
           hub + " has no connector for a " + hosting.getLevel() + " " + hosting.getKind());
     }
-    ByteString settings = read(store + ".json");
+    ByteString settings = connector.takesSettings() ? read(store + ".json") : ByteString.EMPTY;
     Known now = known.get(store);
     StoreLevel level = StoreLevel.of(hosting);
     if (now == null || !now.settings.equals(settings) || now.level != level) {

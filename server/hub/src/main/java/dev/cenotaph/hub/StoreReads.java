@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.SubjectPreview;
+import dev.cenotaph.protocol.v1.ValuePart;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,28 @@ final class StoreReads {
     return run("export", () -> page(subject, cursor));
   }
 
+  /** Call it only once a barrier has passed. */
+  CompletableFuture<ValuePart> part(String subject, String key, long offset) {
+    if (Generations.isTombstone(fences.generation(subject))) {
+      return CompletableFuture.completedFuture(ValuePart.getDefaultInstance());
+    }
+    return run(
+        "export",
+        () ->
+            opener
+                .open()
+                .store()
+                .part(subject, key, offset)
+                .map(
+                    found ->
+                        ValuePart.newBuilder()
+                            .setBytes(found.bytes())
+                            .setSize(found.size())
+                            .setTag(found.tag())
+                            .build())
+                .orElse(ValuePart.getDefaultInstance()));
+  }
+
   private ReadableStore.Count countNow(String subject) throws StoreFailure {
     return opener.open().store().count(List.of(subject)).get(0);
   }
@@ -110,7 +133,7 @@ final class StoreReads {
                   : fences.generation(subject))
           .setKey(item.key())
           .setValue(item.value())
-          .setSize(item.value().size());
+          .setSize(item.size());
     }
     return rows.setNext(page.next().isEmpty() ? "" : (pages + 1) + ":" + page.next()).build();
   }

@@ -3,9 +3,9 @@ package dev.cenotaph.hub;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.RemoteEngine;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Verifier;
-import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A store as the saga's engine and verifier, for one incarnation. */
 interface StoreWork extends RemoteEngine, Verifier {
@@ -15,8 +15,8 @@ interface StoreWork extends RemoteEngine, Verifier {
   /** Throws unless the store can be used, and is still this incarnation's. */
   void check() throws StoreFailure;
 
-  /** Those of these erased subjects that have rows which should be gone. */
-  List<Erased> withRows(Stream<String> subjects) throws StoreFailure;
+  /** Null if the store cannot be patrolled. */
+  @Nullable RowScan patrol();
 
-  void announceWith(Guest.Announcer announcer);
+  default void announceWith(Guest.Announcer announcer) {}
 }

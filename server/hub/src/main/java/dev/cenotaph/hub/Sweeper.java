@@ -10,6 +10,7 @@ import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
@@ -133,12 +134,7 @@ final class Sweeper implements StoreWork {
       } else if (names(listed.getDirectives().getNewRows(), one)) {
         kept.add(new GuardedStore.Target(one.subject(), one.tombstone() + 1));
       } else {
-        throw new StoreFailure(
-            "the subject was reopened before the store "
-                + (hosting.hasRaisedAt() ? "was fenced" : "joined")
-                + ", and has "
-                + requireNonNull(count).rows()
-                + " rows there. Say whether they are old or new, with cenotaph store reopened-rows");
+        throw undated(hosting, requireNonNull(count).rows());
       }
     }
     erase(kept, 0);
@@ -184,7 +180,11 @@ final class Sweeper implements StoreWork {
   }
 
   @Override
-  public List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
+  public RowScan patrol() {
+    return new Recount(this, this::withRows, setting);
+  }
+
+  List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
     List<Erased> all = setting.standing(subjects);
     Map<String, ReadableStore.Count> counts = look(all);
     List<Erased> found =
@@ -206,7 +206,16 @@ final class Sweeper implements StoreWork {
     return count.generation() > subject.tombstone() ? 0 : count.rows();
   }
 
-  private static boolean names(PositionSet erasures, Erased subject) {
+  static StoreFailure undated(Hosting hosting, long rows) {
+    return new StoreFailure(
+        "the subject was reopened before the store "
+            + (hosting.hasRaisedAt() ? "was fenced" : "joined")
+            + ", and has "
+            + rows
+            + " rows there. Say whether they are old or new, with cenotaph store reopened-rows");
+  }
+
+  static boolean names(PositionSet erasures, Erased subject) {
     return Positions.from(erasures).contains(subject.position());
   }
 

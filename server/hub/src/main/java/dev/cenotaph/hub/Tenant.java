@@ -45,6 +45,7 @@ final class Tenant {
   private final Consumer<Writes<?>> gate;
   private final UndatedRows undated;
   private final StoreReads reads;
+  private final ObjectCalls objects;
   private final MarkedStore.Opener directory;
   private final Map<String, Loop> loops = new ConcurrentHashMap<>();
   private volatile HostedStore listed;
@@ -90,6 +91,7 @@ final class Tenant {
             host.fences(),
             undated::holdBack,
             this::loop);
+    objects = new ObjectCalls(opener, this::judge, commons.threads);
     nextTakeAt = nanos.getAsLong();
     update(listed);
   }
@@ -126,6 +128,10 @@ final class Tenant {
 
   StoreReads reads() {
     return reads;
+  }
+
+  ObjectCalls objects() {
+    return objects;
   }
 
   boolean sweeping() {
@@ -166,7 +172,7 @@ final class Tenant {
       take();
     } else if (tenure != null && now - nextPollAt >= 0) {
       nextPollAt = now + POLL_NANOS;
-      call(tenure.engine()::check, () -> {});
+      poll(tenure);
     }
   }
 
@@ -189,11 +195,23 @@ final class Tenant {
     }
   }
 
-  private void take() {
-    Tenure next = Tenure.of(this, setting);
+  private void poll(Tenure held) {
     call(
-        next.engine()::shutOutEarlierWriters,
         () -> {
+          held.checkHeld();
+          return held;
+        },
+        still -> {});
+  }
+
+  private void take() {
+    call(
+        () -> {
+          Tenure next = Tenure.of(this, setting);
+          next.engine().shutOutEarlierWriters();
+          return next;
+        },
+        next -> {
           end();
           LOG.info("This hub now sweeps {}", listed.getName());
           tenure = next;
@@ -203,7 +221,7 @@ final class Tenant {
         });
   }
 
-  private void call(Io.Action action, Runnable succeeded) {
+  private void call(Io.Call<Tenure> action, Consumer<Tenure> succeeded) {
     calling = true;
     engineLoop()
         .execute(
@@ -220,13 +238,13 @@ final class Tenant {
             });
   }
 
-  private Runnable attempt(Io.Action action, Runnable succeeded) {
+  private Runnable attempt(Io.Call<Tenure> action, Consumer<Tenure> succeeded) {
     try {
-      action.run();
+      Tenure result = action.call();
       return () -> {
         failures = 0;
         trouble = null;
-        succeeded.run();
+        succeeded.accept(result);
       };
     } catch (IOException e) {
       return () -> failed(String.valueOf(e.getMessage()));
@@ -245,7 +263,7 @@ final class Tenant {
     }
     trouble = why;
     if (saga == null) {
-      saga = host.report(Tenure.of(this, setting));
+      saga = host.report(Tenure.blind(this, setting));
     }
   }
 }

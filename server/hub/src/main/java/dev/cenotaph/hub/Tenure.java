@@ -1,6 +1,8 @@
 package dev.cenotaph.hub;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.hub.connector.ObjectStore;
+import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.RowScan;
@@ -17,22 +19,37 @@ import org.jspecify.annotations.Nullable;
 record Tenure(
     Tenant tenant, StoreLevel level, StoreWork engine, Verifier verifier, @Nullable RowScan scan)
     implements Guest {
-  static Tenure of(Tenant tenant, Sweeper.Setting setting) {
+  /** Its store is not reached yet, but its file is read. */
+  static Tenure of(Tenant tenant, Sweeper.Setting setting) throws StoreFailure {
+    return of(tenant, setting, setting.opener().open().store() instanceof ObjectStore);
+  }
+
+  /** For a store that cannot be used, and whose faults must be reported all the same. */
+  static Tenure blind(Tenant tenant, Sweeper.Setting setting) {
+    return of(tenant, setting, /* holdsObjects= */ false);
+  }
+
+  private static Tenure of(Tenant tenant, Sweeper.Setting setting, boolean holdsObjects) {
     Hosting hosting = tenant.listed().getHosting();
     StoreLevel level = StoreLevel.of(hosting);
-    StoreWork work =
-        level == StoreLevel.FENCED
-            ? new Sweeper(setting, new MarkedStore(setting.opener()))
-            : new UnfencedSweeper(setting, tenant.directory(), tenant.engineLoop()::epochMillis);
+    StoreWork work;
+    if (level != StoreLevel.FENCED) {
+      work = new UnfencedSweeper(setting, tenant.directory(), tenant.engineLoop()::epochMillis);
+    } else if (holdsObjects) {
+      work = new ObjectSweeper(setting);
+    } else {
+      work = new Sweeper(setting, new MarkedStore(setting.opener()));
+    }
     Verifier verifier =
         hosting.getDirectory() && work instanceof Sweeper sweeper
             ? new LinkedSubjects(sweeper, setting, () -> faultsOf(tenant))
             : work;
-    RowScan scan =
-        level == StoreLevel.ATTESTED
-            ? null
-            : new Recount(work, setting.fences(), setting.horizon());
-    return new Tenure(tenant, level, work, verifier, scan);
+    return new Tenure(tenant, level, work, verifier, work.patrol());
+  }
+
+  @Override
+  public boolean keepsProgress() {
+    return engine instanceof Sweeper;
   }
 
   @Override

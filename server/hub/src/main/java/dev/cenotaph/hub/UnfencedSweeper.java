@@ -13,6 +13,7 @@ import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.connector.UnfencedStore;
 import dev.cenotaph.participant.Guest;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
@@ -269,7 +270,11 @@ final class UnfencedSweeper implements StoreWork {
   }
 
   @Override
-  public List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
+  public @Nullable RowScan patrol() {
+    return counts ? new Recount(this, this::withRows, setting) : null;
+  }
+
+  List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
     List<Erased> all = setting.standing(subjects);
     Map<String, Long> rows = rows(all);
     return all.stream()

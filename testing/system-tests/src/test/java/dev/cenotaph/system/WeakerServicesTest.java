@@ -197,6 +197,28 @@ class WeakerServicesTest {
   }
 
   @Test
+  void aStoreWithNoAddressWaitsForAPersonsWord() throws IOException {
+    assertThat(stage.command(2, "store", "add", "paper", "--kind", "manual", "--level", "counted"))
+        .contains("is attested");
+    stage.command(0, "store", "add", "paper", "--kind", "manual", "--level", "attested");
+    String id = cluster.erase("filed");
+    assertThat(await(id, "/stores/paper/waiting", "true").get("state").asText())
+        .isEqualTo("partial");
+
+    cluster
+        .operate(
+            "POST",
+            "/v1/erasures/" + id + "/attest",
+            Map.of("store", "paper", "reference", "Box 7 shredded"))
+        .expect(200);
+
+    await(id, "/state", "settled");
+    assertThat(certificate(id).at("/stores/paper/attested/reference").asText())
+        .isEqualTo("Box 7 shredded");
+    stage.reopen("filed");
+  }
+
+  @Test
   void aCallThatGotNoAnswerHoldsUpReopeningUntilItIsAttested() throws IOException {
     Map<String, Integer> rows = new ConcurrentHashMap<>(Map.of("slow", 1));
     AtomicBoolean first = new AtomicBoolean(true);

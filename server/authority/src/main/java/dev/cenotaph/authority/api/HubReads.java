@@ -6,12 +6,14 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.CountReply;
+import dev.cenotaph.protocol.v1.HostedPart;
 import dev.cenotaph.protocol.v1.HostedRead;
 import dev.cenotaph.protocol.v1.HubGrpc;
 import dev.cenotaph.protocol.v1.Identifier;
 import dev.cenotaph.protocol.v1.Resolved;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
+import dev.cenotaph.protocol.v1.ValuePart;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Reads hosted stores through the hubs in this node's configuration, whichever of them answers. */
 final class HubReads implements AutoCloseable {
@@ -60,7 +63,22 @@ final class HubReads implements AutoCloseable {
 
       @Override
       public boolean download(Row row, OutputStream to) throws IOException {
-        throw new IOException("A hub's page holds every value whole");
+        var asked =
+            HostedPart.newBuilder()
+                .setStore(store)
+                .setSubject(row.getSubject())
+                .setKey(row.getKey());
+        ValuePart part = readPart(asked.build());
+        String tag = part.getTag();
+        while (!part.getBytes().isEmpty() && part.getTag().equals(tag)) {
+          part.getBytes().writeTo(to);
+          asked.setOffset(asked.getOffset() + part.getBytes().size());
+          if (asked.getOffset() >= part.getSize()) {
+            return true;
+          }
+          part = readPart(asked.build());
+        }
+        return false;
       }
 
       @Override
@@ -77,6 +95,14 @@ final class HubReads implements AutoCloseable {
   CompletableFuture<Resolved> resolve(Identifier asked) {
     checkArgument(!hubs.isEmpty(), NO_HUBS);
     return call(HubGrpc.getResolveMethod(), asked, DEADLINE, lastAnswered, 1);
+  }
+
+  private ValuePart readPart(HostedPart asked) {
+    try {
+      return call(HubGrpc.getReadPartMethod(), asked, DEADLINE, lastAnswered, 1).join();
+    } catch (CompletionException e) {
+      throw Status.fromThrowable(e).asRuntimeException();
+    }
   }
 
   private <Q, R> CompletableFuture<R> call(

@@ -26,10 +26,15 @@ public interface Connector extends AutoCloseable {
 
   Capabilities capabilities();
 
+  /** If not, its stores have no file, and {@link #open} is given no bytes. */
+  default boolean takesSettings() {
+    return true;
+  }
+
   /**
    * Gives the store that a hub's {@code NAME.json} describes. It must not reach the store, and the
-   * result is never closed. It is a {@link GuardedStore} at the level fenced, and otherwise an
-   * {@link UnfencedStore}.
+   * result is never closed. It is a {@link GuardedStore} or an {@link ObjectStore} at the level
+   * fenced, and otherwise an {@link UnfencedStore}.
    *
    * @throws IllegalArgumentException if the settings are wrong. The message goes in the hub's log.
    */

@@ -24,7 +24,15 @@ public interface ReadableStore {
     }
   }
 
-  record Item(String key, ByteString value) {}
+  /** If {@code size} is more than the value has, all of it is read with {@link #part}. */
+  record Item(String key, ByteString value, long size) {
+    public Item(String key, ByteString value) {
+      this(key, value, value.size());
+    }
+  }
+
+  /** Some bytes of a value, with the whole value's size, and a tag that changes when it does. */
+  record Part(ByteString bytes, long size, String tag) {}
 
   /** {@code next} is empty on the last page. */
   record Page(long generation, List<Item> items, String next) {}
@@ -34,4 +42,9 @@ public interface ReadableStore {
 
   /** Empty if this store offers no export. The cursor is empty for the first page. */
   Optional<Page> export(String subject, String cursor) throws StoreFailure;
+
+  /** Up to 1 MiB of a value that {@link #export} left out. Empty if the item has gone. */
+  default Optional<Part> part(String subject, String key, long offset) throws StoreFailure {
+    throw new StoreFailure("its connector reads no value in parts");
+  }
 }

@@ -1,6 +1,11 @@
 package dev.cenotaph.hub.connector;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import javax.net.ssl.SSLHandshakeException;
 
 /**
  * A call that gave no usable answer. The message reaches erasures' status and the audit log, so it
@@ -29,6 +34,24 @@ public final class StoreFailure extends IOException {
   /** For a call that may have reached the store, and whose end was not seen. */
   public static StoreFailure unanswered(String message) {
     return new StoreFailure(message, /* timedOut= */ false, /* mayStillRun= */ true);
+  }
+
+  /**
+   * For a call whose connection failed, and whose socket has no read timeout that could have run
+   * out. It is {@link #unanswered}, with the text {@code otherwise}, unless it cannot have been
+   * sent.
+   */
+  public static StoreFailure ofBrokenCall(String call, Throwable failure, String otherwise) {
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      if (cause instanceof ConnectException || cause instanceof SocketTimeoutException) {
+        return new StoreFailure(call + " could not connect");
+      } else if (cause instanceof UnknownHostException) {
+        return new StoreFailure(call + " could not find the service's host");
+      } else if (cause instanceof SSLHandshakeException) {
+        return new StoreFailure(call + " failed in TLS; check the service's certificate");
+      }
+    }
+    return unanswered(call + " " + otherwise);
   }
 
   /** This failure of an earlier step, as that of a call which was therefore never sent. */

@@ -20,7 +20,8 @@ public record ServiceAddress(String url, String token) {
     url = CharMatcher.is('/').trimTrailingFrom(url);
   }
 
-  private static boolean isUsable(String url) {
+  /** Whether a hub may send secrets there. */
+  public static boolean isUsable(String url) {
     try {
       URI address = new URI(url);
       if (address.getHost() == null

@@ -7,17 +7,12 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.SocketTimeoutException;
 import java.net.URI;
-import java.net.UnknownHostException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLHandshakeException;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.CompletableResponseListener;
 import org.eclipse.jetty.client.ContentResponse;
@@ -122,26 +117,9 @@ public final class ServiceCalls implements AutoCloseable {
         throw new StoreFailure(
             call + " got no answer within " + timeout.toSeconds() + " s", /* timedOut= */ true);
       }
-      throw whyNeverSent(e)
-          .map(why -> new StoreFailure(call + " " + why))
-          .orElseGet(
-              () ->
-                  StoreFailure.unanswered(
-                      call + " got an answer that was cut short, malformed or over 8 MiB"));
+      throw StoreFailure.ofBrokenCall(
+          call, e, "got an answer that was cut short, malformed or over 8 MiB");
     }
-  }
-
-  private static Optional<String> whyNeverSent(Throwable failure) {
-    for (Throwable cause : Throwables.getCausalChain(failure)) {
-      if (cause instanceof ConnectException || cause instanceof SocketTimeoutException) {
-        return Optional.of("could not connect");
-      } else if (cause instanceof UnknownHostException) {
-        return Optional.of("could not find the service's host");
-      } else if (cause instanceof SSLHandshakeException) {
-        return Optional.of("failed in TLS; check the service's certificate");
-      }
-    }
-    return Optional.empty();
   }
 
   @Override

@@ -34,10 +34,14 @@ import picocli.CommandLine.Option;
       "  cenotaph store add notes-copy --primary notes --dir run",
       "  cenotaph store add cache --kind external --standby --dir run",
       "  cenotaph store add crm --kind service --level fenced --url http://127.0.0.1:8080 --token-file crm.token --dir run",
+      "  cenotaph store add files --kind s3 --level fenced --bucket-file files.json --dir run",
       "  cenotaph store add notes --dir production"
     })
 final class AddStoreCommand extends StoreCommands.OneStore {
-  @Option(names = "--kind", paramLabel = "KIND", description = "As in a topology file, or service.")
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "As in a topology file, or service, s3 or manual.")
   @Nullable String kind;
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: 1.")

@@ -5,6 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.hub.s3.BucketSettings;
+import dev.cenotaph.hub.s3.S3Connector;
+import dev.cenotaph.hub.service.ManualConnector;
 import dev.cenotaph.hub.service.ServiceAddress;
 import dev.cenotaph.hub.service.ServiceConnector;
 import dev.cenotaph.launcher.HubFiles;
@@ -28,7 +31,7 @@ final class HostedStoreOptions {
   @Option(
       names = "--level",
       paramLabel = "LEVEL",
-      description = "For a service: fenced, counted or attested.")
+      description = "For a store that the hubs serve: fenced, counted or attested.")
   @Nullable String level;
 
   @Option(
@@ -42,6 +45,12 @@ final class HostedStoreOptions {
       paramLabel = "FILE",
       description = "For a service: holds the bearer token that it expects of the hubs.")
   @Nullable Path tokenFile;
+
+  @Option(
+      names = "--bucket-file",
+      paramLabel = "FILE",
+      description = "For a bucket: holds its endpoint, name, prefix and keys.")
+  @Nullable Path bucketFile;
 
   @Option(
       names = "--hub",
@@ -65,6 +74,9 @@ final class HostedStoreOptions {
   /** A plug-in's kind is known only to the hubs, so a level is what marks such a store. */
   boolean applyTo(@Nullable String kind) {
     return ServiceConnector.KIND.equals(kind)
+        || S3Connector.KIND.equals(kind)
+        || ManualConnector.KIND.equals(kind)
+        || bucketFile != null
         || level != null
         || url != null
         || tokenFile != null
@@ -90,6 +102,7 @@ final class HostedStoreOptions {
         "--level must be fenced, counted or attested");
     checkArgument(
         (url == null) == (tokenFile == null), "Give both --url and --token-file, or neither");
+    checkFit(kind);
     List<String> hosted = new ArrayList<>();
     for (JsonNode known : api.stores()) {
       String name = known.path("name").asText();
@@ -97,7 +110,7 @@ final class HostedStoreOptions {
           !name.equals(store) || known.path("kind").asText().equals(kind),
           "%s exists, with another kind",
           store);
-      if (known.path("kind").asText().equals(ServiceConnector.KIND) && !name.equals(store)) {
+      if (known.path("kind").asText().equals(kind) && !name.equals(store)) {
         hosted.add(name);
       }
     }
@@ -113,9 +126,19 @@ final class HostedStoreOptions {
           store,
           new ServiceAddress(url, Files.readString(tokenFile).strip()),
           hosted);
-    } else if (cluster.caPem() == null) {
+    } else if (bucketFile != null) {
+      checkArgument(
+          cluster.caPem() == null,
+          "Put %s.json in each hub's folder of stores, and leave out --bucket-file",
+          store);
+      tellHubs(Layout.open(dir), store, Json.read(bucketFile, BucketSettings.class), hosted);
+    } else if (cluster.caPem() == null && !kind.equals(ManualConnector.KIND)) {
       Path file = HubFiles.first(Layout.open(dir), store);
-      checkArgument(Files.exists(file), "Give --url and --token-file, since there is no %s", file);
+      checkArgument(
+          Files.exists(file),
+          "Give %s, since there is no %s",
+          kind.equals(S3Connector.KIND) ? "--bucket-file" : "--url and --token-file",
+          file);
     }
     String path = "/v1/stores/" + store;
     JsonNode added =
@@ -123,6 +146,31 @@ final class HostedStoreOptions {
             path + "/host",
             Map.of("kind", kind, "level", level, "directory", directory, "needs", needs));
     return hub == null ? added : api.post(path + "/move", Map.of("hub", hub));
+  }
+
+  private void checkFit(String kind) {
+    boolean attested = StoreLevel.ATTESTED.text().equals(level);
+    boolean bucket = kind.equals(S3Connector.KIND);
+    checkArgument(bucket || bucketFile == null, "--bucket-file is for --kind s3");
+    checkArgument(
+        !bucket || !(attested || directory),
+        "A bucket is fenced or counted, and cannot be the directory");
+    checkArgument(
+        !kind.equals(ManualConnector.KIND) || (attested && needs.isEmpty()),
+        "A manual store is attested, and is given no identifiers");
+  }
+
+  private static void tellHubs(
+      Layout layout, String store, BucketSettings bucket, List<String> others) throws IOException {
+    for (String other : others) {
+      Path file = HubFiles.first(layout, other);
+      checkArgument(
+          !Files.exists(file) || !Json.read(file, BucketSettings.class).overlaps(bucket),
+          "%s overlaps the store %s",
+          bucket,
+          other);
+    }
+    HubFiles.write(layout, store, bucket);
   }
 
   /** Two stores with one database would take its mark from each other for ever. */

@@ -1,0 +1,156 @@
+package dev.cenotaph.hub;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.hub.connector.ObjectStore;
+import dev.cenotaph.hub.connector.ObjectStore.Folder;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.v1.HostedStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An {@link ObjectStore} as the saga's engine, verifier and patrol.
+ *
+ * <p>It removes only folders below a tombstone, which is safe at any time. So two hubs may sweep at
+ * once, and none is shut out. Objects are restored one by one, so no progress that lay among them
+ * could vouch for the rest. Only the authority keeps it, and the patrol finds what comes back.
+ */
+record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
+  @Override
+  public boolean held() {
+    return true;
+  }
+
+  @Override
+  public void check() throws StoreFailure {
+    store().check();
+  }
+
+  @Override
+  public void shutOutEarlierWriters() throws StoreFailure {
+    check();
+  }
+
+  @Override
+  public void commit(Positions progress) {}
+
+  @Override
+  public Positions progress() {
+    return Positions.NONE;
+  }
+
+  @Override
+  public long[] sweep(List<Target> targets, int limit) throws StoreFailure {
+    HostedStore listed = setting.listed().get();
+    List<Erased> old = new ArrayList<>();
+    for (Erased one : setting.standing(targets.stream().map(Target::subject))) {
+      if (one.reopenedBefore(listed.getHosting())
+          && !Sweeper.names(listed.getDirectives().getOldRows(), one)) {
+        requireNone(one, listed);
+      } else {
+        old.add(one);
+      }
+    }
+    Map<String, Long> removed =
+        ask(old, setting.erases(), folders -> store().removeThrough(folders, limit));
+    return targets.stream()
+        .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
+        .toArray();
+  }
+
+  /** Objects of unknown age are never removed unasked. New ones are in the wrong folder. */
+  private void requireNone(Erased one, HostedStore listed) throws StoreFailure {
+    long found = requireNonNull(look(List.of(one)).get(one.subject()));
+    if (found > 0) {
+      throw Sweeper.names(listed.getDirectives().getNewRows(), one)
+          ? new StoreFailure(
+              "the subject's objects were called new. Move them to its folder for generation "
+                  + (one.tombstone() + 1))
+          : Sweeper.undated(listed.getHosting(), found);
+    }
+  }
+
+  /** The check comes first, since the store's file may now name a server that has not passed it. */
+  @Override
+  public long[] count(List<Target> targets) throws StoreFailure {
+    setting
+        .counts()
+        .call(
+            List.of(),
+            () -> {
+              check();
+              return true;
+            });
+    Map<String, Long> found = look(setting.standing(targets.stream().map(Target::subject)));
+    return targets.stream().mapToLong(one -> requireNonNull(found.get(one.subject()))).toArray();
+  }
+
+  @Override
+  public RowScan patrol() {
+    return this;
+  }
+
+  /**
+   * One row stands for a folder. A bookmark would give the authority a live subject's id to keep.
+   */
+  @Override
+  public Stretch scan(String cursor, int limit) throws StoreFailure {
+    ObjectStore.Listing<Folder> page = store().folders(cursor);
+    List<RowScan.Row> rows =
+        page.items().stream()
+            .filter(this::isErased)
+            .map(folder -> new RowScan.Row(folder.subject(), folder.generation(), ByteString.EMPTY))
+            .toList();
+    return page.next().isEmpty() ? Stretch.last(rows) : new Stretch(rows, page.next(), "", 0);
+  }
+
+  /** A subject's first fence ends generation 1, and each later one ends the next. */
+  private boolean isErased(Folder folder) {
+    long[] history = setting.fences().history(folder.subject());
+    return folder.generation() <= history.length
+        && history[(int) folder.generation() - 1] <= setting.horizon().getAsLong();
+  }
+
+  @Override
+  public long remove(List<RowScan.Row> rows) throws IOException {
+    return Recount.sweepSubjectsOf(rows, this);
+  }
+
+  private interface Question {
+    List<Long> about(List<Folder> folders) throws StoreFailure;
+  }
+
+  private Map<String, Long> look(List<Erased> subjects) throws StoreFailure {
+    return ask(subjects, setting.counts(), folders -> store().countThrough(folders));
+  }
+
+  private Map<String, Long> ask(List<Erased> subjects, Breaker breaker, Question question)
+      throws StoreFailure {
+    Map<String, Long> answers = new HashMap<>();
+    for (List<Erased> batch : setting.batches(subjects)) {
+      List<Folder> last =
+          Lists.transform(batch, one -> new Folder(one.subject(), one.tombstone() - 1));
+      Iterator<Long> each =
+          breaker
+              .call(Lists.transform(batch, Erased::subject), () -> question.about(last))
+              .iterator();
+      batch.forEach(one -> answers.put(one.subject(), each.next()));
+    }
+    return answers;
+  }
+
+  private ObjectStore store() throws StoreFailure {
+    return setting.opener().open().as(ObjectStore.class);
+  }
+}

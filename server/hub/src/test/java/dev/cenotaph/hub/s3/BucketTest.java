@@ -1,0 +1,260 @@
+package dev.cenotaph.hub.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.collect.Lists;
+import dev.cenotaph.hub.connector.ObjectStore;
+import dev.cenotaph.hub.connector.ObjectStore.Folder;
+import dev.cenotaph.hub.connector.ReadableStore;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.StoreLevel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.core.sync.RequestBody;
+
+/** The connector against a real SeaweedFS, in buckets with and without versions. */
+class BucketTest {
+  private static final byte[] VALUE = "personal".getBytes(UTF_8);
+  private static final AtomicInteger BUCKETS = new AtomicInteger();
+  private static final S3Connector CONNECTOR = new S3Connector();
+
+  @AutoClose private static TestS3 server;
+
+  private final String name = "bucket-" + BUCKETS.incrementAndGet();
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    server = new TestS3(folder);
+  }
+
+  static Bucket open(BucketSettings settings, StoreLevel level) throws IOException {
+    return (Bucket) CONNECTOR.open(Json.MAPPER.writeValueAsBytes(settings), level);
+  }
+
+  private Bucket create(boolean versioned) throws IOException {
+    return open(server.createBucket(name, versioned), StoreLevel.FENCED);
+  }
+
+  private static Folder first(String subject) {
+    return new Folder(subject, 1);
+  }
+
+  private static void store(Bucket bucket, Folder folder, String object) throws StoreFailure {
+    assertThat(TestS3.fill(bucket.reserve(folder, object), VALUE))
+        .as(folder + object)
+        .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlaceholderIsHiddenAndAFillAfterTheSweepFails(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    store(bucket, first("ann"), "stored");
+    ObjectStore.Upload fresh = bucket.reserve(first("ann"), "fresh");
+    ObjectStore.Upload again = bucket.reserve(first("ann"), "stored");
+    assertThat(bucket.names(first("ann"), "").items()).containsExactly("stored");
+    assertThat(bucket.download(first("ann"), "fresh")).isEmpty();
+    assertThat(exported(bucket, "ann")).containsExactly("ann/stored");
+
+    bucket.removeThrough(List.of(first("ann")), 100);
+
+    assertThat(TestS3.fill(fresh, VALUE)).isEqualTo(412);
+    assertThat(TestS3.fill(again, VALUE)).isEqualTo(412);
+    assertThat(server.keys(name, "")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idsThatLookAlikeKeepTheirObjectsApart(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    List<String> ids =
+        List.of(
+            "a",
+            "A",
+            "ab",
+            "a/b",
+            "a%2Fb",
+            "a@3",
+            "a@b.example",
+            "a\\b",
+            ".",
+            "..",
+            "a.versions",
+            ".uploads",
+            "a+b",
+            "a?b#c&d",
+            "<'\"$*>");
+    Map<String, String> urls = new HashMap<>();
+    for (String id : ids) {
+      store(bucket, first(id), "file");
+      store(bucket, new Folder(id, 3), "file");
+      urls.put(id, bucket.download(new Folder(id, 3), "file").orElseThrow());
+    }
+    assertThat(bucket.folders("").items())
+        .hasSize(2 * ids.size())
+        .map(Folder::subject)
+        .hasSameElementsAs(ids);
+
+    for (String id : ids) {
+      assertThat(TestS3.fetch(urls.get(id)).body()).as(id).isEqualTo("personal");
+      assertThat(bucket.removeThrough(List.of(new Folder(id, 3)), 100))
+          .as(id)
+          .containsExactly(versioned ? 4L : 2L);
+      assertThat(TestS3.fetch(urls.get(id)).statusCode()).as(id).isEqualTo(404);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesStayAsTheyAreAndEachIsSwept(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    List<String> names = List.of("a", "ab", "Zoë's 100% +1.pdf", "2027/q?.txt", ".hidden");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> bucket.reserve(first("ann"), "2027/q?.txt"));
+    server.plant(name, "people/ann/2027/q?.txt", "from before the bucket joined");
+    for (String object : names) {
+      store(bucket, first("ann"), object);
+    }
+    assertThat(bucket.names(first("ann"), "").items()).containsExactlyInAnyOrderElementsOf(names);
+
+    bucket.delete(first("ann"), "a");
+    assertThat(server.keys(name, "")).doesNotContain("people/ann/a").contains("people/ann/ab");
+
+    bucket.removeThrough(List.of(first("ann")), 100);
+    for (String object : names) {
+      assertThat(bucket.download(first("ann"), object)).as(object).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "/a",
+        "a/",
+        "a//b",
+        "../bo/a",
+        ".",
+        "..\\bo",
+        "a\nb",
+        "a.versions/b",
+        ".uploads"
+      })
+  void aNameThatCouldLeaveItsFolderIsRefused(String object) throws Exception {
+    Bucket bucket = open(TestS3.settings(name, server.port), StoreLevel.FENCED);
+
+    assertThatIllegalArgumentException().isThrownBy(() -> bucket.reserve(first("ann"), object));
+    assertThatIllegalArgumentException().isThrownBy(() -> bucket.download(first("ann"), object));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateSweepSparesLaterGenerations(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    for (long generation : List.of(1L, 3L, 11L)) {
+      store(bucket, new Folder("ann", generation), "file");
+    }
+    assertThat(exported(bucket, "ann")).containsExactly("ann@11/file");
+    assertThat(exported(open(TestS3.settings(name, server.port), StoreLevel.COUNTED), "ann"))
+        .containsExactly("ann/file", "ann@3/file", "ann@11/file");
+
+    bucket.removeThrough(List.of(new Folder("ann", 3)), 100);
+
+    assertThat(server.keys(name, "")).containsOnly("people/ann@11/file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeSubjectIsListedAndSweptInPages(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    List<String> names =
+        IntStream.range(0, 1100)
+            .mapToObj(i -> i % 3 + "/" + i / 6 + (i % 6 < 3 ? "" : "-b"))
+            .toList();
+    names.parallelStream().forEach(object -> server.plant(name, "people/big/" + object, ""));
+    server.plant(name, "people/zoe/file", "z");
+    server.plant(name, "people-too/big/file", "z");
+
+    assertThat(bucket.count(List.of("big")).get(0).rows()).isEqualTo(1100);
+    assertThat(all(cursor -> bucket.names(first("big"), cursor)))
+        .containsExactlyInAnyOrderElementsOf(names);
+    assertThat(exported(bucket, "big")).hasSize(1100).doesNotHaveDuplicates();
+    assertThat(all(bucket::folders)).containsOnly(first("big"), first("zoe"));
+
+    for (int left = 1100; left > 0; left -= 128) {
+      assertThat(bucket.removeThrough(List.of(first("big")), 128))
+          .containsExactly(Math.min(128L, left));
+    }
+    assertThat(server.keys(name, "")).containsOnly("people/zoe/file", "people-too/big/file");
+  }
+
+  @Test
+  void anObjectUnderLockFailsTheSweepAndIsStillCounted() throws Exception {
+    server.raw.createBucket(ask -> ask.bucket(name).objectLockEnabledForBucket(true));
+    server.raw.putObject(
+        ask -> ask.bucket(name).key("people/ann/deed").objectLockLegalHoldStatus("ON"),
+        RequestBody.fromString("x"));
+    Bucket bucket = open(TestS3.settings(name, server.port), StoreLevel.FENCED);
+
+    assertThatIOException()
+        .isThrownBy(() -> bucket.removeThrough(List.of(first("ann")), 100))
+        .withMessageContaining("Object Lock")
+        .withMessageNotContaining("deed");
+    assertThat(bucket.countThrough(List.of(first("ann")))).containsExactly(1L);
+  }
+
+  @Test
+  void aWrongBucketOrSecretIsNeverTakenForZeroObjects() throws Exception {
+    BucketSettings right = server.createBucket(name, false);
+    Bucket missing = open(TestS3.settings("mistyped", server.port), StoreLevel.FENCED);
+    Bucket locked =
+        open(
+            new BucketSettings(
+                right.endpoint(), right.region(), name, "", right.accessKey(), "wrong"),
+            StoreLevel.FENCED);
+
+    assertThatIOException().isThrownBy(missing::check).withMessageContaining("bucket's name");
+    assertThatIOException().isThrownBy(() -> missing.reserve(first("ann"), "file"));
+    assertThatIOException().isThrownBy(() -> missing.count(List.of("ann")));
+    assertThatIOException()
+        .isThrownBy(() -> locked.count(List.of("ann")))
+        .withMessageContaining("403");
+  }
+
+  private static List<String> exported(Bucket bucket, String subject) throws StoreFailure {
+    return all(
+        cursor -> {
+          ReadableStore.Page page = bucket.export(subject, cursor).orElseThrow();
+          return new ObjectStore.Listing<>(
+              Lists.transform(page.items(), ReadableStore.Item::key), page.next());
+        });
+  }
+
+  private static <T> List<T> all(SideBySide.Step<String, ObjectStore.Listing<T>> pages)
+      throws StoreFailure {
+    List<T> all = new ArrayList<>();
+    String cursor = "";
+    do {
+      ObjectStore.Listing<T> page = pages.apply(cursor);
+      all.addAll(page.items());
+      cursor = page.next();
+    } while (!cursor.isEmpty());
+    return all;
+  }
+}
