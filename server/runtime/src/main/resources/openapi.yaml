@@ -1162,6 +1162,129 @@ paths:
       responses:
         "202": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/uploads:
+    post:
+      operationId: signUpload
+      tags: [hub]
+      summary: Get a URL that stores one object in a bucket. A refusal is 409, with the gate's reason
+      security: [{token: [writer]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subject, name]
+              additionalProperties: false
+              properties:
+                subject: {type: string}
+                generation: {type: integer, minimum: 0}
+                name: {type: string}
+      responses:
+        "200":
+          description: PUT the bytes to the URL with these headers, within 15 minutes. Ask again if that gets 404, 409 or 412.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [url, headers]
+                properties:
+                  url: {type: string}
+                  headers: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/downloads:
+    post:
+      operationId: signDownload
+      tags: [hub]
+      summary: Get a URL that reads one object of a bucket. An erased subject has none, which is 404
+      security: [{token: [writer]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subject, name]
+              additionalProperties: false
+              properties:
+                subject: {type: string}
+                name: {type: string}
+      responses:
+        "200":
+          description: The URL lasts a minute.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [url, generation]
+                properties:
+                  url: {type: string}
+                  generation: {type: integer, minimum: 0}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/lists:
+    post:
+      operationId: listObjects
+      tags: [hub]
+      summary: List a subject's objects in a bucket
+      security: [{token: [writer]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subject]
+              additionalProperties: false
+              properties:
+                subject: {type: string}
+                cursor: {type: string}
+      responses:
+        "200":
+          description: One page, which can be empty before the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [names, next, generation]
+                properties:
+                  names: {type: array, items: {type: string}}
+                  next: {type: [string, "null"]}
+                  generation: {type: integer, minimum: 0}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/deletes:
+    post:
+      operationId: deleteObject
+      tags: [hub]
+      summary: Delete every version of one object in a bucket. A refusal is 409, with the gate's reason
+      security: [{token: [writer]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subject, name]
+              additionalProperties: false
+              properties:
+                subject: {type: string}
+                generation: {type: integer, minimum: 0}
+                name: {type: string}
+      responses:
+        "200":
+          description: The object is gone.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+        default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/gate:
     post:
       operationId: passGate

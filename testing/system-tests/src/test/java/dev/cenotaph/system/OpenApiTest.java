@@ -107,11 +107,15 @@ class OpenApiTest {
             "POST /v1/resolve",
             "POST /v1/stores",
             "POST /v1/stores/{store}/copies",
+            "POST /v1/stores/{store}/deletes",
+            "POST /v1/stores/{store}/downloads",
             "POST /v1/stores/{store}/gate",
             "POST /v1/stores/{store}/host",
             "POST /v1/stores/{store}/level",
+            "POST /v1/stores/{store}/lists",
             "POST /v1/stores/{store}/move",
-            "POST /v1/stores/{store}/nodes");
+            "POST /v1/stores/{store}/nodes",
+            "POST /v1/stores/{store}/uploads");
   }
 
   private void brake() {
