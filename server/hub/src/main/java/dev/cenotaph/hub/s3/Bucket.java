@@ -3,7 +3,6 @@ package dev.cenotaph.hub.s3;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.ObjectStore;
@@ -165,7 +164,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
   public Optional<Page> export(String subject, String cursor) throws StoreFailure {
     List<Folder> all = through(everything(subject));
     // Writers that pass no gate go on using the first folder after a reopening.
-    Folder start = level == StoreLevel.FENCED ? Iterables.getLast(all) : all.get(0);
+    Folder start = level == StoreLevel.FENCED ? all.get(all.size() - 1) : all.get(0);
     Folder folder = cursor.isEmpty() ? start : ownFolder(subject, cursor);
     Listing<S3Object> page =
         filled(keys.of(folder), cursor.substring(cursor.indexOf('/') + 1), S3Connector.BATCH);

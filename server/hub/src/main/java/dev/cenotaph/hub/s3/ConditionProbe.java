@@ -109,11 +109,13 @@ final class ConditionProbe {
     Runnable pause =
         () -> {
           begun.countDown();
-          Uninterruptibles.awaitUninterruptibly(swept, FOR_THE_DELETION);
+          boolean unused = Uninterruptibles.awaitUninterruptibly(swept, FOR_THE_DELETION);
         };
     SideBySide.Task<Boolean> sweeper =
         () -> {
-          Uninterruptibles.awaitUninterruptibly(begun, S3Calls.TIMEOUT);
+          if (!Uninterruptibles.awaitUninterruptibly(begun, S3Calls.TIMEOUT)) {
+            throw new StoreFailure("a trial upload did not begin");
+          }
           Uninterruptibles.sleepUninterruptibly(HEAD_START);
           sweep(key);
           swept.countDown();
