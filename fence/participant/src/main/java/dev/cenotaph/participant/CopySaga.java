@@ -9,9 +9,12 @@ import dev.cenotaph.participant.saga.ReceiptRoute;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.participant.saga.Saga;
 import dev.cenotaph.participant.saga.SweepPass;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -19,7 +22,7 @@ import java.util.function.Function;
  * What one incarnation of one copy does about erasures: its saga, its receipts and its maintenance.
  * It only reads the node's fences and barrier, so a node can run many. Gate loop only.
  */
-record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) {
+record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) implements NodeWork {
   /**
    * @param tools the copy's own
    * @param loops makes the loops on which the copy's store is called
@@ -62,6 +65,58 @@ record CopySaga(Receipts receipts, Saga saga, Maintenance maintenance) {
             env.metrics());
     return new CopySaga(
         receipts, saga, new Maintenance(context, saga, copy.upkeep, record.getCustody()));
+  }
+
+  @Override
+  public void fetched(List<Fence> fresh) {
+    saga.fetched(fresh);
+  }
+
+  @Override
+  public void sweep(Directives directives) {
+    saga.advance(directives);
+  }
+
+  @Override
+  public void survey() {
+    maintenance.survey();
+  }
+
+  @Override
+  public void tick(boolean serving, Directives directives) {
+    if (serving) {
+      maintenance.tick(directives);
+    }
+  }
+
+  @Override
+  public void rejoin(StartReply record, Incarnation self) {
+    Positions withdrawn = maintenance.withdrawn();
+    saga.rejoin(record, self);
+    maintenance.rejoin(record.getCustody(), withdrawn);
+  }
+
+  @Override
+  public Condition allows() {
+    if (saga.quarantined()) {
+      return Condition.QUARANTINED;
+    }
+    return maintenance.surveyed() ? Condition.SERVING : Condition.STARTING;
+  }
+
+  @Override
+  public long backlog() {
+    return saga.backlog();
+  }
+
+  @Override
+  public int exceptions() {
+    return saga.exceptions();
+  }
+
+  @Override
+  public void stop(Runnable then) {
+    saga.stop(then);
   }
 
   static Incarnation incarnation(Identity identity, StartReply record) {

@@ -8,6 +8,8 @@ import dev.cenotaph.participant.gate.Judge;
 import dev.cenotaph.participant.saga.BacklogPace;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.StartReply;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +44,7 @@ public final class Host {
     this.env = env;
     backlogs = new BacklogPace(node.loop);
     receipts = new ReceiptBatches(env.link(), node.calls);
+    node.barrier.followMajority();
   }
 
   /** Any thread may call. */
@@ -104,34 +107,45 @@ public final class Host {
     guests.remove(saga);
   }
 
-  void fetched(List<Fence> fresh) {
-    guests.forEach(guest -> guest.fetched(fresh));
-  }
-
-  /** Barriers pass hundreds of times a second, so the guests hear only of those that bring news. */
-  void advance(boolean nowServing) {
-    long applied = node.barrier.appliedByMajority();
-    boolean newOrders = node.barrier.directives().getVersion() != directives.getVersion();
-    boolean news = newOrders || applied > horizon || nowServing != serving;
-    serving = nowServing;
-    horizon = Math.max(horizon, applied);
-    if (newOrders) {
-      directives = node.barrier.directives();
-      listener.accept(directives);
+  /** The guests' sagas, as the node's life cycle drives them. */
+  final class Work implements NodeWork {
+    @Override
+    public void fetched(List<Fence> fresh) {
+      guests.forEach(guest -> guest.fetched(fresh));
     }
-    if (news) {
-      List.copyOf(guests).forEach(GuestSaga::advance);
-    }
-  }
 
-  void tick() {
-    if (++ticks % NODE_TICKS_PER_TICK == 0) {
-      List.copyOf(guests).forEach(GuestSaga::tick);
+    /**
+     * Barriers pass hundreds of times a second, so the guests hear only of those that bring news.
+     */
+    @Override
+    public void beforeAdmitting(boolean nowServing) {
+      long applied = node.barrier.appliedByMajority();
+      boolean newOrders = node.barrier.directives().getVersion() != directives.getVersion();
+      boolean news = newOrders || applied > horizon || nowServing != serving;
+      serving = nowServing;
+      horizon = Math.max(horizon, applied);
+      if (newOrders) {
+        directives = node.barrier.directives();
+        listener.accept(directives);
+      }
+      if (news) {
+        List.copyOf(guests).forEach(GuestSaga::advance);
+      }
     }
-  }
 
-  /** A recovered authority may have forgotten what the guests confirmed, so each starts afresh. */
-  void recovered() {
-    List.copyOf(guests).forEach(GuestSaga::end);
+    @Override
+    public void tick(boolean nowServing, Directives latest) {
+      if (++ticks % NODE_TICKS_PER_TICK == 0) {
+        List.copyOf(guests).forEach(GuestSaga::tick);
+      }
+    }
+
+    /**
+     * A recovered authority may have forgotten what the guests confirmed, so each starts afresh.
+     */
+    @Override
+    public void rejoin(StartReply record, Incarnation self) {
+      List.copyOf(guests).forEach(GuestSaga::end);
+    }
   }
 }

@@ -1,7 +1,5 @@
 package dev.cenotaph.participant;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Participant.Status;
@@ -62,7 +60,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   private final Environment env;
   private final @Nullable Custody custody;
   private final DiskIdentity disk;
-  private @Nullable Saga saga;
+  private NodeWork work;
   private volatile @Nullable Maintenance maintenance;
   private volatile @Nullable String misconfiguration;
   private long incarnation;
@@ -79,9 +77,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     disk = storage.disk();
     parts = new Wiring(identity, settings, env, storage, this);
     host = storage.engine() instanceof NoRows ? new Host(parts, env) : null;
-    if (host != null) {
-      parts.barrier.followMajority();
-    }
+    work = host == null ? NodeWork.NONE : host.new Work();
   }
 
   /** Any thread may call. */
@@ -110,11 +106,11 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
    * if they cannot be.
    */
   void stopSweeping(Runnable then) {
-    if (saga == null || !canReport()) {
+    if (!canReport()) {
       then.run();
     } else {
       CompletableFuture<Void> backups = reportBackups();
-      saga.stop(() -> backups.thenRun(then));
+      work.stop(() -> backups.thenRun(then));
     }
   }
 
@@ -277,13 +273,13 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             env.loops(),
             this::stand,
             this::advance);
-    CopySaga work = CopySaga.resume(parts, env, setting, own, record);
-    saga = work.saga();
-    maintenance = work.maintenance();
+    CopySaga copy = CopySaga.resume(parts, env, setting, own, record);
+    work = copy;
+    maintenance = copy.maintenance();
     if (empty) {
-      saga.beganEmpty();
+      copy.saga().beganEmpty();
     }
-    return work.receipts();
+    return copy.receipts();
   }
 
   /** Serves nothing until the saga has compared its progress with the recovered authority's. */
@@ -296,13 +292,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
           standing = record.getStanding();
           if (standing == Standing.CURRENT) {
             incarnation = record.getIncarnation();
-            if (host != null) {
-              host.recovered();
-            } else {
-              Positions withdrawn = requireNonNull(maintenance).withdrawn();
-              requireNonNull(saga).rejoin(record, self(record));
-              requireNonNull(maintenance).rejoin(record.getCustody(), withdrawn);
-            }
+            work.rejoin(record, self(record));
             parts.divergence.judge(parts.fences.position(), record.getHead());
             parts.barrier.rejoin(self(record));
             parts.logMarks.rejoin();
@@ -344,14 +334,10 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     parts.divergence.tick();
     advance();
     parts.gate.expireTimedOut();
-    if (maintenance != null && inGoodStanding()) {
-      maintenance.survey();
+    if (inGoodStanding()) {
+      work.survey();
     }
-    if (host != null) {
-      host.tick();
-    } else if (condition == Condition.SERVING) {
-      requireNonNull(maintenance).tick(parts.barrier.directives());
-    }
+    work.tick(condition == Condition.SERVING, parts.barrier.directives());
     publish();
   }
 
@@ -372,15 +358,13 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     if (inGoodStanding()) {
       parts.relay.release();
     }
-    if (host != null) {
-      host.advance(condition == Condition.SERVING);
-    }
+    work.beforeAdmitting(condition == Condition.SERVING);
     parts.gate.release();
     if (parts.mirror != null && parts.ownership.taken()) {
       parts.mirror.advance(condition);
     }
-    if (saga != null && parts.barrier.passed() > 0 && inGoodStanding() && !awaitsItsRows()) {
-      saga.advance(parts.barrier.directives());
+    if (parts.barrier.passed() > 0 && inGoodStanding() && !awaitsItsRows()) {
+      work.sweep(parts.barrier.directives());
     }
   }
 
@@ -413,18 +397,15 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     if (parts.divergence.diverged() || (parts.mirror != null && parts.mirror.diverged())) {
       return Condition.DIVERGED;
     }
-    if (saga != null && saga.quarantined()) {
-      return Condition.QUARANTINED;
-    }
-    return opened && (maintenance == null || maintenance.surveyed()) && parts.barrier.passed() > 0
-        ? Condition.SERVING
-        : Condition.STARTING;
+    Condition allowed = work.allows();
+    boolean ready = opened && parts.barrier.passed() > 0;
+    return allowed == Condition.SERVING && !ready ? Condition.STARTING : allowed;
   }
 
   private void publish() {
-    long backlog = saga == null ? 0 : saga.backlog();
-    int exceptions = saga == null ? 0 : saga.exceptions();
-    status = new Status(condition, incarnation, parts.fences.position(), backlog, exceptions);
+    status =
+        new Status(
+            condition, incarnation, parts.fences.position(), work.backlog(), work.exceptions());
   }
 
   @Override
@@ -434,11 +415,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
 
   @Override
   public void fetched(List<Fence> fresh) {
-    if (host != null) {
-      host.fetched(fresh);
-    } else {
-      requireNonNull(saga).fetched(fresh);
-    }
+    work.fetched(fresh);
     parts.shard.fetched();
   }
 

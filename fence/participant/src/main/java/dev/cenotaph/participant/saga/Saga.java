@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +36,6 @@ public final class Saga {
   public static final int BACKLOG_BATCH = 16_384;
 
   private static final Logger LOG = LoggerFactory.getLogger(Saga.class);
-  private static final int NEWEST_BATCH = 256;
 
   private static final Duration WHILE_STOPPING = Duration.ofMillis(5);
 
@@ -45,13 +44,6 @@ public final class Saga {
    * taken up only this often.
    */
   private static final long GATHER_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** Where the backlog stands with the {@link BacklogPace}. */
-  private enum Turn {
-    NONE,
-    AWAITED,
-    GIVEN
-  }
 
   private final Loop loop;
   private final Identity identity;
@@ -71,8 +63,7 @@ public final class Saga {
   private Positions taken = Positions.NONE;
 
   private LongSupplier horizon;
-  private @Nullable BacklogPace pace;
-  private Turn turn = Turn.NONE;
+  private Batches batches = new Batches.Free();
   private long incarnation;
   private boolean faulty;
   private boolean halted;
@@ -110,7 +101,7 @@ public final class Saga {
             tools.counts(),
             quarantine,
             stuck -> quarantine.excuse(halted ? Positions.NONE : stuck));
-    newest = Lane.prompt(new Worker(loops.apply("verify-newest"), loop), NEWEST_BATCH);
+    newest = Lane.prompt(new Worker(loops.apply("verify-newest"), loop), Batches.NEWEST);
     backlog = Lane.patient(new Worker(loops.apply("verify-backlog"), loop));
     exceptional = Lane.patient(new Worker(loops.apply("verify-exceptions"), loop));
   }
@@ -160,7 +151,7 @@ public final class Saga {
   /** Takes only the fences up to a position, and a backlog only in turn with other sagas. */
   public void limit(LongSupplier position, BacklogPace shared) {
     horizon = position;
-    pace = shared;
+    batches = new Batches.InTurn(shared, changed);
   }
 
   /** Says that a scan found no row at all in the store, before the gate had admitted anything. */
@@ -313,11 +304,8 @@ public final class Saga {
     }
     boolean takeAll = quarantined() || loop.nanos() - takenAt >= GATHER_NANOS;
     if (taken.watermark() < (takeAll ? fences.position() : ownThrough)) {
-      if (pace == null) {
-        takeFreely();
-      } else {
-        takeInTurn(pace);
-      }
+      takeIfIdle(newest, () -> batches.forNewest(todo(), taken));
+      takeIfIdle(backlog, () -> batches.forBacklog(todo(), inspections::batch));
     }
     if (!exceptional.busy) {
       retryExceptions();
@@ -364,43 +352,10 @@ public final class Saga {
     progress.hurryRiders();
   }
 
-  private void takeFreely() {
-    if (!newest.busy && !todo().isEmpty()) {
-      take(newest, todo().highest(NEWEST_BATCH));
-    }
-    if (!backlog.busy && todo().size() > NEWEST_BATCH) {
-      take(backlog, todo().lowest(inspections.batch(BACKLOG_BATCH)));
-    }
-  }
-
-  /**
-   * Only new fences need no turn. The backlog is taken newest first, so that a burst of erasures
-   * does not wait behind the years that a joining store has to count.
-   */
-  private void takeInTurn(BacklogPace shared) {
-    Positions prompt =
-        todo().size() <= NEWEST_BATCH
-            ? todo()
-            : todo().minus(Positions.range(1, taken.last())).highest(NEWEST_BATCH);
-    if (!newest.busy && !prompt.isEmpty()) {
-      take(newest, prompt);
-    }
-    if (todo().size() <= NEWEST_BATCH) {
-      turn = turn == Turn.GIVEN ? Turn.NONE : turn;
-      return;
-    }
-    Positions next = todo().highest(inspections.batch(BacklogPace.BATCH));
-    if (turn == Turn.GIVEN && !backlog.busy) {
-      turn = Turn.NONE;
-      take(backlog, next);
-    } else if (turn == Turn.NONE && !backlog.busy) {
-      turn = Turn.AWAITED;
-      shared.awaitTurn(
-          next.size(),
-          () -> {
-            turn = Turn.GIVEN;
-            changed.run();
-          });
+  private void takeIfIdle(Lane lane, Supplier<Positions> batch) {
+    Positions next = lane.busy ? Positions.NONE : batch.get();
+    if (!next.isEmpty()) {
+      take(lane, next);
     }
   }
 
