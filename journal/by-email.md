@@ -15,9 +15,13 @@ A directory service gives the right way to ask. It does nothing about the wrong 
 | Refuse every id that looks like an address | Every program of a cluster whose ids are addresses would stop erasing. |
 | **Refuse it unless some store has a row of it, or the caller insists** | Chosen |
 
-The check runs before the proposal, because a refused command is in the Raft log too. For the same reason it runs before an export or a recheck is audited. A hold is never refused.
+The check runs before the proposal, because a refused command is in the Raft log too.
+
+At first three routes each called the check. Holds were left out on purpose, since a refused hold protects nobody. But a hold on an address protects nobody either, and it put the address in the audit log.
+It also made the address a known subject, which could then be erased. Reopenings had simply been forgotten. So the check moved to the two ways into the logs (`SubjectScreen`), where it finds the ids by their fields' names.
 
 A client sends one request to several authority nodes. One sending can erase the rows while another is counting them, so the check reads the fences again before it refuses.
+`AddressGuardTest` plays that order.
 
 A hash of an address cannot be recognized, and neither can a phone number. Those still end in `nothing_found`.
 

@@ -601,6 +601,7 @@ paths:
                 subject: {$ref: "#/components/schemas/Id"}
                 reason: {type: string}
                 expires_at: {type: string, format: date-time}
+                literal_ids: {type: boolean, description: "Hold an id that looks like an e-mail address even if no store has a row of it, which is otherwise a conflict"}
       responses:
         "201":
           description: In force

@@ -119,7 +119,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new ShardsService(config.cluster(), own(new ThreadLoop("shard-map")), replica),
                 new SurvivorService(config, replication, logic.witnesses()::recovered),
                 new ParticipationService(logic, new NodeEvents(audit)::record),
-                new ErasuresService(authority, api::refuseAddresses, audit::streamRefusals)));
+                new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
     NodeRoutes nodes = new NodeRoutes(authority.controls(), () -> sightings(logic, members));
     ProofApi proof = own(new ProofApi(config.cluster().id(), authority, audit));

@@ -427,6 +427,9 @@ class WeakerServicesTest {
     cluster
         .operate("POST", "/v1/erasures/batch", Map.of("subjects", List.of("cus-7", address)))
         .expect(409);
+    assertThat(stage.command(4, "hold", "place", address, "--reason", "Case 1"))
+        .contains("--literal-ids");
+    cluster.operate("POST", TestCluster.path(address) + "/reopen", Map.of()).expect(409);
     cluster.look(TestCluster.path(address) + "/export").expect(409);
     cluster.operate("POST", TestCluster.path(address) + "/recheck", Map.of()).expect(409);
     cluster.operate("POST", "/v1/resolve", Map.of("kind", "email", "value", address)).expect(409);
@@ -508,6 +511,7 @@ class WeakerServicesTest {
     stage.command(0, "erase", "keyed@example.com", "--yes", "--wait");
     cluster.awaitComplete(cluster.erase("keyed@example.com"));
 
+    stage.command(0, "hold", "place", "held@example.com", "--reason", "Case 2", "--literal-ids");
     stage.command(0, "erase", "rowless@example.com", "--literal-ids", "--yes");
     cluster
         .operate("POST", "/v1/erasures", Map.of("subject", "too@example.com", "literal_ids", true))

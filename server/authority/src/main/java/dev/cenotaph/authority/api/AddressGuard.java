@@ -3,9 +3,9 @@ package dev.cenotaph.authority.api;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.SubjectScreen;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
@@ -16,11 +16,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
- * Refuses an e-mail address that is given as a subject's id. Erasing it would be complete at once
- * while the person's data lived on, and would keep the address in the logs for good. An address
- * passes if it really is an id: it has been erased or held, or some store has a row of it.
+ * Refuses an e-mail address that is given as a subject's id. An erasure or a hold of it would miss
+ * the person's data, and any call would keep the address in the logs for good. An address passes if
+ * it really is an id: it has a fence, a hold or a request already, or some store has a row of it.
  */
-record AddressGuard(Controls controls, RegisteredStores stores) {
+record AddressGuard(Controls controls, RegisteredStores stores) implements SubjectScreen {
   private static final Pattern ADDRESS = Pattern.compile("[^@]@[A-Za-z0-9.-]+[.][A-Za-z]{2}");
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final int MOST_LOOKED_UP = 500;
@@ -28,10 +28,9 @@ record AddressGuard(Controls controls, RegisteredStores stores) {
 
   private record Doubts(List<String> addresses, List<String> stores) {}
 
-  /** Fails with a conflict, whose message never quotes the address. It does not block. */
-  CompletableFuture<Void> check(List<String> subjects) {
-    List<String> addresses =
-        subjects.stream().filter(id -> ADDRESS.matcher(Ids.subject(id)).find()).toList();
+  @Override
+  public CompletableFuture<Void> check(List<String> subjects) {
+    List<String> addresses = subjects.stream().filter(id -> ADDRESS.matcher(id).find()).toList();
     if (addresses.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -49,7 +48,8 @@ record AddressGuard(Controls controls, RegisteredStores stores) {
 
   private static boolean isOnRecord(View view, String id) {
     return view.subject(id).getGeneration() > Generations.FIRST
-        || !view.controls().holds().activeOn(id).isEmpty();
+        || !view.controls().holds().holdsOf(id).isEmpty()
+        || !view.controls().holds().requestsOf(id).isEmpty();
   }
 
   private CompletableFuture<Void> requireRows(Doubts doubts) {
@@ -107,6 +107,6 @@ record AddressGuard(Controls controls, RegisteredStores stores) {
   private static ConflictException refusal(String why) {
     return new ConflictException(
         why
-            + ", so nothing was done. Find a person's subjects with cenotaph erase --by email, or POST /v1/resolve. To erase an id that really is an address, add --literal-ids, or \"literal_ids\": true");
+            + ", so nothing was done. Find a person's subjects with cenotaph erase --by email, or POST /v1/resolve. To erase or hold an id that really is an address, add --literal-ids, or \"literal_ids\": true");
   }
 }

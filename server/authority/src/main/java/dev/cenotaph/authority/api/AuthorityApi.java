@@ -12,8 +12,6 @@ import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The authority's HTTP routes, and the connections to the stores that some of them read. */
@@ -23,7 +21,6 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
   private final NodeConfig config;
   private final StoreDirectory directory;
   private final RegisteredStores stores;
-  private final AddressGuard addresses;
 
   public AuthorityApi(NodeConfig config, Authority authority, AuditLog audit) {
     this.authority = authority;
@@ -31,15 +28,12 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     this.config = config;
     directory = new StoreDirectory(config, authority.controls());
     stores = new RegisteredStores(authority, directory);
-    addresses = new AddressGuard(authority.controls(), stores);
+    AddressGuard addresses = new AddressGuard(authority.controls(), stores);
+    authority.controls().screenWith(addresses);
+    audit.screenWith(addresses);
     authority
         .controls()
         .auditTo(events -> audit.recordAll(events.stream().map(Action::of).toList()));
-  }
-
-  /** Fails if one of these ids is an e-mail address that no subject is known by. */
-  public CompletableFuture<Void> refuseAddresses(List<String> subjects) {
-    return addresses.check(subjects);
   }
 
   @Override
@@ -47,7 +41,7 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     routes.explain(UnavailableException.class, e -> new Problem(503, e.getMessage()));
     routes.explain(ConflictException.class, e -> new Problem(409, e.getMessage()));
     routes.explain(RevokedException.class, e -> new Problem(401, e.getMessage()));
-    new ErasureRoutes(authority, addresses).addTo(routes);
+    new ErasureRoutes(authority).addTo(routes);
     new NewerRowsRoute(authority).addTo(routes);
     new SubjectRoutes(authority).addTo(routes);
     Previews previews = new Previews(authority.controls(), stores);
@@ -64,12 +58,10 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
         "/v1/resolve",
         new ResolveRoute(authority.controls(), directory.hubs(), audit),
         Role.OPERATOR);
-    new CustodyRoutes(authority.custodian(), addresses, audit).addTo(routes);
+    new CustodyRoutes(authority.custodian(), audit).addTo(routes);
     routes.get("/v1/stores", stores::list, Calls.READERS);
     routes.get(
-        "/v1/subjects/{subject}/export",
-        new Export(authority, stores, addresses, audit),
-        Role.OPERATOR);
+        "/v1/subjects/{subject}/export", new Export(authority, stores, audit), Role.OPERATOR);
   }
 
   @Override

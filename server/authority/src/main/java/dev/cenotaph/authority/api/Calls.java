@@ -74,6 +74,11 @@ public final class Calls {
     return Requester.of(Routes.caller(context), key, OptionalLong.empty(), checkWaiting);
   }
 
+  /** For a call whose body has {@code literal_ids}. */
+  static Requester caller(Context context, @Nullable Boolean literalIds) {
+    return caller(context).withLiteralIds(Boolean.TRUE.equals(literalIds));
+  }
+
   static String subject(Context context) {
     return Ids.subject(context.pathParam("subject"));
   }

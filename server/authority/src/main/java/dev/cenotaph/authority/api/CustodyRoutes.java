@@ -31,7 +31,6 @@ final class CustodyRoutes {
   private static final int LONGEST_WAIT_S = 60;
 
   private final Custodian custodian;
-  private final AddressGuard addresses;
   private final AuditLog audit;
 
   /** {@code through} is the last erasure id that the purge covers. */
@@ -72,8 +71,7 @@ final class CustodyRoutes {
     }
   }
 
-  CustodyRoutes(Custodian custodian, AddressGuard addresses, AuditLog audit) {
-    this.addresses = addresses;
+  CustodyRoutes(Custodian custodian, AuditLog audit) {
     this.custodian = custodian;
     this.audit = audit;
   }
@@ -114,7 +112,6 @@ final class CustodyRoutes {
         LONGEST_WAIT_S);
     String subject = Calls.subject(context);
     Requester caller = Calls.caller(context);
-    Calls.await(addresses.check(List.of(subject)));
     Calls.await(audit.record(Action.of("recheck_requested", caller.name()).subject(subject)));
     Custodian.Rechecked answers =
         Calls.await(custodian.recheck(subject, Duration.ofSeconds(waitS), caller));

@@ -11,6 +11,7 @@ import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.DueDateChange;
@@ -41,7 +42,6 @@ final class ErasureRoutes {
 
   private final Authority authority;
   private final Controls controls;
-  private final AddressGuard addresses;
 
   record Request(
       @Nullable String subject,
@@ -94,8 +94,7 @@ final class ErasureRoutes {
     }
   }
 
-  ErasureRoutes(Authority authority, AddressGuard addresses) {
-    this.addresses = addresses;
+  ErasureRoutes(Authority authority) {
     this.authority = authority;
     controls = authority.controls();
   }
@@ -120,8 +119,12 @@ final class ErasureRoutes {
     String subject = Fields.subject("\"subject\"", request.subject());
     Long expected = request.expectedGeneration();
     RequestTerms terms = terms(request.ticket(), request.dueAt(), "", 0);
-    refuseAddresses(List.of(subject), request.literalIds());
-    EraseResult result = erase(context, List.of(Calls.change(subject, expected)), terms).get(0);
+    EraseResult result =
+        erase(
+                Calls.caller(context, request.literalIds()),
+                List.of(Calls.change(subject, expected)),
+                terms)
+            .get(0);
     String id = Result.of(subject, result).id();
     if (id == null) {
       throw notErased(result.getGeneration(), expected != null);
@@ -166,10 +169,9 @@ final class ErasureRoutes {
     checkArgument(
         Set.copyOf(subjects).containsAll(expected.keySet()),
         "\"expected_generations\" names a subject that is not in \"subjects\"");
-    refuseAddresses(subjects, request.literalIds());
     List<EraseResult> results =
         erase(
-            context,
+            Calls.caller(context, request.literalIds()),
             subjects.stream().map(subject -> Calls.change(subject, expected.get(subject))).toList(),
             terms(
                 request.ticket(),
@@ -242,12 +244,6 @@ final class ErasureRoutes {
     Bodies.write(context.status(202), Map.of("stores", erasure.pendingStores()));
   }
 
-  private void refuseAddresses(List<String> subjects, @Nullable Boolean literalIds) {
-    if (!Boolean.TRUE.equals(literalIds)) {
-      Calls.await(addresses.check(subjects));
-    }
-  }
-
   private static RequestTerms terms(
       @Nullable String ticket, @Nullable String dueAt, String batchKey, int toFollow) {
     return new RequestTerms(
@@ -255,8 +251,8 @@ final class ErasureRoutes {
   }
 
   private List<EraseResult> erase(
-      Context context, List<SubjectChange> changes, RequestTerms terms) {
-    return Calls.await(authority.erase(changes, Calls.caller(context), terms));
+      Requester caller, List<SubjectChange> changes, RequestTerms terms) {
+    return Calls.await(authority.erase(changes, caller, terms));
   }
 
   private ErasureView named(Context context) {

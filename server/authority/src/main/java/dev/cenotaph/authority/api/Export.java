@@ -39,12 +39,10 @@ final class Export implements Handler {
 
   private final Authority authority;
   private final RegisteredStores stores;
-  private final AddressGuard addresses;
   private final AuditLog audit;
   private final RouteLimit running = new RouteLimit("place for an export", AT_ONCE_PER_TOKEN);
 
-  Export(Authority authority, RegisteredStores stores, AddressGuard addresses, AuditLog audit) {
-    this.addresses = addresses;
+  Export(Authority authority, RegisteredStores stores, AuditLog audit) {
     this.audit = audit;
     this.authority = authority;
     this.stores = stores;
@@ -58,7 +56,6 @@ final class Export implements Handler {
 
   private void export(Context context) throws IOException, InterruptedException {
     String subject = Calls.subject(context);
-    Calls.await(addresses.check(List.of(subject)));
     List<String> without = context.queryParams("without");
     List<String> names = new ArrayList<>(stores.names());
     checkArgument(names.containsAll(without), "\"without\" must name a store in service");

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
@@ -36,7 +37,11 @@ final class HoldRoutes {
   private final Controls controls;
   private final Previews previews;
 
-  record Request(@Nullable String subject, @Nullable String reason, @Nullable String expiresAt) {}
+  record Request(
+      @Nullable String subject,
+      @Nullable String reason,
+      @Nullable String expiresAt,
+      @Nullable Boolean literalIds) {}
 
   /**
    * @param confirmed false from a recovery until an operator confirms the holds, and from a start
@@ -72,13 +77,12 @@ final class HoldRoutes {
     boolean passed =
         request.expiresAt() != null && hold.getExpiresAtMs() <= System.currentTimeMillis();
     Control.Builder place = Control.newBuilder().setPlace(hold);
+    Requester caller = Calls.caller(context, request.literalIds());
     Outcome outcome;
     try {
       outcome =
           Calls.await(
-              passed
-                  ? controls.refuse(place, Calls.caller(context), PASSED)
-                  : controls.change(place, Calls.caller(context)));
+              passed ? controls.refuse(place, caller, PASSED) : controls.change(place, caller));
     } catch (ConflictException e) {
       checkArgument(!PASSED.equals(e.getMessage()), PASSED);
       boolean erased = Calls.await(authority.subject(hold.getSubject())).getErased();

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.StoredActions;
 import dev.cenotaph.authority.replication.Group;
+import dev.cenotaph.authority.service.SubjectScreen;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Refusals;
@@ -31,6 +32,7 @@ public final class AuditLog {
   private final Group group;
   private final Executor readers;
   private final Recorder recorder;
+  private volatile SubjectScreen screen = SubjectScreen.NONE;
   private final Supplier<CompletableFuture<?>> current;
 
   /**
@@ -56,7 +58,15 @@ public final class AuditLog {
 
   /** Completes once the action is on a majority. Recording the same object again adds nothing. */
   public CompletableFuture<Void> record(Action action) {
-    return recordAll(List.of(action));
+    String subject = action.message().getSubject();
+    return subject.isEmpty()
+        ? recordAll(List.of(action))
+        : screen.check(List.of(subject)).thenCompose(passed -> recordAll(List.of(action)));
+  }
+
+  /** Has the screen judge the subject of each action that is recorded by itself. */
+  public void screenWith(SubjectScreen newScreen) {
+    screen = newScreen;
   }
 
   /** Like {@link #record(Action)}, in one command that keeps their order. */

@@ -2,7 +2,6 @@ package dev.cenotaph.authority.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Lists;
 import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.ConflictException;
@@ -36,24 +35,16 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 
 /** What operators, auditors and apps call. */
 public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
   private final Authority authority;
-  private final Function<List<String>, CompletableFuture<Void>> screen;
   private final BiConsumer<RefusalsRequest, StreamObserver<RefusalBatch>> refusals;
 
-  /**
-   * @param screen fails for ids that are probably no subjects
-   * @param refusals streams them from the audit log
-   */
+  /** {@code refusals} streams them from the audit log. */
   public ErasuresService(
-      Authority authority,
-      Function<List<String>, CompletableFuture<Void>> screen,
-      BiConsumer<RefusalsRequest, StreamObserver<RefusalBatch>> refusals) {
+      Authority authority, BiConsumer<RefusalsRequest, StreamObserver<RefusalBatch>> refusals) {
     this.authority = authority;
-    this.screen = screen;
     this.refusals = refusals;
   }
 
@@ -73,12 +64,9 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
         request.hasSeenRevision()
             || asked.stream().allMatch(one -> one.getExpectedGeneration() <= Generations.FIRST),
         "Erasing a reopened subject needs a seen_revision. Upgrade the client");
-    List<String> screened =
-        request.getLiteralIds() ? List.of() : Lists.transform(asked, SubjectChange::getSubject);
     Replies.send(
-        screen
-            .apply(screened)
-            .thenCompose(passed -> authority.erase(asked, caller, terms))
+        authority
+            .erase(asked, caller.withLiteralIds(request.getLiteralIds()), terms)
             .thenApply(results -> unlessReopened(asked, results)),
         reply);
   }

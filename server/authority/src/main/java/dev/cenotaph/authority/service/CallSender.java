@@ -21,10 +21,15 @@ final class CallSender {
 
   private final Replica replica;
   private final Access access;
+  private volatile SubjectScreen screen = SubjectScreen.NONE;
 
   CallSender(Replica replica, Access access) {
     this.replica = replica;
     this.access = access;
+  }
+
+  void screenWith(SubjectScreen newScreen) {
+    screen = newScreen;
   }
 
   /** Like {@link Access#acknowledge}. */
@@ -39,8 +44,14 @@ final class CallSender {
         .getCallBuilder()
         .setId(id(asked, caller))
         .setTokenSha256(caller.tokenSha256());
-    long seen = caller.seenRevision().orElseGet(() -> replica.read(View::revision).orElse(0L));
-    return submit(change, seen, caller);
+    return (caller.literalIds()
+            ? CompletableFuture.<Void>completedFuture(null)
+            : screen.check(asked))
+        .thenCompose(passed -> submit(change, seenBy(caller), caller));
+  }
+
+  private long seenBy(Requester caller) {
+    return caller.seenRevision().orElseGet(() -> replica.read(View::revision).orElse(0L));
   }
 
   private CompletableFuture<Outcome> submit(Change.Builder change, long seen, Requester caller) {

@@ -64,6 +64,11 @@ public final class Controls {
     planChores();
   }
 
+  /** Has the screen judge every change that a caller asks for, by any call. */
+  public void screenWith(SubjectScreen screen) {
+    calls.screenWith(screen);
+  }
+
   /** Applies a control once, and answers when a majority has it and the audit log shows it. */
   public CompletableFuture<Outcome> change(Control.Builder control, Requester caller) {
     return calls.send(of(control.setMaxHolds(MAX_HOLDS)), caller).thenCompose(this::onceAudited);

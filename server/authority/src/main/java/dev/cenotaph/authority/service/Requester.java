@@ -13,9 +13,25 @@ import org.jspecify.annotations.Nullable;
  * @param key the same in every sending of one request
  * @param seenRevision what the caller itself has seen. If it is empty, this node goes by its own.
  * @param checkWaiting throws if the caller has given up. It must not block.
+ * @param literalIds whether the caller insists on its ids, so that no {@link SubjectScreen} sees
+ *     them
  */
 public record Requester(
-    String name, String tokenSha256, String key, OptionalLong seenRevision, Runnable checkWaiting) {
+    String name,
+    String tokenSha256,
+    String key,
+    OptionalLong seenRevision,
+    Runnable checkWaiting,
+    boolean literalIds) {
+  Requester(
+      String name,
+      String tokenSha256,
+      String key,
+      OptionalLong seenRevision,
+      Runnable checkWaiting) {
+    this(name, tokenSha256, key, seenRevision, checkWaiting, /* literalIds= */ false);
+  }
+
   /** A caller in this process, which asks once and waits. */
   public static Requester named(String name) {
     return new Requester(name, "", freshKey(), OptionalLong.empty(), () -> {});
@@ -30,6 +46,10 @@ public record Requester(
         key == null ? freshKey() : key,
         seenRevision,
         checkWaiting);
+  }
+
+  public Requester withLiteralIds(boolean insists) {
+    return new Requester(name, tokenSha256, key, seenRevision, checkWaiting, insists);
   }
 
   private static String freshKey() {

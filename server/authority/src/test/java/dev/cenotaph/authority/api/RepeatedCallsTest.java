@@ -166,11 +166,7 @@ class RepeatedCallsTest extends ApiTest {
   @Test
   void aGrpcCallThatNamesNoGenerationFailsRatherThanEraseAReopenedSubject() throws Exception {
     eraseAndReopen(CALLER);
-    ErasuresService service =
-        new ErasuresService(
-            api.authority.operations(),
-            ids -> CompletableFuture.completedFuture(null),
-            (asked, to) -> {});
+    ErasuresService service = new ErasuresService(api.authority.operations(), (asked, to) -> {});
     Server server = Servers.start(api.config, new Grants(api.config.grants()), List.of(service));
     ManagedChannel channel = Channels.client("127.0.0.1:" + server.getPort(), "OPERATOR", null);
     EraseRequest repeat =

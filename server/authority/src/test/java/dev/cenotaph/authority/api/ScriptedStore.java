@@ -27,6 +27,9 @@ final class ScriptedStore extends RowsGrpc.RowsImplBase {
   /** Runs before a value is fetched by itself. */
   volatile Runnable beforeGet = () -> {};
 
+  /** Runs before a count. */
+  volatile Runnable beforeCount = () -> {};
+
   void put(String subject, String key, byte[] value) {
     rows.add(
         Row.newBuilder()
@@ -73,6 +76,7 @@ final class ScriptedStore extends RowsGrpc.RowsImplBase {
 
   @Override
   public void count(CountRequest request, StreamObserver<CountReply> replies) {
+    beforeCount.run();
     replies.onNext(CountReply.newBuilder().setRows(rows.size()).build());
     replies.onCompleted();
   }

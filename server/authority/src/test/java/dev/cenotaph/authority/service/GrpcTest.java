@@ -58,10 +58,7 @@ class GrpcTest extends AuthorityFixture {
             new Grants(grants),
             List.of(
                 new ParticipationService(node(0), batch -> CompletableFuture.completedFuture(null)),
-                new ErasuresService(
-                    authority,
-                    ids -> CompletableFuture.completedFuture(null),
-                    (request, batches) -> batches.onCompleted())));
+                new ErasuresService(authority, (request, batches) -> batches.onCompleted())));
   }
 
   @AfterEach

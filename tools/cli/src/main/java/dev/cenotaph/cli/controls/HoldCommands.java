@@ -32,7 +32,8 @@ public final class HoldCommands {
       footer =
           "  cenotaph hold place cus-1042 --reason 'Case 27-114' --expires 2030-01-01T00:00:00Z --dir run")
   static final class Place extends ClusterCommand {
-    private record Request(String subject, String reason, @Nullable String expiresAt) {}
+    private record Request(
+        String subject, String reason, @Nullable String expiresAt, boolean literalIds) {}
 
     @Parameters(paramLabel = "SUBJECT", description = "The subject's id.")
     String subject;
@@ -47,9 +48,16 @@ public final class HoldCommands {
     @Option(names = "--expires", paramLabel = "TIME", description = "RFC 3339. Default: never.")
     @Nullable String expires;
 
+    @Option(
+        names = "--literal-ids",
+        description =
+            "Hold an id that looks like an e-mail address even if no store has a row of it.")
+    boolean literalIds;
+
     @Override
     protected void run() throws IOException {
-      JsonNode hold = httpApi().post("/v1/holds", new Request(subject, reason, expires));
+      JsonNode hold =
+          httpApi().post("/v1/holds", new Request(subject, reason, expires, literalIds));
       print(
           hold,
           "Hold %s keeps %s until %s."
