@@ -8,12 +8,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer", runbook: A store is down}
       - alert: CenotaphStoreNotServing
-        expr: cenotaph_store_ready == 0 or on(instance) cenotaph_node_serving == 0
+        expr: (cenotaph_store_ready == 0 or on(instance) cenotaph_node_serving == 0) unless on(instance) cenotaph_agent_standing_by == 1
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} runs but does not serve", runbook: A store is down}
-      - alert: CenotaphShardHasNoPrimary
-        expr: max by (store, shard) (cenotaph_shard_has_primary and on(instance) cenotaph_authority_leader == 1) == 0
+      - alert: CenotaphShardOut
+        expr: max by (store, shard) (cenotaph_shard_out and on(instance) cenotaph_authority_leader == 1) == 1
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.shard }} of {{ $labels.store }} takes no writes", runbook: A store is down}
@@ -35,7 +35,7 @@ groups:
           summary: "{{ $labels.instance }} has seen changes that the authority lacks"
           runbook: An authority machine is lost
       - alert: CenotaphNoLeader
-        expr: max(cenotaph_authority_leader) == 0
+        expr: absent(cenotaph_authority_leader == 1)
         for: 1m
         labels: {severity: page}
         annotations: {summary: No erasure can be acknowledged, runbook: An authority machine is lost}
@@ -52,6 +52,16 @@ groups:
         expr: max(cenotaph_erasures_oldest_partial_seconds and on(instance) cenotaph_authority_leader == 1) > 3600
         labels: {severity: ticket}
         annotations: {summary: An erasure has been partial for an hour, runbook: An erasure is stuck}
+      - alert: CenotaphApprovalAwaited
+        expr: max(cenotaph_batches_unapproved and on(instance) cenotaph_authority_leader == 1) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: Requests wait for a second operator; cenotaph batches lists them}
+      - alert: CenotaphDeadLetters
+        expr: cenotaph_queue_dead_letters > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value }} jobs that no worker finished"}
       - alert: CenotaphSweepFailing
         expr: max(cenotaph_alerts_open and on(instance) cenotaph_authority_leader == 1) > 0
         for: 5m

@@ -101,7 +101,7 @@ The [simulation](../../docs/testing.md#the-simulation) also checks the five prom
 | | The rest of the API, and of the files' rules | `OpenApiTest`, `SubjectFileTest`, `SafeCsvTest` | Test only |
 | | An export that ends in good order is whole | `ExportTest` | Test only |
 | [Console](../../docs/requests.md#the-console) | It never shows a partial erasure as done, and keeps text as text | `ConsoleTest` | Test only |
-| [Monitoring](../../docs/runbook.md#metrics) | Every metric that is named is exported | `OperationsTest` | Test only |
+| [Monitoring](../../docs/monitoring.md#metrics) | Every metric that is named is exported | `OperationsTest` | Test only |
 | [Formats](../../docs/formats.md) | A release opens the kept folders | `KeptFolderTest` | Test only |
 | | An unknown version is a clear error | `FenceLogTest`, `WriteLogTest`, `AuditLogTest`, `FenceMachineTest`, `JournaledEngineTest` | Test only |
 | [Packaging](../../docs/deploying.md#installing), README | The demo runs, from a checkout and from the archive | `.ci/check-release`, at `8f79399`; the README's commands on a machine with two cores, at `7ed85b6` | Held |

@@ -54,7 +54,6 @@ declare global {
     counts: Answer<"get", "/v1/erasures/counts">;
     stores: Store[];
     alerts: Alert[];
-    nodes: Item<"/v1/nodes">[];
   };
 
   /** What each page is given. */
@@ -74,6 +73,7 @@ declare global {
   type Batch = Schemas["Batch"];
   type Erasure = Schemas["Erasure"];
   type ErasureSummary = Schemas["ErasureSummary"];
+  type Health = Schemas["Health"];
   type Hold = Schemas["Hold"];
   type Preview = Schemas["Preview"];
   type Progress = Schemas["Progress"];

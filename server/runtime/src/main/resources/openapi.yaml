@@ -1559,6 +1559,15 @@ paths:
                   node: {type: string}
                   written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/health:
+    get:
+      operationId: getHealth
+      tags: [authority]
+      summary: "What is wrong now, and the state of each node and shard. It is this node's own view, so it answers without a majority too."
+      security: [{token: [operator]}, {token: [auditor]}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/alerts:
     get:
       operationId: listAlerts
@@ -2609,15 +2618,59 @@ components:
           type: array
           items:
             type: object
-            required: [shard, state]
+            required: [shard, state, why]
             additionalProperties: false
             properties:
               shard: {type: integer}
               state: {$ref: "#/components/schemas/NodeState"}
+              why: {type: [string, "null"], description: Its own reason for not serving}
+    Health:
+      type: object
+      required: [troubles, nodes, shards, takeovers]
+      additionalProperties: false
+      properties:
+        troubles: {type: array, items: {$ref: "#/components/schemas/Trouble"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardHealth"}}
+        takeovers: {type: array, items: {$ref: "#/components/schemas/Takeover"}}
+    Trouble:
+      type: object
+      required: [type, outage, store, shard, node, since, text]
+      additionalProperties: false
+      properties:
+        type: {type: string, enum: [authority_out, erasures_refused, shard_out, node_down, node_not_serving, shard_short]}
+        outage: {type: boolean, description: "It stops reads, writes or erasures"}
+        store: {type: [string, "null"]}
+        shard: {type: [integer, "null"]}
+        node: {type: [string, "null"]}
+        since: {type: [string, "null"], format: date-time, description: "When a node that is down was last heard from"}
+        text: {type: string}
+    ShardHealth:
+      type: object
+      required: [store, shard, state, primary, in_sync, missing, why]
+      additionalProperties: false
+      properties:
+        store: {type: string}
+        shard: {type: integer}
+        state: {type: string, enum: [whole, short, out]}
+        primary: {type: [string, "null"]}
+        in_sync: {type: array, items: {type: string}, description: "The nodes that are up and have every confirmed write"}
+        missing: {type: array, items: {type: string}, description: "The other nodes that should"}
+        why: {type: [string, "null"]}
+    Takeover:
+      type: object
+      required: [store, shard, from, to, at]
+      additionalProperties: false
+      properties:
+        store: {type: string}
+        shard: {type: integer}
+        from: {type: string}
+        to: {type: string}
+        at: {type: [string, "null"], format: date-time}
     NodeState:
       type: string
       description: A node is degraded if some of its copies serve and the rest are down.
-      enum: [serving, starting, quarantined, diverged, superseded, unregistered, misconfigured, degraded, down, written_off]
+      enum: [serving, starting, quarantined, diverged, superseded, unregistered, misconfigured, not_serving, degraded, down, written_off]
     StoreNode:
       description: One node's copy of one shard
       type: object
@@ -2650,7 +2703,7 @@ components:
       additionalProperties: false
       properties:
         id: {type: string}
-        type: {type: string, description: "sweep_failing, or store_fault, which has no erasure or subject"}
+        type: {type: string, description: "sweep_failing, store_fault, or the type of a Trouble. Only the first has an erasure and a subject, and a trouble's store or node may be empty."}
         erasure_id: {type: [string, "null"]}
         subject: {type: [string, "null"]}
         store: {type: string}

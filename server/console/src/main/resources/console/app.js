@@ -6,6 +6,7 @@ import { h } from "./dom.js";
 import { erasurePage } from "./erasure.js";
 import { erasuresPage } from "./erasures.js";
 import { button, form, input, submit } from "./forms.js";
+import { healthBanner, healthPage } from "./health.js";
 import { holdsPage } from "./holds.js";
 import { intakePage } from "./intake.js";
 import { trouble } from "./live.js";
@@ -20,6 +21,7 @@ const SECTIONS = [
   { route: "brakes", title: "Brakes", page: brakesPage, detail: batchPage },
   { route: "holds", title: "Legal holds", page: holdsPage },
   { route: "stores", title: "Stores", page: storesPage },
+  { route: "health", title: "Health", page: healthPage },
   { route: "audit", title: "Audit trail", page: auditPage },
   { route: "tokens", title: "Access", page: tokensPage },
 ];
@@ -120,7 +122,14 @@ function showConsole(me) {
     h("nav", { "aria-label": "Sections" }, links),
     who,
   );
-  app.replaceChildren(h("div", { class: "shell" }, side, h("main", null, trouble, content)));
+  app.replaceChildren(
+    h(
+      "div",
+      { class: "shell" },
+      side,
+      h("main", null, trouble, healthBanner(pulse, signal), content),
+    ),
+  );
   addEventListener("hashchange", route, { signal });
   addEventListener("hashchange", pulse.refresh, { signal });
   addEventListener("token-refused", () => signOut(REFUSED), { signal });

@@ -6,6 +6,7 @@ import { erasureActions } from "./erasure-actions.js";
 import { due, waitsOnlyForKeptRows } from "./erasures.js";
 import { count, moment, number, relative, some } from "./format.js";
 import { button } from "./forms.js";
+import { troublesOf } from "./health.js";
 import { refusedWrites, timeline } from "./history.js";
 import { holdsTable } from "./holds.js";
 import { keptCard, spellingNotices } from "./inspection.js";
@@ -30,7 +31,7 @@ import { writtenOffWords } from "./written-off.js";
 
 const EVENTS_READ = 500;
 
-/** @typedef {Progress & {name: string, pending: boolean, pendingNodes: string[], paused: boolean}} StoreLine */
+/** @typedef {Progress & {name: string, pending: boolean, pendingNodes: string[], paused: boolean, trouble: string}} StoreLine */
 
 const isLowerBound = (store) => store.verified_at && !store.count_exact;
 
@@ -46,7 +47,9 @@ const STORE_COLUMNS = [
   numeric("Attempts", (s) => s.attempts),
   column(
     "Last error",
-    (s) => s.last_error ?? (s.pending && s.attempts === 0 && muted("no report yet")),
+    (s) =>
+      [s.trouble, s.last_error].filter(Boolean).join(" ") ||
+      (s.pending && s.attempts === 0 && muted("no report yet")),
   ),
   column("Next retry", (s) => s.pending && relative(s.retry_at)),
   column("Bytes purged", (s) => relative(s.purged_at) ?? muted("not yet")),
@@ -57,6 +60,8 @@ export function erasurePage({ id, signal, operator, pulse }) {
   const body = stack();
   const controls = row();
   let paused = [];
+  let health = null;
+  pulse.watchHealth(signal, (now) => (health = now));
   pulse.watch(signal, ({ stores }) => (paused = stores.filter((s) => s.paused).map((s) => s.name)));
   const refresh = live({
     signal,
@@ -71,7 +76,10 @@ export function erasurePage({ id, signal, operator, pulse }) {
       return { erasure, trail, refusals };
     },
     show({ erasure, trail, refusals }) {
-      const stores = storesOf(erasure, paused);
+      const stores = storesOf(erasure, paused).map((store) => ({
+        ...store,
+        trouble: troublesOf(health, store.pendingNodes),
+      }));
       update(controls, operator && erasureActions(erasure, refresh));
       update(
         body,

@@ -4,7 +4,7 @@ import { live } from "./live.js";
 const PAUSE_MS = 2000;
 const KEPT_MS = 10 * 60_000;
 
-/** Samples the cluster's counts, stores, alerts and nodes on every page, so that plots have a past. */
+/** Samples the cluster's counts, stores, alerts and health on every page, so that plots have a past. */
 export function startPulse(signal) {
   /** @type {Sample[]} */
   const samples = [];
@@ -12,14 +12,8 @@ export function startPulse(signal) {
   const refresh = live({
     signal,
     pauseMs: PAUSE_MS,
-    load: () =>
-      Promise.all([
-        get("/v1/erasures/counts"),
-        get("/v1/stores"),
-        get("/v1/alerts"),
-        get("/v1/nodes"),
-      ]),
-    show([counts, stores, alerts, nodes]) {
+    load: () => Promise.all([get("/v1/erasures/counts"), get("/v1/stores"), get("/v1/alerts")]),
+    show([counts, stores, alerts]) {
       const atMs = Date.now();
       // A refresh out of turn replaces its sample, since a rate over a short gap would be a spike.
       if (samples.at(-1)?.atMs > atMs - PAUSE_MS / 2) samples.pop();
@@ -27,8 +21,7 @@ export function startPulse(signal) {
         atMs,
         counts,
         stores: stores.items,
-        alerts: alerts.items,
-        nodes: nodes.items,
+        alerts: alerts.items.filter((alert) => alert.fault || alert.erasure_id),
       });
       while (samples[0].atMs < atMs - KEPT_MS) samples.shift();
       events.dispatchEvent(new Event("sample"));
@@ -46,5 +39,30 @@ export function startPulse(signal) {
     events.addEventListener("sample", call, { signal: until });
     call();
   }
-  return { watch, refresh };
+
+  // It is asked for by itself, since it still answers when the authority has no majority.
+  /** @type {Health | null | undefined} */
+  let health;
+  live({
+    signal,
+    pauseMs: PAUSE_MS,
+    load: () => get("/v1/health").catch(() => null),
+    show(now) {
+      health = now;
+      events.dispatchEvent(new Event("health"));
+    },
+  });
+
+  /**
+   * Like `watch`. The health is null while it cannot be had.
+   *
+   * @param {AbortSignal} until
+   * @param {(health: Health | null) => void} listener
+   */
+  function watchHealth(until, listener) {
+    const call = () => health !== undefined && listener(health);
+    events.addEventListener("health", call, { signal: until });
+    call();
+  }
+  return { watch, watchHealth, refresh };
 }

@@ -31,7 +31,12 @@ const ALERT_COLUMNS = [
 /** @param {Visit} visit */
 export function storesPage({ signal, operator, pulse }) {
   const [alarms, plots, list] = [stack(), h("div", { class: "columns" }), stack()];
-  pulse.watch(signal, ({ stores, alerts, nodes }, samples) => {
+  /** @type {Sample[]} */
+  let samples = [];
+  let nodes = null;
+  function draw() {
+    if (samples.length === 0 || !nodes) return;
+    const { stores, alerts } = samples.at(-1);
     const failing = alerts.filter((alert) => !alert.fault);
     const disks = stores.flatMap((store) => store.written_off_disks);
     const partial = samples.map((s) => [s.atMs, s.counts.partial]);
@@ -82,6 +87,14 @@ export function storesPage({ signal, operator, pulse }) {
           disks.map((disk) => h("p", null, writtenOffWords(disk))),
         ),
     );
+  }
+  pulse.watch(signal, (_, all) => {
+    samples = all;
+    draw();
+  });
+  pulse.watchHealth(signal, (now) => {
+    nodes = now?.nodes;
+    draw();
   });
   return stack(heading("Stores"), alarms, plots, list);
 }

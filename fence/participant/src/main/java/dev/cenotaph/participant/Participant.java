@@ -167,6 +167,14 @@ public final class Participant implements FenceSource {
   }
 
   /**
+   * Lets operators see why the store does not serve, or with null that it does. It changes nothing
+   * else.
+   */
+  public void reportTrouble(@Nullable String why) {
+    parts.witness.tell(why == null ? "" : why);
+  }
+
+  /**
    * Ends the sweeps before a clean stop. The result completes once the authority has their counts
    * of rows, which may be never.
    */

@@ -7,12 +7,14 @@ import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.api.MemberRoutes;
-import dev.cenotaph.authority.api.NodeRoutes;
 import dev.cenotaph.authority.archive.ArchiveRoute;
 import dev.cenotaph.authority.archive.Archiver;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
 import dev.cenotaph.authority.audit.LapseAlarms;
+import dev.cenotaph.authority.health.HealthMeters;
+import dev.cenotaph.authority.health.HealthMonitor;
+import dev.cenotaph.authority.health.HealthRoutes;
 import dev.cenotaph.authority.moves.MoveRoutes;
 import dev.cenotaph.authority.moves.Rounds;
 import dev.cenotaph.authority.moves.SplitRoutes;
@@ -121,7 +123,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new ParticipationService(logic, new NodeEvents(audit)::record),
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
-    NodeRoutes nodes = new NodeRoutes(authority.controls(), () -> sightings(logic, members));
+    HealthMonitor health = new HealthMonitor(authority.controls(), () -> sightings(logic, members));
     ProofApi proof = own(new ProofApi(config.cluster().id(), authority, audit));
     BackupRoute backups = new BackupRoute(config, replication, audit);
     Archiver archiver =
@@ -137,8 +139,8 @@ public final class AuthorityServer implements AutoCloseable {
             .andThen(new CsvRoutes())
             .andThen(new UpgradeRoutes(authority.controls(), levels))
             .andThen(new ClusterRoute(config.name(), replication.fence(), logic::notServing))
-            .andThen(nodes)
-            .andThen(new MoveRoutes(config, authority.controls(), nodes::down))
+            .andThen(new HealthRoutes(authority.controls(), health))
+            .andThen(new MoveRoutes(config, authority.controls(), health::down))
             .andThen(new SplitRoutes(config, authority.controls()))
             .andThen(
                 new MemberRoutes(
@@ -146,7 +148,7 @@ public final class AuthorityServer implements AutoCloseable {
             .andThen(new ArchiveRoute(archiver, node.meters()))
             .andThen(backups);
     StateMeters.bind(fences, node.meters());
-    ShardMeters.bind(fences, node.meters());
+    HealthMeters.bind(fences, health, node.meters());
     ErasureMeters.bind(authority, fences, node.meters());
     BooleanSupplier ready = () -> authority.ready() && replication.audit().caughtUp();
     replication.startBeside(() -> own(HttpServer.start(node, ready, routes)));
@@ -159,7 +161,7 @@ public final class AuthorityServer implements AutoCloseable {
             own(new ThreadLoop("caretaker")),
             authority.controls(),
             new StoreMaps(config.cluster()),
-            nodes::down)
+            health::down)
         .start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
     // Parts close in reverse, so this comes while the node still answers.

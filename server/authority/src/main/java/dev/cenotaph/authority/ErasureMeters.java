@@ -1,5 +1,7 @@
 package dev.cenotaph.authority;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.common.base.Suppliers;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.PartialCensus;
@@ -12,6 +14,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +33,8 @@ final class ErasureMeters {
 
   private final StateSource state;
   private final MeterRegistry meters;
+  private final Supplier<Map<String, Long>> backlogs =
+      Suppliers.memoizeWithExpiration(this::countBacklogs, CENSUS_LIFE);
 
   private ErasureMeters(StateSource state, MeterRegistry meters) {
     this.state = state;
@@ -89,19 +94,23 @@ final class ErasureMeters {
   }
 
   private void addBacklog(String store) {
-    Gauge.builder("cenotaph.store.backlog", () -> backlog(store))
+    Gauge.builder("cenotaph.store.backlog", () -> backlogs.get().getOrDefault(store, 0L))
         .description("Entries of the fence log that the store's slowest node has yet to confirm")
         .tag("store", store)
         .register(meters);
   }
 
-  private long backlog(String name) {
+  private Map<String, Long> countBacklogs() {
     return stores().stream()
-        .filter(store -> store.name().equals(name) && store.retired() == null)
-        .flatMap(store -> store.nodes().stream())
-        .mapToLong(StoreStatus.NodeStatus::backlog)
-        .max()
-        .orElse(0);
+        .filter(store -> store.retired() == null)
+        .collect(
+            toMap(
+                StoreStatus::name,
+                store ->
+                    store.nodes().stream()
+                        .mapToLong(StoreStatus.NodeStatus::backlog)
+                        .max()
+                        .orElse(0)));
   }
 
   private List<StoreStatus> stores() {

@@ -20,7 +20,7 @@ public record Node(
 
   public static Node of(NodeConfig config) {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    meters.config().meterFilter(new Histograms());
+    meters.config().meterFilter(new Histograms()).meterFilter(new MetricHelp());
     Gauge.builder("cenotaph.build.info", () -> 1)
         .description("Always 1. The label names the release that this node runs.")
         .tag("version", Release.VERSION)

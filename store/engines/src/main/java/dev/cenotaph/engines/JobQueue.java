@@ -45,6 +45,12 @@ public interface JobQueue extends RowEngine {
    */
   List<Long> unloggedDeadLetters(long after) throws IOException;
 
+  /** {@code open} are waiting or taken. Erased jobs count until they are swept. */
+  record Depth(long open, long dead) {}
+
+  /** Stops counting the open jobs at {@code most}. Any thread may call. */
+  Depth depth(long most, WorkBudget budget) throws IOException;
+
   /** The subjects of those jobs at these offsets that are still there. On the engine loop. */
   Map<Long, String> subjectsOf(List<Long> offsets) throws IOException;
 

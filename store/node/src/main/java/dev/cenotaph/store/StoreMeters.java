@@ -1,5 +1,6 @@
 package dev.cenotaph.store;
 
+import dev.cenotaph.protocol.config.StoreKind;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -40,6 +41,7 @@ final class StoreMeters {
         .tag("verdict", "refused")
         .register(meters);
     node.onEachCopy(copy -> bind(node, copy.shard(), meters));
+
     if (node.spec().primary() != null) {
       TimeGauge.builder(
               "cenotaph.replica.lag", () -> status.get().replicaLagMs(), TimeUnit.MILLISECONDS)
@@ -51,6 +53,9 @@ final class StoreMeters {
 
   /** A shard may move away and come back, so each gauge looks its copy up. */
   private static void bind(NodeCopies node, int shard, MeterRegistry meters) {
+    if (node.spec().kind() == StoreKind.QUEUE) {
+      QueueMeters.bind(node, shard, meters);
+    }
     Map<String, Function<Store, Number>> gauges =
         Map.of(
             "cenotaph.copy.ready", copy -> copy.status().notServing() == null ? 1 : 0,

@@ -70,6 +70,7 @@ public final class StoreServer {
       MapWatch map = closer.register(new MapWatch(node.config(), node.grants().authority(), store));
       closer.register(new NodeMoves(node.config(), store, map::channels, spool::isEmpty));
       StoreMeters.bind(store, node.meters());
+      closer.register(new TroubleReports(store, newest));
       StoreApi api = new StoreApi(store, node, ActionAudit.in(spool));
       closer.register(api::close);
       List<BindableService> services = new ArrayList<>(store.services());

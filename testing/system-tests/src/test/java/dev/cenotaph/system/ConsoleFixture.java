@@ -2,9 +2,11 @@ package dev.cenotaph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.launcher.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -27,8 +29,12 @@ abstract class ConsoleFixture {
   void start(@TempDir Path dir) throws IOException {
     this.dir = dir;
     browser = new Browser(dir);
-    cluster = TestCluster.up(dir.resolve("cluster"), TestCluster.ledgerAndCopy());
+    cluster = TestCluster.up(dir.resolve("cluster"), topology());
     home = cluster.layout.spec("authority-0").http();
+  }
+
+  Topology topology() {
+    return TestCluster.ledgerAndCopy();
   }
 
   @AfterAll
@@ -60,6 +66,10 @@ abstract class ConsoleFixture {
       browser.press("Sign out");
     }
     browser.fill("Token", token + Keys.ENTER);
+  }
+
+  Run cli(String... arguments) throws IOException {
+    return Run.cenotaph(dir, List.of(arguments), "--dir", cluster.layout.dir().toString());
   }
 
   void go(String route) {

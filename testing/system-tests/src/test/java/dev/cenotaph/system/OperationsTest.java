@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,6 +23,11 @@ import org.junit.jupiter.api.Test;
 /** What an operator watches a cluster by: its metrics, its logs and the audit of its upkeep. */
 class OperationsTest extends SharedCluster {
   private static final Pattern METRIC = Pattern.compile("cenotaph_[a-z_]+");
+
+  /** This cluster has no queue or agent, so HealthTest and StoreReportsTest look for these. */
+  private static final Set<String> ELSEWHERE =
+      Set.of("cenotaph_queue_depth", "cenotaph_queue_dead_letters", "cenotaph_agent_standing_by");
+
   private static final List<String> AUTHORITY =
       List.of("authority-0", "authority-1", "authority-2");
 
@@ -32,8 +38,15 @@ class OperationsTest extends SharedCluster {
             .flatMap(this::scrape)
             .flatMap(OperationsTest::names)
             .toList();
-    for (String file : List.of("examples/prometheus/alerts.yml", "docs/runbook.md")) {
-      List<String> named = names(Files.readString(Path.of("../..", file))).toList();
+    for (String file :
+        List.of(
+            "examples/prometheus/alerts.yml",
+            "examples/prometheus/grafana-dashboard.json",
+            "docs/monitoring.md")) {
+      List<String> named =
+          names(Files.readString(Path.of("../..", file)))
+              .filter(name -> !ELSEWHERE.contains(name))
+              .toList();
       assertThat(named).hasSizeGreaterThan(10).isSubsetOf(exported);
     }
   }

@@ -9,7 +9,6 @@ import dev.cenotaph.client.HeldException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -141,9 +140,5 @@ class OperatorsDayTest extends ConsoleFixture {
 
   private static String batchIn(String text) {
     return text.replaceFirst("(?s).*?batch (b\\d+).*", "$1");
-  }
-
-  private Run cli(String... arguments) throws IOException {
-    return Run.cenotaph(dir, List.of(arguments), "--dir", cluster.layout.dir().toString());
   }
 }

@@ -107,7 +107,7 @@ class WebhooksTest {
       cluster.operate("POST", "/v1/stores/own/retry", Map.of()).expect(200);
       receiver.awaitAccepted("alert.cleared", "ann");
       receiver.awaitAccepted("erasure.completed", "ann");
-      assertThat(cluster.look("/v1/alerts").items()).isEmpty();
+      assertThat(cluster.look("/v1/alerts").expect(200).body()).doesNotContain("sweep_failing");
     }
   }
 

@@ -48,6 +48,7 @@ public final class Witness {
 
   private long membersVersion;
   private volatile Mark saved = Mark.getDefaultInstance();
+  private volatile String trouble = "";
   private boolean saving;
   private boolean forgotten;
 
@@ -72,6 +73,11 @@ public final class Witness {
   /** The newest mark on its disk. Any thread may call. */
   public Mark mark() {
     return saved;
+  }
+
+  /** Has every later call carry this. Any thread may call. */
+  public void tell(String trouble) {
+    this.trouble = trouble;
   }
 
   /** Whether the authority has said that its history lacks this node's mark. */
@@ -150,6 +156,7 @@ public final class Witness {
               .setShard(identity.shard())
               .setBootId(bootId)
               .setCondition(condition.get().name().toLowerCase(Locale.ROOT))
+              .setTrouble(trouble)
               .setMark(shown)
               .setChallenge(challenge)
               .build();

@@ -49,7 +49,6 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     new HoldRoutes(authority, previews).addTo(routes);
     new PolicyRoutes(config, authority.controls()).addTo(routes);
     new BatchRoutes(authority.controls()).addTo(routes);
-    new AlertRoutes(authority.controls()).addTo(routes);
     new TokenRoutes(config, authority.controls(), stores).addTo(routes);
     new StoreRoutes(config, authority, stores, audit).addTo(routes);
     new ShardRoutes(config, authority.controls(), directory).addTo(routes);

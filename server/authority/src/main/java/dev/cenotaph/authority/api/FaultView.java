@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** A store's fault, as the HTTP API shows it. */
-record FaultView(String kind, String name, String detail, boolean mayHoldErasedRows) {
+public record FaultView(String kind, String name, String detail, boolean mayHoldErasedRows) {
   /** Whether any of them stops erasures, and does not only raise an alert. */
   static boolean anyStops(List<FaultView> faults) {
     return faults.stream()
@@ -14,7 +14,7 @@ record FaultView(String kind, String name, String detail, boolean mayHoldErasedR
         .anyMatch(StoreFaults::stops);
   }
 
-  static FaultView of(StoreFault fault) {
+  public static FaultView of(StoreFault fault) {
     return new FaultView(
         StoreFaults.kind(fault), fault.getName(), fault.getDetail(), fault.getMayHoldErasedRows());
   }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import com.google.common.base.Ascii;
 import dev.cenotaph.authority.rpc.v1.Sighting;
 import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.core.Loop;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * a copy that is registered.
  */
 final class Presence {
-  private record Word(long bootId, String condition, long atNanos) {}
+  private static final int TROUBLE_CHARS = 300;
+
+  private record Word(long bootId, String condition, String trouble, long atNanos) {}
 
   /** It keeps the word of two processes, since a standby speaks under its node's name. */
   private static final class Copy {
@@ -40,12 +43,17 @@ final class Presence {
     if (copy.latest != null && copy.latest.bootId != request.getBootId()) {
       copy.other = copy.latest;
     }
-    copy.latest = new Word(request.getBootId(), request.getCondition(), loop.nanos());
+    copy.latest =
+        new Word(
+            request.getBootId(),
+            request.getCondition(),
+            Ascii.truncate(request.getTrouble(), TROUBLE_CHARS, "..."),
+            loop.nanos());
   }
 
   /** Its current incarnation has sent a barrier. */
   void asked(CopyId id) {
-    copy(id).barrier = new Word(0, "", loop.nanos());
+    copy(id).barrier = new Word(0, "", "", loop.nanos());
   }
 
   synchronized List<Sighting> sightings() {
@@ -71,6 +79,7 @@ final class Presence {
               .setShard(id.shard())
               .setBootId(word.bootId)
               .setCondition(word.condition)
+              .setTrouble(word.trouble)
               .setAgeMs(TimeUnit.NANOSECONDS.toMillis(loop.nanos() - word.atNanos))
               .build());
     }

@@ -371,7 +371,8 @@ public final class FenceState {
         ShardChangeReply.newBuilder().setStanding(standing(request.getFrom()));
     if (reply.getStanding() == Standing.CURRENT) {
       Member member = Objects.requireNonNull(registry.member(CopyId.of(request.getFrom())));
-      reply.setState(shards.change(member, nodes.get(member).bootId(), request.getChange()));
+      reply.setState(
+          shards.change(member, nodes.get(member).bootId(), request.getChange(), intent.getAtMs()));
       moves(member.store().getStore(), intent.toBuilder().setBy(member.name()).build())
           .ifPresent(MoveLedger::advance);
     }

@@ -7,6 +7,7 @@ import dev.cenotaph.authority.state.v1.Move.Phase;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.SavedShards;
+import dev.cenotaph.authority.state.v1.SavedTakeover;
 import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardChange;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * It detects no failure and chooses no primary: the copies do that among themselves.
  */
 final class ShardLedger {
+  private static final int TAKEOVERS_KEPT = 16;
+
   private ShardBook book;
   private @Nullable Registry followed;
 
@@ -68,7 +71,7 @@ final class ShardLedger {
    *
    * @param bootId of the caller, which is the copy's current incarnation
    */
-  ShardState change(Member caller, long bootId, ShardChange change) {
+  ShardState change(Member caller, long bootId, ShardChange change, long atMs) {
     ShardState old = book.state(caller.id());
     if (change.getVersion() != old.getVersion() || old.getSheddingList().contains(caller.name())) {
       return old;
@@ -82,7 +85,13 @@ final class ShardLedger {
               Optional.of(next(old).clearPrimary().setStoppedBecause(change.getStoppedBecause()));
           case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
         };
-    changed.ifPresent(state -> put(caller.store().getStore(), old, state.build()));
+    changed
+        .map(ShardState.Builder::build)
+        .ifPresent(
+            now -> {
+              put(caller.store().getStore(), now);
+              countTakeover(caller.store().getStore(), old, now, atMs);
+            });
     return book.state(caller.id());
   }
 
@@ -90,7 +99,7 @@ final class ShardLedger {
   void prefer(CopyId copy, long epoch) {
     ShardState old = book.state(copy);
     if (old.getEpoch() == epoch && ShardBook.inSync(old, copy.node())) {
-      put(copy.store(), old, next(old).setPreferred(copy.node()).build());
+      put(copy.store(), next(old).setPreferred(copy.node()).build());
     }
   }
 
@@ -98,7 +107,7 @@ final class ShardLedger {
   void appoint(CopyId copy) {
     ShardState old = book.state(copy);
     ShardState.Builder now = next(old).setPrimary(copy.node()).clearAnyPair().clearInSync();
-    put(copy.store(), old, now.addInSync(CopyProcess.newBuilder().setNode(copy.node())).build());
+    put(copy.store(), now.addInSync(CopyProcess.newBuilder().setNode(copy.node())).build());
   }
 
   /** Rebuilds every state, above {@code number}, from those that the survivors know. */
@@ -141,11 +150,26 @@ final class ShardLedger {
             .clearStoppedBecause());
   }
 
-  private void put(String store, ShardState old, ShardState now) {
-    SavedShards.Builder entry = book.entry(store).toBuilder().setStates(now.getShard(), now);
-    if (old.getInSyncCount() > 0
-        && !old.getInSync(0).getNode().equals(now.getInSync(0).getNode())) {
-      entry.setTakeovers(entry.getTakeovers() + 1);
+  private void put(String store, ShardState now) {
+    book = book.with(store, book.entry(store).toBuilder().setStates(now.getShard(), now).build());
+  }
+
+  private void countTakeover(String store, ShardState old, ShardState now, long atMs) {
+    if (old.getInSyncCount() == 0
+        || old.getInSync(0).getNode().equals(now.getInSync(0).getNode())) {
+      return;
+    }
+    SavedShards.Builder entry = book.entry(store).toBuilder();
+    entry
+        .setTakeovers(entry.getTakeovers() + 1)
+        .addRecentTakeovers(
+            SavedTakeover.newBuilder()
+                .setShard(now.getShard())
+                .setFrom(old.getInSync(0).getNode())
+                .setTo(now.getInSync(0).getNode())
+                .setAtMs(atMs));
+    if (entry.getRecentTakeoversCount() > TAKEOVERS_KEPT) {
+      entry.removeRecentTakeovers(0);
     }
     book = book.with(store, entry.build());
   }

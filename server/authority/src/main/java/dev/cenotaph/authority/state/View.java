@@ -6,15 +6,11 @@ import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.moves.StoreRoster;
 import dev.cenotaph.authority.state.Registry.Member;
-import dev.cenotaph.authority.state.StoreStatus.Decision;
-import dev.cenotaph.authority.state.StoreStatus.NodeStatus;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Registration;
-import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Erasure;
@@ -348,7 +344,7 @@ public final class View {
 
   /** The hubs' entry in the registry, which is not among the {@link #stores}. */
   public Optional<StoreStatus> hubs() {
-    return completion.registry().hubs().map(hubs -> status(hubs.store()));
+    return completion.registry().hubs().map(hubs -> statuses().of(hubs.store()));
   }
 
   /** Whether the caller is a hub, and the node stands for a store that the hubs serve. */
@@ -427,7 +423,23 @@ public final class View {
   }
 
   public List<StoreStatus> stores() {
-    return completion.registry().stores().stream().map(this::status).toList();
+    return completion.registry().stores().stream().map(statuses()::of).toList();
+  }
+
+  /**
+   * The hubs, and the stores in service that have nodes. It reads no log, and so leaves out the
+   * backlogs.
+   */
+  public List<StoreStatus> storesWithProcesses() {
+    return completion
+        .registry()
+        .withProcesses()
+        .map(store -> statuses().of(store, Map.of()))
+        .toList();
+  }
+
+  private StoreStatuses statuses() {
+    return new StoreStatuses(completion, log, position());
   }
 
   static SubjectState subjectAt(String subject, long generation) {
@@ -457,41 +469,5 @@ public final class View {
         fence.getGeneration(),
         intent.getBy(),
         intent.getAtMs());
-  }
-
-  private StoreStatus status(Registration store) {
-    StoreCopies copies = completion.registry().copiesOf(store);
-    long end = store.hasRetired() ? store.getRetired().getPosition() : position();
-    Map<Integer, Long> backlogs = Backlogs.of(copies, completion.nodes(), log, end);
-    List<NodeStatus> nodes = new ArrayList<>();
-    for (int shard = 0; shard < store.getShards(); shard++) {
-      for (Member member : copies.present(shard)) {
-        NodeState node = completion.nodes().get(member.number());
-        nodes.add(
-            new NodeStatus(
-                member.name(),
-                shard,
-                node.incarnation(),
-                backlogs.getOrDefault(member.number(), 0L),
-                node.lastReceiptAtMs(),
-                node.kept().record(),
-                member.writtenOff()));
-      }
-    }
-    return new StoreStatus(
-        store.getHubs() ? Hubs.LABEL : store.getStore(),
-        store.getShards(),
-        decision(store.getRegistered()),
-        store.hasRetired() ? decision(store.getRetired()) : null,
-        nodes,
-        copies.all().stream()
-            .filter(Member::leftADisk)
-            .map(member -> ErasureHistories.disk(member, completion.nodes().get(member.number())))
-            .toList());
-  }
-
-  private static Decision decision(Stamp stamp) {
-    Intent intent = stamp.getIntent();
-    return new Decision(intent.getBy(), intent.getAtMs(), stamp.getPosition(), stamp.getRevision());
   }
 }

@@ -5,7 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.authority.api.NodeRoutes.NodeView;
+import dev.cenotaph.authority.health.HealthMonitor;
+import dev.cenotaph.authority.health.NodeHealth;
 import dev.cenotaph.authority.rpc.v1.Sighting;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -62,8 +63,8 @@ class NodeRoutesTest extends ApiTest {
     api.authority.sightings().getCopiesList().stream()
         .filter(copy -> copy.getNode().equals("ledger-0"))
         .forEach(first::addCopies);
-    NodeRoutes routes =
-        new NodeRoutes(
+    HealthMonitor monitor =
+        new HealthMonitor(
             api.authority.operations().controls(),
             () ->
                 Map.of(
@@ -73,7 +74,7 @@ class NodeRoutesTest extends ApiTest {
                     completedFuture(second),
                     "authority-2",
                     failedFuture(new IOException())));
-    return routes.all().stream().collect(toMap(NodeView::name, NodeView::state));
+    return monitor.nodes().stream().collect(toMap(NodeHealth::name, NodeHealth::state));
   }
 
   private static Sighting seen(String node, long bootId, String condition, long ageMs) {

@@ -76,6 +76,20 @@ public final class Table {
     return new Scanner(db.newIterator(handle, tuning.wholeTable));
   }
 
+  /** The number of entries, or {@code most} if there are more. */
+  public long count(long most, WorkBudget budget) throws RocksDBException {
+    long count = 0;
+    try (Scanner entries = inOrder()) {
+      for (boolean more = entries.seek(new byte[0], new byte[0]);
+          more && count < most;
+          more = entries.next()) {
+        budget.spend(1);
+        count++;
+      }
+    }
+    return count;
+  }
+
   /** Walks the entries whose keys are this prefix, which is empty or a subject's, and an id. */
   public IdWalk walk(byte[] prefix, WorkBudget budget) {
     return new IdWalk(db, handle, prefix, budget);

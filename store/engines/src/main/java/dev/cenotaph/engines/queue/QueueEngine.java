@@ -235,6 +235,17 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
+  public Depth depth(long most, WorkBudget budget) throws IOException {
+    // Passing the entries of finished jobs takes time that no budget sees.
+    budget.nextStep();
+    return rocks.call(
+        () -> {
+          long dead = tables.dead().count(Long.MAX_VALUE, budget);
+          return new Depth(Math.max(0, tables.bySubject().count(dead + most, budget) - dead), dead);
+        });
+  }
+
+  @Override
   public void close() {
     dispatcher.deletes.close();
     rocks.close();

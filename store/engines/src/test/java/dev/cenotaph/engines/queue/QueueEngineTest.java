@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.base.Ticker;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.WorkBudget;
@@ -112,6 +113,7 @@ class QueueEngineTest extends RowEngineContract {
     }
     try (QueueEngine queue = open(data)) {
       assertThat(take(queue, 10)).isEmpty();
+      assertThat(queue.depth(10, WorkBudget.unlimited())).isEqualTo(new JobQueue.Depth(0, 2));
       String next = queue.deadLetters("", 1, SHOW_ALL).next();
       assertThat(queue.deadLetters(next, 10, SHOW_ALL).rows())
           .extracting(StoredRow::offset, StoredRow::deliveries)

@@ -5,7 +5,8 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "alerts",
-    description = "List the stores' faults, and the erasures that keep failing on some store.",
+    description =
+        "List what is wrong: nodes and shards that do not serve, faults of stores, and erasures that keep failing.",
     footer = "  cenotaph alerts --dir run")
 public final class AlertsCommand extends ListCommand {
   @Override
@@ -13,6 +14,7 @@ public final class AlertsCommand extends ListCommand {
     list(
         "/v1/alerts",
         Long.MAX_VALUE,
+        "type",
         "erasure_id",
         "subject",
         "node",

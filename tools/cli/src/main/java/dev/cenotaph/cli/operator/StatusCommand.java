@@ -19,6 +19,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +37,9 @@ import picocli.CommandLine.Parameters;
       "  cenotaph status --erasure 17 --json --dir run"
     })
 public final class StatusCommand extends ClusterCommand {
+  /** A dead machine costs its probe 3 s, and a large cluster may have many. */
+  private static final int PROBES_AT_ONCE = 128;
+
   private record NodeState(
       String name,
       @Nullable String store,
@@ -62,7 +68,7 @@ public final class StatusCommand extends ClusterCommand {
       showSubject(api, subject);
     } else if (erasureId != null) {
       JsonNode erasure = api.get("/v1/erasures/" + HttpApi.encode(erasureId));
-      print(erasure, ErasureText.full(erasure));
+      print(erasure, inWords(api, erasure));
     } else {
       showNodes(api);
     }
@@ -80,12 +86,18 @@ public final class StatusCommand extends ClusterCommand {
     JsonNode erasure = api.latestOf(id);
     print(
         state.set("erasure", erasure),
-        erasure == null ? text : text + "\n" + ErasureText.full(erasure));
+        erasure == null ? text : text + "\n" + inWords(api, erasure));
+  }
+
+  private static String inWords(HttpApi api, JsonNode erasure) throws IOException {
+    List<String> pending = ErasureText.names(erasure.path("pending_nodes"));
+    return ErasureText.full(erasure)
+        + (pending.isEmpty() ? "" : HealthText.ofNodes(api.get("/v1/health"), pending));
   }
 
   private void showNodes(HttpApi api) {
-    List<NodeState> probed =
-        clusterFile().nodes().parallelStream().map(node -> probe(api, node)).toList();
+    List<NodeState> probed = probeAll(api);
+    JsonNode health = fromAuthority(probed, () -> api.get("/v1/health"));
     JsonNode stores = fromAuthority(probed, api::stores);
     Map<String, List<String>> releases =
         byRelease(fromAuthority(probed, () -> api.get("/v1/upgrade").path("nodes")));
@@ -98,6 +110,8 @@ public final class StatusCommand extends ClusterCommand {
             nodes,
             "stores",
             stores,
+            "health",
+            health.isEmpty() ? Json.MAPPER.nullNode() : health,
             "releases",
             releases,
             "moves",
@@ -118,7 +132,9 @@ public final class StatusCommand extends ClusterCommand {
             + (moves.isEmpty() ? "" : "\n\n" + MoveText.of(moves))
             + (splits.isEmpty() ? "" : "\n\n" + MoveText.ofSplits(splits))
             + writtenOff(stores)
-            + leases(stores));
+            + leases(stores)
+            + "\n\n"
+            + HealthText.of(health));
   }
 
   /** The nodes' names, by the release that each last told the authority. */
@@ -195,6 +211,19 @@ public final class StatusCommand extends ClusterCommand {
       return serving > members / 2 ? question.ask() : Json.MAPPER.createArrayNode();
     } catch (Failure | IOException e) {
       return Json.MAPPER.createArrayNode();
+    }
+  }
+
+  private List<NodeState> probeAll(HttpApi api) {
+    ExecutorService threads = Executors.newFixedThreadPool(PROBES_AT_ONCE);
+    try {
+      List<CompletableFuture<NodeState>> probes =
+          clusterFile().nodes().stream()
+              .map(node -> CompletableFuture.supplyAsync(() -> probe(api, node), threads))
+              .toList();
+      return probes.stream().map(CompletableFuture::join).toList();
+    } finally {
+      threads.shutdown();
     }
   }
 

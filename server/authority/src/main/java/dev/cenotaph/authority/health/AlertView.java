@@ -1,51 +1,48 @@
-package dev.cenotaph.authority.api;
+package dev.cenotaph.authority.health;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
-import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.api.FaultView;
 import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Alert;
-import dev.cenotaph.http.Bodies;
-import dev.cenotaph.http.Listing;
-import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.StoreProgress;
-import io.javalin.http.Context;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the alerts that are open. */
-final class AlertRoutes {
-  private final Controls controls;
+/** An open alert as the HTTP API shows it: one that the state has recorded, or a live trouble. */
+record AlertView(
+    String id,
+    String type,
+    @Nullable String erasureId,
+    @Nullable String subject,
+    String store,
+    String node,
+    int attempts,
+    String lastError,
+    @Nullable String retryAt,
+    @Nullable String raisedAt,
+    @Nullable FaultView fault) {
 
-  record AlertView(
-      String id,
-      String type,
-      @Nullable String erasureId,
-      @Nullable String subject,
-      String store,
-      String node,
-      int attempts,
-      String lastError,
-      @Nullable String retryAt,
-      @Nullable String raisedAt,
-      @Nullable FaultView fault) {}
-
-  AlertRoutes(Controls controls) {
-    this.controls = controls;
+  static AlertView of(Trouble trouble) {
+    return new AlertView(
+        trouble.key(),
+        trouble.type(),
+        null,
+        null,
+        Strings.nullToEmpty(trouble.store()),
+        Strings.nullToEmpty(trouble.node()),
+        0,
+        trouble.text(),
+        null,
+        trouble.since(),
+        null);
   }
 
-  void addTo(Routes routes) {
-    routes.get("/v1/alerts", this::list, Calls.READERS);
-  }
-
-  private void list(Context context) {
-    Calls.allowParameters(context);
-    Bodies.write(context, new Listing<>(Calls.await(controls.read(AlertRoutes::open)), null));
-  }
-
-  private static List<AlertView> open(View view) {
+  static List<AlertView> open(View view) {
     return Lists.reverse(view.controls().saved().getAlertsList()).stream()
         .map(alert -> describe(view, alert))
         .toList();
