@@ -505,8 +505,9 @@ paths:
       parameters:
         - {name: subject, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - {name: without, in: query, description: Stores to leave out, schema: {type: array, items: {type: string}}}
+        - {name: format, in: query, description: "html is a page for the subject to read, without the replicas' rows", schema: {type: string, enum: [jsonl, html]}}
       responses:
-        "200": {description: Done, content: {application/x-ndjson: {}}}
+        "200": {description: Done, content: {application/x-ndjson: {}, text/html: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/subjects/{subject}/recheck:
     post:
@@ -2741,6 +2742,7 @@ components:
         format: {type: integer}
         cluster: {type: string}
         longest_leases_ms: {type: object, additionalProperties: {type: integer}, description: "By store, for those that have ever claimed a lease"}
+        ticket: {type: [string, "null"]}
         authority_recovered: {type: boolean}
         stores_with_unlisted_disks: {type: array, items: {type: string}, description: "A recovery may have forgotten a disk of these stores, so written_off_disks may be incomplete"}
         erasure_id: {type: string}

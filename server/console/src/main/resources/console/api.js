@@ -1,3 +1,5 @@
+import { inOperatorsWords } from "./problems.js";
+
 const TOKEN_KEY = "cenotaph.token";
 const TIMEOUT_MS = 60_000;
 const MOST_UNANSWERED = 100;
@@ -14,7 +16,7 @@ export const session = {
 export class ApiError extends Error {
   /** The status is 0 if there was no answer. */
   constructor(status, problem) {
-    super(problem.detail);
+    super(inOperatorsWords(problem));
     this.status = status;
     this.problem = problem;
   }

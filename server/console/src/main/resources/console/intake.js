@@ -1,6 +1,7 @@
 import { ask, change, get } from "./api.js";
 import { eraseBatch, lastResults } from "./batch.js";
 import { readChosen } from "./chosen-file.js";
+import { download } from "./download.js";
 import { h } from "./dom.js";
 import { count, endOfDay, number } from "./format.js";
 import {
@@ -134,6 +135,11 @@ async function earlierRequest({ subject, generation }) {
 
 async function reviewOne(subject, { area, terms }) {
   const [preview] = (await ask("/v1/previews", { subjects: [subject] })).items;
+  const exportAs = (format) =>
+    download(
+      `export-${subject}.${format}`,
+      `/v1/subjects/${encodeURIComponent(subject)}/export?format=${format}`,
+    );
   async function erase() {
     const earlier = await earlierRequest(preview);
     const explain = (previews, asked) =>
@@ -158,7 +164,13 @@ async function reviewOne(subject, { area, terms }) {
     card(
       `Preview of ${subject}`,
       singlePreview(preview),
-      row(button("Erase this subject…", erase, { class: "danger" })),
+      row(
+        button("Erase this subject…", erase, { class: "danger" }),
+        !preview.erased && [
+          button("Export for the customer", () => exportAs("html")),
+          button("Export as JSON Lines", () => exportAs("jsonl")),
+        ],
+      ),
     ),
   );
 }

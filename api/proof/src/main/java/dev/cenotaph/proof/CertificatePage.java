@@ -51,6 +51,7 @@ public final class CertificatePage {
     facts(
         "Subject", "subject",
         "Generation", "generation",
+        "Ticket", "ticket",
         "Requested by", "requested_by",
         "Requested at", "requested_at",
         "Acknowledged at", "acknowledged_at",
@@ -133,9 +134,10 @@ public final class CertificatePage {
   private void facts(String... pairs) {
     html.append("<table class=\"facts\">");
     for (int i = 0; i < pairs.length; i += 2) {
+      String absent = pairs[i + 1].equals("ticket") ? "none" : "unknown";
       html.append("<tr>");
       text("th", pairs[i]);
-      text("td", certificate.path(pairs[i + 1]).asText("unknown"));
+      text("td", certificate.path(pairs[i + 1]).asText(absent));
       html.append("</tr>");
     }
     html.append("</table>\n");

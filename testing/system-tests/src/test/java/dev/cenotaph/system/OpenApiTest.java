@@ -188,6 +188,7 @@ class OpenApiTest {
 
   private void eraseAndProve() {
     get("/v1/subjects/ann", "/v1/subjects/ann/preview", "/v1/subjects/ann/export");
+    get("/v1/subjects/ann/export?format=html");
     post("/v1/previews", Map.of("subjects", List.of("ann")), 200);
     String id = post("/v1/erasures", Map.of("subject", "ann", "ticket", "T-1"), 202).text("id");
     cluster.awaitComplete(id);
@@ -228,7 +229,7 @@ class OpenApiTest {
     ask(AUTHORITY, cluster.tokens.operator(), "POST /v1/csv/read", "subject\nann\nann\n1.2E+11\n")
         .expect(200);
     get("/readyz", "/metrics", "/openapi.yaml", "/v1/routes", "/v1/cluster", "/v1/me");
-    get("/v1/shards", "/v1/shards?store=jobs", "/v1/nodes");
+    get("/v1/shards", "/v1/shards?store=jobs", "/v1/nodes", "/v1/health");
     get("/v1/tokens", "/v1/stores", "/v1/alerts", "/v1/webhooks", "/v1/archive");
 
     // A stopped store keeps the erasure partial, and so open to a retry.

@@ -132,6 +132,36 @@ class OperatorsDayTest extends ConsoleFixture {
     browser.awaitText("Reopened by operator");
   }
 
+  @Test
+  void aCustomerGetsEachRowOnceAndACertificateWithTheirTicket() throws IOException {
+    cluster.put("ledger-0", "zoe", 1, "address").expect(200);
+    cluster.awaitCount("copy-0", "zoe", 1);
+    go("intake");
+    browser.fill("Ticket", "DSR-9");
+    browser.fill("Subject id", "zoe" + Keys.ENTER);
+    browser.press("Export for the customer");
+    assertThat(browser.awaitDownload("export-zoe.html"))
+        .content()
+        .containsOnlyOnce("value of address");
+
+    browser.press("Erase this subject…");
+    browser.press("Erase");
+    browser.press("Printable page");
+    assertThat(browser.awaitDownload("certificate-" + cluster.erase("zoe") + ".html"))
+        .content()
+        .contains("<td>DSR-9</td>");
+  }
+
+  @Test
+  void anErrorNamesTheFieldOrTheOptionThatWasUsed() throws IOException {
+    go("holds");
+    browser.fill("Subject", "two words");
+    browser.fill("Reason", "Case 1" + Keys.ENTER);
+    browser.awaitText("The subject id ");
+    assertThat(cli("hold", "place", "x", "--reason", "Case 1", "--expires", "soon").expect(2))
+        .contains("--expires must be");
+  }
+
   private void approve(String batch) {
     go("brakes/" + batch);
     browser.press("Approve batch…");

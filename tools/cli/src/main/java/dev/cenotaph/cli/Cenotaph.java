@@ -51,6 +51,7 @@ import dev.cenotaph.cli.redis.RedisCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.protocol.Release;
 import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -84,6 +85,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "  cenotaph erase cus-1042 --wait --dir run"
     })
 public final class Cenotaph {
+  private static final Pattern API_MEMBER = Pattern.compile("^\"([a-z_]+?)(?:_at)?\"");
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
@@ -187,7 +189,23 @@ public final class Cenotaph {
 
   private static int report(Exception e, CommandLine command, ParseResult parsed) throws Exception {
     Failure failure = Failure.explain(e).orElseThrow(() -> e);
-    command.getErr().println("cenotaph: " + failure.getMessage());
+    command
+        .getErr()
+        .println("cenotaph: " + withOptions(String.valueOf(failure.getMessage()), command));
     return failure.kind().exitCode;
+  }
+
+  /**
+   * Where the API's error names a member, such as "expires_at", this names the command's option for
+   * it.
+   */
+  private static String withOptions(String message, CommandLine command) {
+    return API_MEMBER
+        .matcher(message)
+        .replaceAll(
+            member -> {
+              String option = "--" + member.group(1).replace('_', '-');
+              return command.getCommandSpec().findOption(option) == null ? member.group() : option;
+            });
   }
 }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.proof;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.api.RetainedView;
@@ -41,6 +42,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
       String erasureId,
       String subject,
       long generation,
+      @Nullable String ticket,
       String requestedBy,
       @Nullable String requestedAt,
       @Nullable String acknowledgedAt,
@@ -71,6 +73,9 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
     long position = authority.controls().ids().positionOf(erasure.getId());
     SavedControls controls =
         Calls.await(authority.controls().read(view -> view.controls().saved()));
+    String ticket =
+        Calls.await(
+            authority.controls().read(view -> view.intents(position - 1, 1).get(0).getTicket()));
     // The node that answered may have had a slow clock.
     long acknowledgedAtMs = Math.max(acknowledgements.atMs(position), erasure.getRequestedAtMs());
     Map<String, Aftermath> since =
@@ -109,6 +114,7 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
         Long.toString(erasure.getId()),
         erasure.getSubject(),
         erasure.getGeneration(),
+        Strings.emptyToNull(ticket),
         erasure.getRequestedBy(),
         Calls.time(erasure.getRequestedAtMs()),
         Calls.time(acknowledgedAtMs),

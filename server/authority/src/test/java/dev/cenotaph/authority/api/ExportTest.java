@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +53,25 @@ class ExportTest extends ApiTest {
     erasePartWay(documents);
     documents.beforeGet = documents.partWay;
     assertThat(api.get(EXPORT).json().get("status").asInt()).isEqualTo(409);
+  }
+
+  @Test
+  void thePageForTheSubjectShowsEveryValueExactlyAndAsText() throws Exception {
+    ScriptedStore ledger = api.stores.get("ledger");
+    ledger.put("ann", "<k>", "<script>Zoë".getBytes(UTF_8));
+    ledger.put("ann", "row", "{\"sum\": 12345678901234567.10, \"tags\": [1, {}]}".getBytes(UTF_8));
+    ledger.put("ann", "two", "{\"a\": 1} more".getBytes(UTF_8));
+    api.stores.get("documents").put("ann", "a\"b", new byte[] {0, 1, 2});
+    api.stores.get("documents").put("ann", "large", new byte[Limits.VALUE_BYTES + 1]);
+
+    assertThat(api.get(EXPORT + "?format=html").text().replace("AAAA", ""))
+        .contains(
+            "&lt;k&gt;</td><td>&lt;script&gt;Zoë",
+            "<b>sum:</b> 12345678901234567.10\n<b>tags:</b> [1, {}]<",
+            "1} more",
+            "download=\"a&quot;b\" href=\"data:application/octet-stream;base64,AAEC\"",
+            "download=\"large\"",
+            "end of the export");
   }
 
   @Test

@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
     },
     footer = {
       "  cenotaph export cus-1042 --dir run",
+      "  cenotaph export cus-1042 --html --output your-data.html --dir run",
       "  cenotaph export cus-1042 --output rows.jsonl --dir run"
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the field.
@@ -30,8 +31,15 @@ public final class ExportCommand extends DocumentCommand {
       description = "Leave out a store, such as one that offers no export.")
   List<String> without = new ArrayList<>();
 
+  @Option(
+      names = "--html",
+      description = "Give a page for the subject to read, with each row once.")
+  boolean html;
+
   @Override
   protected void run() throws IOException {
-    deliver("the rows of " + subject, out -> httpApi().export(subject, without, out));
+    deliver(
+        "the rows of " + subject,
+        out -> httpApi().export(subject, without, html ? "html" : "jsonl", out));
   }
 }

@@ -134,15 +134,15 @@ public final class HttpApi {
 
   /** Copies a subject's rows as JSON Lines. If this throws, what was copied is incomplete. */
   public void export(String subject, OutputStream to) throws IOException {
-    export(subject, List.of(), to);
+    export(subject, List.of(), "jsonl", to);
   }
 
-  /** The same, without the rows of some stores. */
-  public void export(String subject, List<String> without, OutputStream to) throws IOException {
+  /** The same, without the rows of some stores, as jsonl or html. */
+  public void export(String subject, List<String> without, String format, OutputStream to)
+      throws IOException {
     String query =
-        without.stream().map(store -> "without=" + encode(store)).collect(Collectors.joining("&"));
-    download(
-        "/v1/subjects/" + encode(subject) + "/export" + (query.isEmpty() ? "" : "?" + query), to);
+        without.stream().map(store -> "&without=" + encode(store)).collect(Collectors.joining());
+    download("/v1/subjects/" + encode(subject) + "/export?format=" + format + query, to);
   }
 
   void download(String path, OutputStream to) {
