@@ -75,6 +75,8 @@ class TotalLossTest extends RecoveryFixture {
 
     // The archive goes on after a recovery, and an authority that starts empty cannot replace it.
     cluster.awaitComplete(cluster.erase("cy"));
+    command("policy", "set", "--grace-s", "3600");
+    cluster.operate("POST", "/v1/erasures", Map.of("subject", "di")).expect(423);
     awaitArchived();
     loseAllButTheLedgersBackup();
     cluster.node("authority-0").start();
@@ -84,6 +86,8 @@ class TotalLossTest extends RecoveryFixture {
     assertThat(List.of("ann", "cy"))
         .allSatisfy(
             subject -> has(cluster.look("/v1/subjects/" + subject).json(), "generation", "2"));
+    has(cluster.look("/v1/policy").json(), "grace_s", "3600");
+    has(cluster.look("/v1/batches").items().get(0), "waiting", "1");
   }
 
   private void loseAllButTheLedgersBackup() throws IOException {

@@ -94,12 +94,16 @@ public final class Controls {
         .thenCompose(first -> goOnCancelling(batch, first));
   }
 
+  /** Each step waits for its events, or other operators' changes would wait behind all of them. */
   private CompletableFuture<Outcome> goOnCancelling(long batch, Outcome last) {
     Control.Builder step =
         Control.newBuilder().setBrakes(BrakeOrder.newBuilder().setGoOnCancelling(batch));
     return last.getNumber() == 0
-        ? onceAudited(last)
-        : access.acknowledge(of(step).build()).thenCompose(next -> goOnCancelling(batch, next));
+        ? CompletableFuture.completedFuture(last)
+        : access
+            .acknowledge(of(step).build())
+            .thenCompose(this::onceAudited)
+            .thenCompose(next -> goOnCancelling(batch, next));
   }
 
   /** Each sending has a hash of its own, and only the first one's token is created. */
