@@ -78,6 +78,9 @@ record ShardHealth(
     String state = stateOf.apply(primary);
     return state.equals(NodeStates.SERVING)
         ? Optional.empty()
-        : Optional.of("Its primary, " + primary + ", is " + state.replace('_', ' '));
+        : Optional.of(
+            "Its primary, "
+                + primary
+                + (state.equals(NodeStates.DOWN) ? ", is down" : ", does not serve"));
   }
 }

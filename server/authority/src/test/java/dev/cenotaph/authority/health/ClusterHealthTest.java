@@ -46,8 +46,8 @@ class ClusterHealthTest {
     requireNonNull(heard.get("s-0")).setTrouble("Its log is lost");
     assertThat(troubles())
         .containsExactly(
-            "Shard 0 of s is out. Its primary, s-0, is not serving.",
-            "s-0 is not serving. Its log is lost.");
+            "Shard 0 of s is out. Its primary, s-0, does not serve.",
+            "s-0 does not serve. Its log is lost.");
   }
 
   @Test
