@@ -46,9 +46,11 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
     return IntStream.rangeClosed(0, Math.max(store.shards() - 1, highestShardOnDisk(config)))
         .filter(
             shard ->
-                shard < store.shards()
-                    ? configured.contains(shard) || of(config, shard).exists()
-                    : hasChild(config, shard))
+                configured.contains(shard)
+                    // The node's own folders exist whether or not they have ever held a copy.
+                    || ((shard < store.shards() && shard != config.self().shard())
+                        ? of(config, shard).exists()
+                        : FolderOwner.isClaimed(of(config, shard))))
         .filter(shard -> !new LeftShard(config, shard).isMarked())
         .boxed()
         .toList();
