@@ -84,6 +84,17 @@ class TakeoverTest extends ShardScript {
     assertThat(replaced).isTrue();
   }
 
+  @RepeatedTest(ShardScript.SEEDS)
+  void aClaimantIsNotInterruptedWhileItWaitsForItsDisk() {
+    long epoch = shard.state().getEpoch();
+    shard.copies().forEach(copy -> copy.ailments().slowLog = true);
+    a.crash(FOR_GOOD);
+
+    await(() -> serves(b) || serves(c));
+
+    assertThat(shard.state().getEpoch()).isEqualTo(epoch + 1);
+  }
+
   /** The first few syncs may by chance make a follower look quick. */
   @RepeatedTest(ShardScript.SEEDS)
   void aShardDoesNotKeepMovingIfEveryDiskIsSlow() {

@@ -218,8 +218,10 @@ final class CopyRole implements Election.Owner {
     tickedAtNanos = loop.nanos();
     long stalledNanos = lateNanos > TICK.toNanos() ? lateNanos : 0;
     watch.excuse(stalledNanos);
-    if (term != null) {
+    if (term != null && term.hasEnteredEpoch()) {
       term.tick(stalledNanos);
+    } else if (term != null) {
+      election.repeatSeals();
     }
     election.tick();
     seekPrimary();

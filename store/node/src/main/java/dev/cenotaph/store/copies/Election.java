@@ -185,7 +185,7 @@ final class Election {
     }
   }
 
-  /** Asks again for the seals that are missing, or gives up. */
+  /** Asks again for the seals, or gives up. */
   void tick() {
     if (stage != Stage.SEALING) {
       return;
@@ -195,13 +195,19 @@ final class Election {
       stances.clear();
       return;
     }
-    var seal = CopyMessage.newBuilder().setSeal(CopyMessage.Empty.getDefaultInstance());
-    for (String node : peers.others(owner.state())) {
-      if (!seals.containsKey(node)) {
-        peers.send(node, claimed, seal);
-      }
-    }
+    repeatSeals();
     handOverIfBeaten();
+  }
+
+  /**
+   * Until a claimant sends heartbeats, its seals show that it is alive. Without them the others
+   * would claim in their turn whenever its disk took longer than their patience.
+   */
+  void repeatSeals() {
+    if (loop.nanos() - claimedAtNanos <= SEAL_PATIENCE_NANOS) {
+      var seal = CopyMessage.newBuilder().setSeal(CopyMessage.Empty.getDefaultInstance());
+      peers.others(owner.state()).forEach(node -> peers.send(node, claimed, seal));
+    }
   }
 
   void sealed(CopyProcess from, long epoch, Stance stance) {

@@ -41,6 +41,9 @@ final class Fitness {
   /** A follower's syncs must be this many times as quick, or the copies may share a slow disk. */
   private static final int QUICKER = 8;
 
+  /** And so for this many ticks in a row, since one long wait may be chance. */
+  private static final int OUTPACED_TICKS = 60;
+
   /** Syncs this quick are always enough, being half of what counts as slow. */
   private static final long QUICK_NANOS = Duration.ofMillis(60).toNanos();
 
@@ -58,6 +61,7 @@ final class Fitness {
   private final Loop clock;
   private long slowTicks;
   private int waitingTicks;
+  private int outpacedTicks;
   private int cutOffTicks;
   private int stuckTicks;
   private int quarantinedTicks;
@@ -89,16 +93,9 @@ final class Fitness {
     stuckTicks = host.isStuck() ? stuckTicks + 1 : 0;
     quarantinedTicks = host.isQuarantined() ? quarantinedTicks + 1 : 0;
 
-    if (Long.bitCount(slowTicks) >= SLOW_TICKS) {
-      long mostNanos = Math.max(QUICK_NANOS, ownSyncNanos() / QUICKER);
-      HandOver toQuicker =
-          handOver(
-              state,
-              "its disk is slow",
-              to -> to.syncNanos(clock.nanos()) < mostNanos && leader.isInFront(to));
-      if (toQuicker != null) {
-        return toQuicker;
-      }
+    HandOver toQuicker = toQuickerDisk(state);
+    if (toQuicker != null) {
+      return toQuicker;
     }
     String why = null;
     if (stuckTicks >= STUCK_TICKS) {
@@ -122,6 +119,22 @@ final class Fitness {
         state,
         "the authority has asked for it",
         follower -> wanted.test(Objects.requireNonNull(follower.process()).getNode()));
+  }
+
+  private @Nullable HandOver toQuickerDisk(ShardState state) {
+    if (Long.bitCount(slowTicks) < SLOW_TICKS) {
+      outpacedTicks = 0;
+      return null;
+    }
+    long quickerNanos = Math.max(QUICK_NANOS, ownSyncNanos() / QUICKER);
+    boolean outpaced =
+        leader.successor(state, to -> to.syncNanos(clock.nanos()) < quickerNanos) != null;
+    outpacedTicks = outpaced ? outpacedTicks + 1 : 0;
+    long mostNanos = outpacedTicks >= OUTPACED_TICKS ? quickerNanos : QUICK_NANOS;
+    return handOver(
+        state,
+        "its disk is slow",
+        to -> to.syncNanos(clock.nanos()) < mostNanos && leader.isInFront(to));
   }
 
   /** The mean of the recent waits for this copy's disk, or the present one if that is longer. */

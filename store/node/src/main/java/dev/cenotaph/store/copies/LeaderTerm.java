@@ -72,6 +72,11 @@ final class LeaderTerm {
     heard();
   }
 
+  /** Whether the epoch is in the log, from when on the followers get heartbeats. */
+  boolean hasEnteredEpoch() {
+    return leader != null;
+  }
+
   /** Any thread may call. */
   boolean isServing() {
     return serving;
