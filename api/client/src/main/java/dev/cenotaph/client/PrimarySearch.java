@@ -111,7 +111,13 @@ final class PrimarySearch {
       patienceNanos = Math.min(MAX_PATIENCE_NANOS, 2 * patienceNanos);
     }
     boolean hints = status.getCode() == Status.Code.ABORTED;
-    return failed(hints ? Objects.toString(status.getDescription(), "") : "");
+    Connection tried = node;
+    Duration pause = failed(hints ? Objects.toString(status.getDescription(), "") : "");
+    // Each attempt on a dead node costs a connection, and the map will name its successor anyway.
+    boolean dead = status.getCode() == Status.Code.UNAVAILABLE && failures > 1;
+    return dead && node.equals(tried) && route.copies().size() > 1
+        ? Duration.ofNanos(MAX_PAUSE_NANOS)
+        : pause;
   }
 
   /** Moves on from a node that has rejected a write which must be sent again. */

@@ -43,9 +43,9 @@ final class WriteStream {
   private static final int PROBE_WRITES = 16;
 
   /** A node of 0.3.0 ignores packed writes in silence. It rejects this one, whose id is 0. */
-  private static final WriteBatch FOR_OLD_NODES =
+  private static final WriteBatch GREETING =
       WriteBatch.newBuilder()
-          .setForOldNodes(true)
+          .setGreeting(true)
           .addWrites(Mutation.newBuilder().setGeneration(-1))
           .build();
 
@@ -72,7 +72,7 @@ final class WriteStream {
   private long reopenAtNanos = System.nanoTime();
   private boolean probing;
 
-  /** Once a node has had no room for a resend, each write that it accepts earns one more. */
+  /** Once a node could not take a resend, each write that it accepts earns one more. */
   private int resendLimit = MAX_RESENT_WRITES;
 
   /** What went wrong last, for the writes that reach their deadline. */
@@ -277,7 +277,7 @@ final class WriteStream {
     opening.node.redial();
     opening.rpc.start(opening, new Metadata());
     opening.rpc.request(Integer.MAX_VALUE);
-    opening.rpc.sendMessage(FOR_OLD_NODES);
+    opening.rpc.sendMessage(GREETING);
     boolean probed;
     synchronized (this) {
       opening.started = true;
@@ -421,15 +421,22 @@ final class WriteStream {
         }
         choice = search.choice();
         everAnswered = true;
-        expecting = false;
         crowded = reply.getCrowded();
         if (reply.getWindowBytes() > 0) {
           queue.window(reply.getWindowBytes());
         }
+        if (reply.getAcceptedCount() == 0 && reply.getRejectionsCount() == 0) {
+          // It answers the greeting. A new primary's first commit is slow, and is not waited for.
+          probing = false;
+          flush(this);
+          return;
+        }
+        expecting = false;
         accept(reply, ended);
         Rejection passing = reject(reply, ended);
         if (passing != null) {
-          if (passing.getTurnedAway().getCause() == TurnedAway.Cause.OVERLOADED) {
+          if (passing.hasRefused()
+              || passing.getTurnedAway().getCause() == TurnedAway.Cause.OVERLOADED) {
             resendLimit = PROBE_WRITES;
           }
           trouble = Outcomes.describe(node.node(), passing);
@@ -469,7 +476,7 @@ final class WriteStream {
     private @Nullable Rejection reject(WriteReply reply, List<PendingWrite> ended) {
       Rejection passing = null;
       for (Rejection rejection : reply.getRejectionsList()) {
-        if (rejection.getId() == FOR_OLD_NODES.getFirstId()) {
+        if (rejection.getId() == GREETING.getFirstId()) {
           String why = " runs a release before 0.4.0. Upgrade the cluster before its clients";
           endAllAsInvalid(node.node() + why, ended);
           return rejection;

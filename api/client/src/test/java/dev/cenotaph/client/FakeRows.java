@@ -84,6 +84,10 @@ class FakeRows extends RowsGrpc.RowsImplBase {
       reply(WriteReply.newBuilder().addAccepted(id).addAccepted(1).setWindowBytes(bytes));
     }
 
+    void answerGreeting() {
+      reply(WriteReply.newBuilder());
+    }
+
     void refuse(Reason reason, boolean auditPending) {
       Refusal.Builder refusal =
           Refusal.newBuilder()
@@ -145,11 +149,11 @@ class FakeRows extends RowsGrpc.RowsImplBase {
     ((ServerCallStreamObserver<WriteReply>) replies).setOnCancelHandler(() -> {});
     return observer(
         batch -> {
-          if (batch.getForOldNodes() && old) {
+          if (batch.getGreeting() && old) {
             new Received(batch.getFirstId(), batch.getSender(), batch.getWrites(0), replies)
                 .turnAway(TurnedAway.Cause.INVALID);
           }
-          if (batch.getForOldNodes() || old) {
+          if (batch.getGreeting() || old) {
             return;
           }
           batches.incrementAndGet();

@@ -20,9 +20,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -160,6 +162,31 @@ class TakeoverTest {
 
     assertThat(Futures.all(outcomes, outcome -> outcome).get()).containsOnly(Outcomes.ACCEPTED);
     assertThat(turnedAway.get()).isLessThan(1100);
+  }
+
+  @Test
+  void aPrimaryThatHasBecomeReadyGetsAllTheWritesBeforeItHasStoredAny() throws Exception {
+    StoreClient docs = docs(OPTIONS);
+    first.staySilent();
+    List<CompletableFuture<Outcome>> outcomes = write(docs, 1000, 1300);
+    await().until(() -> first.writes.size() == 300);
+    Queue<Received> taken = new ConcurrentLinkedQueue<>();
+    second.script =
+        write -> {
+          if (write.replies().equals(second.writes.element().replies())) {
+            write.notPrimary("");
+          } else if (taken.add(write) && taken.size() == 1) {
+            write.answerGreeting();
+          }
+        };
+    third.script = write -> write.notPrimary("");
+    first.script = third.script;
+
+    map.elect("docs-1");
+
+    await().until(() -> taken.size() == 300);
+    taken.forEach(Received::accept);
+    assertThat(Futures.all(outcomes, outcome -> outcome).get()).containsOnly(Outcomes.ACCEPTED);
   }
 
   @Test

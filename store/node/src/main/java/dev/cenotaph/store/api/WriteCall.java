@@ -85,6 +85,7 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
   private boolean paused;
   private boolean finishing;
   private boolean ended;
+  private volatile boolean greeted;
   private volatile @Nullable Throwable closingError;
   private volatile @Nullable Store sendersCopy;
 
@@ -113,7 +114,8 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     if (closingError != null) {
       return;
     }
-    if (batch.getForOldNodes()) {
+    if (batch.getGreeting()) {
+      greeted = true;
       client.request(1);
       return;
     }
@@ -137,6 +139,10 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
     }
     if (!writes.isEmpty()) {
       route(writes, batch);
+    }
+    if (greeted) {
+      greeted = false;
+      replyNow();
     }
     if (!pauseIfBehind()) {
       client.request(1);
@@ -288,6 +294,11 @@ final class WriteCall implements StreamObserver<WriteBatch>, Outcomes {
       chargedUnits = units;
       memory.buffer(units * UNCHARGED_ENTRIES * ENTRY_BYTES);
     }
+  }
+
+  private synchronized void replyNow() {
+    reply();
+    wakeSender();
   }
 
   private synchronized boolean pauseIfBehind() {

@@ -2,6 +2,7 @@ package dev.cenotaph.store.writable;
 
 import static dev.cenotaph.store.data.ReplicationWire.marker;
 
+import com.google.common.base.Stopwatch;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.Role;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -35,6 +37,7 @@ import org.slf4j.LoggerFactory;
  * hold rows that no gate has filtered, so only the shard's replicas and copies may have them.
  */
 final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicationService.class);
   private static final int MAX_CALLS = 64;
 
   private final Semaphore calls = new Semaphore(MAX_CALLS);
@@ -63,14 +66,23 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
           try {
             // A node that could not send the backup takes none.
             primary.store().fencing().heldPosition();
+            Stopwatch spent = Stopwatch.createStarted();
             if (toCopy && !from.getThoughDamaged()) {
               primary.seedCheck().giveWayIfDamaged();
             }
+            long checkedMs = spent.elapsed().toMillis();
             // A copy gets a new one, which leaves it the least log to catch up on.
             if (toCopy || !canSeed(context, primary, marker(from))) {
               backUp(context, primary, toCopy);
             }
+            long backedUpMs = spent.elapsed().toMillis();
             sendBackup(copy, toCopy, out);
+            LOG.info(
+                "Seeded shard {}: checked by {} ms, backed up by {} ms, sent by {} ms",
+                from.getShard(),
+                checkedMs,
+                backedUpMs,
+                spent.elapsed().toMillis());
             stream.onCompleted();
           } catch (StatusRuntimeException e) {
             stream.onError(e);
@@ -108,8 +120,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
           || older.offset() < log.soundStartOffset()) {
         throw e;
       }
-      LoggerFactory.getLogger(ReplicationService.class)
-          .warn("Cannot take a backup, so the copy is sent an older one: {}", e.toString());
+      LOG.warn("Cannot take a backup, so the copy is sent an older one: {}", e.toString());
     }
   }
 

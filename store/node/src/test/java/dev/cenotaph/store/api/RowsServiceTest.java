@@ -130,6 +130,20 @@ class RowsServiceTest {
   }
 
   @Test
+  void aGreetingIsAnsweredWithAWindowBeforeAnyWriteIsStored() throws Exception {
+    start(StoreKind.KEY_VALUE);
+    node.store.holding = true;
+    var stream = writer.write();
+    stream.write(batch(0, List.of(put("ignored", -1))).toBuilder().setGreeting(true).build());
+    stream.write(batch(1, List.of(put("a", 1))));
+
+    WriteReply first = stream.read();
+
+    assertThat(first.getWindowBytes()).isPositive();
+    assertThat(first.getAcceptedCount() + first.getRejectionsCount()).isZero();
+  }
+
+  @Test
   void aPackedBatchIsStoredAndItsRejectionsComeAsOneRun() throws Exception {
     start(StoreKind.KEY_VALUE);
     var twoPuts = ByteString.copyFromUtf8("\1\3ann\1\1a\2hi" + "\1\3ann\1\1b\0");
