@@ -10,7 +10,7 @@ The primary counted a tick as slow only while a follower had synced a frame that
 
 ## The rule now
 
-A tick is slow if the log's thread has work and its durable offset has not moved. Followers say in each answer how long their own logs have lately taken, and one that stops answering counts as slow for that long. The shard goes only to a follower that takes under 60 ms, or an eighth of the primary's time. A hung primary's time keeps growing, so any working follower qualifies in the end.
+A tick is slow if the log's thread has work and its durable offset has not moved. Followers say in each answer how long their own logs have lately taken, and one that stops answering counts as slow for that long. The shard goes only to a follower that takes under 60 ms, or an eighth of the primary's time [for 3 s on end](bugs/copies-14-every-disk-slow.md). A hung primary's time keeps growing, so any working follower qualifies in the end.
 
 Followers also say whether they are quarantined. A primary that has been quarantined for 2 s hands over to one that is not, and a quarantined copy lets the others claim first.
 
