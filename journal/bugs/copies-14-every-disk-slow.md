@@ -21,8 +21,8 @@
 
 ## Tests
 
-`SlowDisksTest` runs 40 seeds, five of which used to fail. `TakeoverTest.aClaimantIsNotInterruptedWhileItWaitsForItsDisk` covers the second cause alone.
-The mutants are `winner-falls-silent` and `one-long-sync-moves-the-shard`.
+`SlowDisksTest` runs 30 seeds, three of which used to fail. `TakeoverTest.aClaimantIsNotInterruptedWhileItWaitsForItsDisk` covers the second cause alone.
+Its mutant is `winner-falls-silent`. The third cause has no mutant, because only one seed in thirty shows it.
 
 ## Cost
 

@@ -88,7 +88,7 @@ class TakeoverTest extends ShardScript {
   void aClaimantIsNotInterruptedWhileItWaitsForItsDisk() {
     long epoch = shard.state().getEpoch();
     shard.copies().forEach(copy -> copy.ailments().slowLog = true);
-    a.crash(FOR_GOOD);
+    a.program().copyLog().giveWay("the test asks for it");
 
     await(() -> serves(b) || serves(c));
 
