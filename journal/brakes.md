@@ -55,7 +55,8 @@ The chain of creators is followed at each use. Storing its root was wrong: once 
 
 A large file takes several calls, so a batch can grow between the approver's look and their approval. The first design capped a batch at the size that its first call
 announced. That still let a requester show ten subjects, announce two million, and send the rest just before the approval. Now a batch grows only while its last
-call says that more follow. Approving such a batch needs the number of subjects that the approver saw.
+call says that more follow. Approving such a batch needs the number of subjects that the approver saw. At first any call with the file's key could say so again,
+even after the last part. A test showed that this reopened the hole, so a batch that has stopped growing is closed for good.
 
 `approve` with one request's id was at first to mean its whole batch. "Please approve h7, it is only Ann" would then have erased the file, so it approves that request alone.
 

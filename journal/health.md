@@ -21,6 +21,16 @@ other member, however many store nodes there are. The price is that a dead node 
 
 Takeovers are the one exception. The last 16 of each store are kept in the state, because the command that makes a takeover is committed anyway.
 
+`HealthBenchmark` registers 1,000 nodes with 3,000 copies in one process, and hands it five members' sightings with no network. This is one run of 20 calls each, on a busy machine.
+The slowest calls include warming up, and scrapes share one poll for 2 s. No real cluster of that size was tried.
+
+| Call | Size | Median | Slowest |
+|---|--:|--:|--:|
+| `/v1/health` | 494 kB | 35 ms | 547 ms |
+| `/v1/alerts`, with every shard out | 217 kB | 28 ms | 66 ms |
+| The health's metrics | 259 kB | 22 ms | 92 ms |
+| `/v1/stores`, with no backlog | 720 kB | 21 ms | 184 ms |
+
 ## Wrong guesses
 
 - A copy's reported condition seemed to say whether it serves. It only says that the gate is open. A copy with a hung disk, or one that is being rebuilt, has an open gate.

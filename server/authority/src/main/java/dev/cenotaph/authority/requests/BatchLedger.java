@@ -89,7 +89,7 @@ final class BatchLedger {
             // An approval covers only the subjects that the approver could see.
             .filter(known -> known.getApprovedBy().isEmpty())
             .map(RequestBatch::toBuilder)
-            .orElseGet(() -> open(intent));
+            .orElseGet(() -> open(intent).setGrowing(call.getSubjectsToFollow() > 0));
     if (!call.getBatchKey().isEmpty()) {
       host.records().stamp(KEY + intent.getBy() + " " + call.getBatchKey(), batch.getNumber());
     }
@@ -99,11 +99,15 @@ final class BatchLedger {
             .setStartsAtMs(Math.max(batch.getStartsAtMs(), graceEndMs(intent))));
   }
 
-  /** Takes note, after each call of a file, of whether more are to follow. */
+  /**
+   * Closes a file's batch for good after its last call, so that an approver who has seen it has
+   * seen all.
+   */
   void received(EraseRequest call, String by) {
-    under(call.getBatchKey(), by)
-        .ifPresent(
-            batch -> batches.put(batch.toBuilder().setGrowing(call.getSubjectsToFollow() > 0)));
+    if (call.getSubjectsToFollow() == 0) {
+      under(call.getBatchKey(), by)
+          .ifPresent(batch -> batches.put(batch.toBuilder().clearGrowing()));
+    }
   }
 
   /** Takes in waiting requests that already name the batch, and audits why they wait. */

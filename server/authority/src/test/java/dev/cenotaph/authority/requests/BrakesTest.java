@@ -121,6 +121,16 @@ class BrakesTest {
   }
 
   @Test
+  void aBatchThatWasWholeCannotGrowBehindItsApproversBack() {
+    twoPeople(limit(0));
+    part(0, "a");
+    part(1, "a");
+    part(0, "b");
+    approve("pia", 1);
+    assertThat(erased()).containsExactly("a");
+  }
+
+  @Test
   void nobodyApprovesTheirOwnRequestEvenWithTokensThatTheyMake() throws IOException {
     twoPeople(limit(1));
     createToken("mask", "olga");

@@ -42,6 +42,9 @@ public final class BrakeText {
             : "";
     String cancel = " \"cenotaph cancel " + id + "\" withdraws what still waits.";
     return head
+        + (batch.path("growing").asBoolean() && batch.path("waiting").asLong() > 0
+            ? " Its file has not been sent to its end, so MORE may join it."
+            : "")
         + switch (batch.path("state").asText()) {
           case "needs_approval" ->
               " Another operator must run \"cenotaph approve " + id + "\"." + grace + cancel;

@@ -2,6 +2,7 @@ package dev.cenotaph.cli.controls;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.cli.brakes.BrakeText;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -33,16 +34,15 @@ public final class BatchesCommand extends ListCommand {
           "requested_by",
           "ticket",
           "waiting",
+          "growing",
           "starts_at",
           "approved_by");
     } else {
-      list(
-          "/v1/batches/" + HttpApi.encode(id) + "/requests",
-          limit,
-          "id",
-          "subject",
-          "state",
-          "erasure_id");
+      String path = "/v1/batches/" + HttpApi.encode(id);
+      // It is read first, so that a batch which is shown as whole is listed whole.
+      String summary = BrakeText.batch(httpApi().get(path));
+      list(path + "/requests", limit, "id", "subject", "state", "erasure_id");
+      remarks().println(summary);
     }
   }
 }

@@ -18,7 +18,7 @@ final class HealthText {
   /** {@code health} is empty if the authority gave none. */
   static String of(JsonNode health) {
     if (health.isEmpty()) {
-      return "OUTAGE: The authority does not serve.";
+      return "The authority gave no account of the cluster's health, so it may be OUT.";
     }
     List<String> lines = new ArrayList<>();
     health
