@@ -33,4 +33,13 @@ public interface Gate {
    */
   <W extends Claim> CompletableFuture<Void> replay(
       List<W> records, long fencePosition, Function<List<W>, CompletionStage<?>> apply);
+
+  /**
+   * A list for {@link #replay} whose records are still bytes. If they are all live, the gate hands
+   * on the list itself, and takes no record from it.
+   */
+  interface Packed {
+    /** At least those of the records for which the fences deny {@link Writes.Fences#isFirst}. */
+    List<Claim> doubtful(Writes.Fences fences);
+  }
 }

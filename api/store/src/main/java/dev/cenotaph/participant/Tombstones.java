@@ -1,5 +1,7 @@
 package dev.cenotaph.participant;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
@@ -25,6 +27,11 @@ public interface Tombstones {
 
   default boolean cover(String subject, long generation) {
     return generation <= latest(subject);
+  }
+
+  /** The same, for an id that lies in an array. */
+  default boolean cover(byte[] bytes, int subjectAt, int subjectLength, long generation) {
+    return cover(new String(bytes, subjectAt, subjectLength, UTF_8), generation);
   }
 
   /**
@@ -54,7 +61,15 @@ public interface Tombstones {
 
       @Override
       public long latest(String subject) {
-        long generation = fences.generation(subject);
+        return latestBy(fences.generation(subject));
+      }
+
+      @Override
+      public boolean cover(byte[] bytes, int subjectAt, int subjectLength, long generation) {
+        return generation <= latestBy(fences.generation(bytes, subjectAt, subjectLength));
+      }
+
+      private static long latestBy(long generation) {
         return Generations.isTombstone(generation) ? generation : generation - 1;
       }
 

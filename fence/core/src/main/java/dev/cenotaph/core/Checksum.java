@@ -1,6 +1,7 @@
 package dev.cenotaph.core;
 
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /** The CRC-32C with which stored formats guard their bytes. No method moves a buffer's position. */
@@ -14,7 +15,12 @@ public final class Checksum {
 
   public static int of(ByteBuffer bytes, int start, int end) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes.slice(start, end - start));
+    if (bytes.hasArray()) {
+      Objects.checkFromToIndex(start, end, bytes.limit());
+      crc.update(bytes.array(), bytes.arrayOffset() + start, end - start);
+    } else {
+      crc.update(bytes.slice(start, end - start));
+    }
     return (int) crc.getValue();
   }
 

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -106,15 +105,7 @@ public final class JournaledEngine implements Engine, Closeable {
 
   /** Applies the log's next records, on the engine loop. */
   public void apply(List<Change> changes) throws IOException {
-    List<Change> ofRows = new ArrayList<>(changes.size());
-    for (Change change : changes) {
-      if (!(change instanceof Change.Blank)) {
-        ofRows.add(change);
-      }
-    }
-    if (!ofRows.isEmpty()) {
-      rows.apply(ofRows);
-    }
+    rows.apply(Changes.withoutBlanks(changes));
     stamps.add(changes);
   }
 

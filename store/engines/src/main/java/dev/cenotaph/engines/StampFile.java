@@ -37,14 +37,27 @@ final class StampFile {
   }
 
   /** Notes the stamps of changes that the engine has applied. */
-  synchronized void add(List<Change> changes) {
-    for (Change change : changes) {
-      Stamp stamp = change.stamp();
-      if (stamp != null) {
-        table.add(stamp);
-        used = true;
-      }
-    }
+  synchronized void add(List<Change> changes) throws IOException {
+    Changes.visit(
+        changes,
+        new Changes.Visitor() {
+          @Override
+          public void put(PackedPut put) {
+            if (put.sender != null) {
+              table.add(put.sender, put.id);
+              used = true;
+            }
+          }
+
+          @Override
+          public void other(Change change) {
+            Stamp stamp = change.stamp();
+            if (stamp != null) {
+              table.add(stamp);
+              used = true;
+            }
+          }
+        });
   }
 
   synchronized StoredWrites copy() {

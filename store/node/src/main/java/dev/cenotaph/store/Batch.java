@@ -1,5 +1,6 @@
 package dev.cenotaph.store;
 
+import dev.cenotaph.protocol.ByteRange;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -79,9 +80,10 @@ public final class Batch extends AbstractList<Write> implements RandomAccess {
     if (sent.getWritesCount() > 0) {
       throw new IllegalArgumentException("A batch may have `writes` or `packed`, but not both");
     }
-    byte[] bytes = sent.getPacked().toByteArray();
+    ByteRange packed = ByteRange.of(sent.getPacked());
+    byte[] bytes = packed.array();
     var batch = new Batch(bytes, sender, Math.min(2 + bytes.length / USUAL_WRITE_BYTES, 1024));
-    for (var each = new PackedWrites(bytes, 0, bytes.length); each.next(); id++) {
+    for (var each = new PackedWrites(bytes, packed.from(), packed.to()); each.next(); id++) {
       checkCount(batch.size + 1);
       if (each.isPlain()) {
         batch.addPacked(id, each);

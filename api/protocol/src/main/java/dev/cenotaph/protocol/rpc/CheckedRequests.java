@@ -72,7 +72,7 @@ final class CheckedRequests<T> implements PrototypeMarshaller<T> {
             > MAX_ENTRIES) {
       return refused;
     }
-    return getMessageClass().cast(prototype.getParserForType().parseFrom(message));
+    return getMessageClass().cast(Frame.parse(prototype, message));
   }
 
   @Override

@@ -2,8 +2,10 @@ package dev.cenotaph.protocol.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
@@ -13,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,12 @@ final class Frame {
   static final int MAX_OVERHEAD_BYTES = LENGTH_BYTES + HEAD_BYTES + 3 * MAX_TEXT_CHARS;
 
   private static final List<Kind> KINDS = List.of(Kind.values());
+
+  /**
+   * The messages whose fields stay in the array that they arrived in. They carry writes in bulk,
+   * and are let go of whole. In any other, one small field could keep a large array alive.
+   */
+  private static final Set<String> BULK = Set.of("WriteBatch", "CopyMessage", "LogPiece");
 
   /** The order is the wire's numbering. */
   enum Kind {
@@ -103,6 +112,15 @@ final class Frame {
     }
     var typed = (MethodDescriptor.PrototypeMarshaller<T>) type;
     MessageLite prototype = (MessageLite) Objects.requireNonNull(typed.getMessagePrototype());
-    return typed.getMessageClass().cast(prototype.getParserForType().parseFrom(message));
+    return typed.getMessageClass().cast(parse(prototype, message));
+  }
+
+  /** The message may keep the array, which must not change afterwards. */
+  static MessageLite parse(MessageLite prototype, byte[] bytes) throws IOException {
+    CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    in.enableAliasing(BULK.contains(prototype.getClass().getSimpleName()));
+    MessageLite parsed = prototype.getParserForType().parseFrom(in);
+    in.checkLastTagWas(0);
+    return parsed;
   }
 }

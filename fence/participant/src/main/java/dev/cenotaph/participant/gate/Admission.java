@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.Claim;
+import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Writes;
 import dev.cenotaph.participant.audit.AuditShipper;
@@ -172,9 +173,10 @@ public final class Admission {
   <W extends Claim> CompletableFuture<?> replay(
       List<W> records, Function<List<W>, CompletionStage<?>> apply) {
     loop.checkOnLoop();
-    List<W> live = new ArrayList<>(records.size());
+    boolean allLive = records instanceof Gate.Packed packed && judge.passes(packed);
+    List<W> live = allLive ? records : new ArrayList<>(records.size());
     Map<Writer, Refusal.Builder> refusals = new LinkedHashMap<>();
-    for (W record : records) {
+    for (W record : allLive ? List.<W>of() : records) {
       Refusal.Builder objection = judge.objection(record);
       if (objection == null) {
         live.add(record);

@@ -2,6 +2,7 @@ package dev.cenotaph.participant.gate;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.participant.Claim;
+import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.participant.Writes;
@@ -43,6 +44,11 @@ public final class Judge implements ReadFilter, Writes.Fences {
   public boolean isFirst(long generation, byte[] bytes, int subjectAt, int subjectLength) {
     return generation == Generations.FIRST
         && fences.generation(bytes, subjectAt, subjectLength) == Generations.FIRST;
+  }
+
+  /** Whether none of the records must be refused. */
+  boolean passes(Gate.Packed records) {
+    return records.doubtful(this).stream().allMatch(record -> objection(record) == null);
   }
 
   /** Why a write must be refused, or null if it passes. */

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Changes;
+import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.PendingDeletes;
 import dev.cenotaph.engines.Purge;
@@ -51,20 +53,9 @@ public final class AppendLogEngine implements RowEngine {
   @Override
   public void apply(List<Change> changes) throws IOException {
     deleter.pending.awaitRoom();
-    WorkBudget deleting = WorkBudget.oneStep();
     segments.writing(
         () -> {
-          for (Change change : changes) {
-            if (change instanceof Change.Put put) {
-              if (put.offset() > segments.lastOffset()) {
-                segments.append(put);
-              } else {
-                putBack(put);
-              }
-            } else if (change instanceof Change.Delete delete) {
-              deleter.apply(delete, deleting);
-            }
-          }
+          Changes.visit(changes, new Applying());
           segments.publish();
           return true;
         });
@@ -188,6 +179,29 @@ public final class AppendLogEngine implements RowEngine {
     return page.finish();
   }
 
+  /** Takes one batch of changes. */
+  private final class Applying implements Changes.Visitor {
+    private final WorkBudget deleting = WorkBudget.oneStep();
+
+    @Override
+    public void put(PackedPut put) throws IOException {
+      if (put.offset > segments.lastOffset()) {
+        segments.append(put);
+      } else {
+        putBack(put);
+      }
+    }
+
+    @Override
+    public void other(Change change) throws IOException {
+      if (change instanceof Change.Put put) {
+        put(PackedPut.of(put));
+      } else if (change instanceof Change.Delete delete) {
+        deleter.apply(delete, deleting);
+      }
+    }
+  }
+
   /** Collects one page. Its methods say whether it wants another record. */
   private final class Pager {
     final ReadFilter filter;
@@ -229,16 +243,16 @@ public final class AppendLogEngine implements RowEngine {
    * Replays a record that the log already holds. A redone sweep may have removed it, so it is put
    * back where it was; whatever rightly removed it is replayed after it.
    */
-  private void putBack(Change.Put put) throws IOException {
-    Segment segment = segments.from(put.offset()).get(0);
-    long place = segment.placeOf(put.offset());
+  private void putBack(PackedPut put) throws IOException {
+    Segment segment = segments.from(put.offset).get(0);
+    long place = segment.placeOf(put.offset);
     RecordReader record = segment.records(RecordReader.SPARSE_BYTES);
     checkState(
         place < segment.end()
-            && record.moveTo(Place.position(place)).offset() == put.offset()
+            && record.moveTo(Place.position(place)).offset() == put.offset
             && record.subject().equals(put.subject()),
         "The write log and the append log disagree at offset %s",
-        put.offset());
+        put.offset);
     if (segment.isRemoved(place)) {
       segment.setRemoved(place, false);
       sweeper.forget();

@@ -2,6 +2,7 @@ package dev.cenotaph.engines.appendlog;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import com.google.common.primitives.ImmutableIntArray;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.engines.HashFilter;
@@ -13,6 +14,7 @@ import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -93,38 +95,31 @@ final class DiskIndex implements Index, Closeable {
     long[] marks = source.marks();
     Head head = new Head(HashFilter.wordsFor(runs), marks.length, buckets + 1);
 
-    int[] bucketBytes = new int[buckets];
-    int bytes = head.bytes() + buckets * Long.BYTES;
-    int blocksAt = bytes;
+    // Positions here count longs. A bucket's size is first summed where its end will be.
+    int[] starts = new int[buckets + 1];
+    int blockLongs = 0;
     for (int run = 0; run < runs; run++) {
-      int size = source.run(run).size();
-      bucketBytes[HashFilter.spread(source.hash(run), buckets)] += entryBytes(size);
-      blocksAt += entryBytes(size);
-      bytes += entryBytes(size) + blocksBytes(size);
+      int size = source.size(run);
+      starts[HashFilter.spread(source.hash(run), buckets) + 1] += entryLongs(size);
+      blockLongs += blocksLongs(size);
     }
+    starts[0] = head.bytes() / Long.BYTES;
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      starts[bucket + 1] += starts[bucket] + 1;
+    }
+    long[] longs = new long[starts[buckets] + blockLongs];
+    int[] partStarts = fillBuckets(source, starts, longs);
+    ByteBuffer out = ByteBuffer.allocate(longs.length * Long.BYTES);
+    out.asLongBuffer().put(longs);
 
-    ByteBuffer out = ByteBuffer.allocate(bytes);
     FileHeader.INDEX.write(out).putInt(0);
     out.putInt(head.filter()).putInt(head.marks()).putInt(head.bucketStarts());
+    head.filterIn(out).put(filterOf(source));
     head.marksIn(out).put(marks);
-    LongBuffer starts = head.bucketStartsIn(out).put(0, head.bytes());
-    int[] filledTo = new int[buckets];
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      filledTo[bucket] = (int) starts.get(bucket) + Long.BYTES;
-      starts.put(bucket + 1, (long) filledTo[bucket] + bucketBytes[bucket]);
-    }
-    HashFilter filter = new HashFilter(head.filterIn(out));
-    for (int number = 0; number < runs; number++) {
-      long hash = source.hash(number);
-      Run run = source.run(number);
-      int bucket = HashFilter.spread(hash, buckets);
-      filter.add(hash);
-      writeRun(hash, run, out.position(filledTo[bucket]), blocksAt);
-      filledTo[bucket] += entryBytes(run.size());
-      blocksAt += blocksBytes(run.size());
-    }
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      addChecksum(out, (int) starts.get(bucket), filledTo[bucket]);
+    head.bucketStartsIn(out)
+        .put(Arrays.stream(starts).mapToLong(at -> (long) at * Long.BYTES).toArray());
+    for (int part = 0; part + 1 < partStarts.length; part++) {
+      addChecksum(out, partStarts[part] * Long.BYTES, partStarts[part + 1] * Long.BYTES);
     }
     out.putInt(FileHeader.BYTES, Checksum.of(out, Head.SIZES_AT, head.bytes()));
     try (OutputStream file = DiskBudget.create(path)) {
@@ -166,7 +161,7 @@ final class DiskIndex implements Index, Closeable {
                 ? new ShortRun(entries.slice(at + 2, size))
                 : new LongRun(entries.get(at + 2), size));
       }
-      at += entryBytes(size) / Long.BYTES;
+      at += entryLongs(size);
     }
     return found;
   }
@@ -181,34 +176,53 @@ final class DiskIndex implements Index, Closeable {
     file.close();
   }
 
-  private static int entryBytes(int runSize) {
-    return Long.BYTES * (2 + (runSize <= SHORT_RUN ? runSize : 1));
+  private static int entryLongs(int runSize) {
+    return 2 + (runSize <= SHORT_RUN ? runSize : 1);
   }
 
-  private static int blocksBytes(int runSize) {
-    int blocks = (runSize + BLOCK_PLACES - 1) / BLOCK_PLACES;
-    return runSize <= SHORT_RUN ? 0 : Long.BYTES * (runSize + blocks);
+  private static int blocksLongs(int runSize) {
+    return runSize <= SHORT_RUN ? 0 : runSize + (runSize + BLOCK_PLACES - 1) / BLOCK_PLACES;
   }
 
-  private static void writeRun(long hash, Run run, ByteBuffer out, int blocksAt)
-      throws IOException {
-    out.putLong(hash).putLong(run.size());
-    if (run.size() <= SHORT_RUN) {
-      writePlaces(run, 0, out);
-      return;
+  private static LongBuffer filterOf(MemoryIndex source) {
+    LongBuffer words = LongBuffer.allocate(HashFilter.wordsFor(source.runCount()));
+    HashFilter filter = new HashFilter(words);
+    for (int run = 0; run < source.runCount(); run++) {
+      filter.add(source.hash(run));
     }
-    out.putLong(blocksAt).position(blocksAt);
-    for (int first = 0; first < run.size(); first += BLOCK_PLACES) {
-      int start = out.position();
-      writePlaces(run, first, out.putLong(0));
-      addChecksum(out, start, out.position());
-    }
+    return words;
   }
 
-  private static void writePlaces(Run run, int first, ByteBuffer out) throws IOException {
-    for (int i = first; i < Math.min(run.size(), first + BLOCK_PLACES); i++) {
-      out.putLong(run.place(i));
+  /**
+   * Fills the buckets and the blocks after them, leaving room for their checksums. Returns where
+   * each of those parts starts, and where the last ends.
+   */
+  private static int[] fillBuckets(MemoryIndex source, int[] starts, long[] file) {
+    int buckets = starts.length - 1;
+    int[] lastFilled = starts.clone();
+    int blocksAt = starts[buckets];
+    ImmutableIntArray.Builder partStarts = ImmutableIntArray.builder().addAll(starts);
+    for (int run = 0; run < source.runCount(); run++) {
+      long hash = source.hash(run);
+      int size = source.size(run);
+      int bucket = HashFilter.spread(hash, buckets);
+      int at = lastFilled[bucket] + 1;
+      lastFilled[bucket] += entryLongs(size);
+      file[at] = hash;
+      file[at + 1] = size;
+      if (size <= SHORT_RUN) {
+        source.copyPlaces(run, 0, size, file, at + 2);
+        continue;
+      }
+      file[at + 2] = (long) blocksAt * Long.BYTES;
+      for (int first = 0; first < size; first += BLOCK_PLACES) {
+        int places = Math.min(BLOCK_PLACES, size - first);
+        source.copyPlaces(run, first, places, file, blocksAt + 1);
+        blocksAt += 1 + places;
+        partStarts.add(blocksAt);
+      }
     }
+    return partStarts.build().toArray();
   }
 
   private static void addChecksum(ByteBuffer out, int start, int end) {

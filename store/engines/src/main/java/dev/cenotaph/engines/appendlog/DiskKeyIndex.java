@@ -69,10 +69,16 @@ final class DiskKeyIndex implements KeyIndex, Closeable {
     try (OutputStream out = new BufferedOutputStream(DiskBudget.create(draft), 64 * BLOCK_BYTES)) {
       out.write(head.array());
       ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+      long[] places = new long[BLOCK_ENTRIES];
       for (int first = 0; first < handles.length; first += BLOCK_ENTRIES) {
+        int entries = Math.min(BLOCK_ENTRIES, handles.length - first);
+        // In a loop of their own, these reads miss the processor's cache together.
+        for (int i = 0; i < entries; i++) {
+          places[i] = source.placeOf(handles[first + i]);
+        }
         block.clear().putInt(0);
-        for (int i = first; i < Math.min(first + BLOCK_ENTRIES, handles.length); i++) {
-          block.putInt(MemoryKeyIndex.hashIn(handles[i])).putLong(source.placeOf(handles[i]));
+        for (int i = 0; i < entries; i++) {
+          block.putInt(MemoryKeyIndex.hashIn(handles[first + i])).putLong(places[i]);
         }
         Checksum.put(block, 0, block.position(), 0);
         out.write(block.array(), 0, block.position());

@@ -1,5 +1,7 @@
 package dev.cenotaph.engines.appendlog;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.List;
@@ -10,8 +12,13 @@ interface Index {
   /** The offset and place of one record in so many are kept, as a mark. */
   int ROWS_PER_MARK = 32;
 
-  static long hash(byte[] subject) {
-    return Hashing.farmHashFingerprint64().hashBytes(subject).asLong();
+  static long hash(String id) {
+    byte[] bytes = id.getBytes(ISO_8859_1);
+    return hash(bytes, 0, bytes.length);
+  }
+
+  static long hash(byte[] bytes, int from, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, from, length).asLong();
   }
 
   /** The runs of every subject that has this hash. Each subject's come oldest first. */

@@ -1,7 +1,6 @@
 package dev.cenotaph.engines.appendlog;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import dev.cenotaph.engines.PackedPut;
 import java.io.IOException;
 
 /**
@@ -17,7 +16,11 @@ interface KeyIndex {
   }
 
   static int hash(long subjectHash, String key) {
-    return Long.hashCode(subjectHash ^ Index.hash(key.getBytes(ISO_8859_1)));
+    return Long.hashCode(subjectHash ^ Index.hash(key));
+  }
+
+  static int hash(long subjectHash, PackedPut put) {
+    return Long.hashCode(subjectHash ^ Index.hash(put.bytes, put.keyAt, put.keyLength));
   }
 
   /** Visits the places that have this hash, newest first. Other keys may share it. */

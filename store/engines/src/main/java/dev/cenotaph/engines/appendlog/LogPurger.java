@@ -1,10 +1,8 @@
 package dev.cenotaph.engines.appendlog;
 
 import dev.cenotaph.core.DiskBudget;
-import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Room;
-import dev.cenotaph.engines.StoredRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -99,13 +97,11 @@ final class LogPurger {
     BitSet dropped = new BitSet();
     RecordReader records = source.records(RecordReader.DENSE_BYTES);
     for (long at = Place.FIRST; at < source.end(); at = Place.after(at, records.length())) {
-      StoredRow row = records.moveTo(Place.position(at)).row();
-      if (source.isRemoved(at) && purge.isFinal(row)) {
+      records.moveTo(Place.position(at));
+      if (source.isRemoved(at) && purge.isFinal(records.row())) {
         dropped.set(Place.ordinal(at));
       } else {
-        copy.append(
-            new Change.Put(row.offset(), row.subject(), row.generation(), row.key(), row.value()),
-            unwritten);
+        copy.append(records.packed(), unwritten);
       }
       if (unwritten.remaining() < RecordReader.MAX_BYTES
           || Place.ordinal(at) % RECORDS_PER_REST == 0) {

@@ -1,25 +1,30 @@
 package dev.cenotaph.engines.appendlog;
 
+import dev.cenotaph.engines.PackedPut;
+import dev.cenotaph.protocol.Ids;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The index of the segment that is being written. It is a few flat arrays, because an object or two
  * for each subject would have to be copied by every young collection.
  */
 final class MemoryIndex implements Index {
-  // The fields of a run, which takes one cache line of the array.
+  // The words of a run, which takes half a cache line of the array.
   private static final int HASH = 0;
   private static final int GENERATION = 1;
-  private static final int NAME_AT = 2;
-  private static final int NAME_LENGTH = 3;
-  private static final int PLACES_AT = 4;
-  private static final int SIZE = 5;
-  private static final int EARLIER_RUN = 6;
-  private static final int RUN_LONGS = 8;
+
+  /** Where the subject's name is (32 bits), one more than its earlier run (24), and its length. */
+  private static final int SUBJECT = 2;
+
+  /** Where the run's places are (32 bits), and how many. */
+  private static final int PLACES = 3;
+
+  private static final int RUN_LONGS = 4;
 
   private static final int NONE = -1;
   private static final int ENTRIES_AT_ONCE = 64;
@@ -38,27 +43,48 @@ final class MemoryIndex implements Index {
 
   private final MemoryKeyIndex keys = new MemoryKeyIndex();
 
-  private final List<Entry> pending = new ArrayList<>();
+  private final Entry[] pending =
+      Stream.generate(Entry::new).limit(ENTRIES_AT_ONCE).toArray(Entry[]::new);
+  private int pendingCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
   private long touched;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Entry(
-      byte[] subject, long hash, String key, long generation, long offset, long place) {}
+  /** A record that waits to be inserted. */
+  private static final class Entry {
+    final byte[] subject = new byte[Ids.MAX_LENGTH];
+    int subjectLength;
+    long hash;
+    int keyHash;
+    long generation;
+    long offset;
+    long place;
+
+    /** The run that is most likely to be its subject's. */
+    int likelyRun;
+  }
 
   /** The record can be found after the next {@link #settle}. One thread may call. */
-  void add(byte[] subject, String key, long generation, long offset, long place) {
-    pending.add(new Entry(subject, Index.hash(subject), key, generation, offset, place));
-    if (pending.size() == ENTRIES_AT_ONCE) {
+  void add(PackedPut put, long place) {
+    Entry entry = pending[pendingCount++];
+    System.arraycopy(put.bytes, put.subjectAt, entry.subject, 0, put.subjectLength);
+    entry.subjectLength = put.subjectLength;
+    entry.hash = Index.hash(put.bytes, put.subjectAt, put.subjectLength);
+    entry.keyHash = KeyIndex.hash(entry.hash, put);
+    entry.generation = put.generation;
+    entry.offset = put.offset;
+    entry.place = place;
+    if (pendingCount == ENTRIES_AT_ONCE) {
       settle();
     }
   }
 
   synchronized void settle() {
     touched = prefetch();
-    pending.forEach(this::insert);
-    pending.clear();
+    for (int i = 0; i < pendingCount; i++) {
+      insert(pending[i]);
+    }
+    pendingCount = 0;
     keys.settle();
   }
 
@@ -72,19 +98,24 @@ final class MemoryIndex implements Index {
    * lets their misses overlap.
    */
   private long prefetch() {
-    int[] found = new int[pending.size()];
-    for (int i = 0; i < found.length; i++) {
-      found[i] = runIn((int) pending.get(i).hash() & (slots.length - 1));
+    if (runCount() == 0) {
+      return 0;
+    }
+    // A branch on what was loaded would wait for it, so a new subject reads run 0 instead.
+    for (int i = 0; i < pendingCount; i++) {
+      Entry entry = pending[i];
+      int slot = (int) entry.hash & (slots.length - 1);
+      long difference = slots[slot] >>> Integer.SIZE ^ (entry.hash & 0xffff_ffffL);
+      entry.likelyRun = Math.max(0, runIn(slot)) & (int) ((difference - 1) >> (Long.SIZE - 1));
     }
     long sum = 0;
-    for (int run : found) {
-      sum += run == NONE ? 0 : field(run, HASH) + field(run, EARLIER_RUN);
+    for (int i = 0; i < pendingCount; i++) {
+      sum += field(pending[i].likelyRun, GENERATION) + field(pending[i].likelyRun, PLACES);
     }
-    for (int run : found) {
-      if (run != NONE) {
-        int lastPlace = (int) (field(run, PLACES_AT) + field(run, SIZE) - 1);
-        sum += names[(int) field(run, NAME_AT)] + places.get(lastPlace);
-      }
+    for (int i = 0; i < pendingCount; i++) {
+      int run = pending[i].likelyRun;
+      long where = field(run, PLACES);
+      sum += names[high(field(run, SUBJECT))] + places.get(high(where) + (int) where - 1);
     }
     return sum;
   }
@@ -93,25 +124,23 @@ final class MemoryIndex implements Index {
     if (2 * runCount() >= slots.length) {
       doubleSlots();
     }
-    long hash = entry.hash();
-    byte[] subject = entry.subject();
-    long place = entry.place();
+    long hash = entry.hash;
+    long place = entry.place;
     int slot = (int) hash & (slots.length - 1);
-    while (slots[slot] != 0 && !(tagged(slot, hash) && named(runIn(slot), subject))) {
+    while (slots[slot] != 0 && !(tagged(slot, hash) && named(runIn(slot), entry))) {
       slot = (slot + 1) & (slots.length - 1);
     }
     int run = runIn(slot);
-    if (run == NONE || field(run, GENERATION) != entry.generation()) {
-      run = startRun(hash, subject, entry.generation(), run);
+    if (run == NONE || field(run, GENERATION) != entry.generation) {
+      run = startRun(entry, run);
       slots[slot] = hash << Integer.SIZE | (run + 1);
     }
-    extend(run, place);
-    if (field(run, SIZE) > KeyIndex.UNINDEXED_PER_RUN) {
-      keys.add(KeyIndex.hash(hash, entry.key()), place);
+    if (extend(run, place) > KeyIndex.UNINDEXED_PER_RUN) {
+      keys.add(entry.keyHash, place);
     }
     if (Place.ordinal(place) % ROWS_PER_MARK == 0) {
       int at = marks.grow(2);
-      marks.set(at, entry.offset());
+      marks.set(at, entry.offset);
       marks.set(at + 1, place);
     }
   }
@@ -122,7 +151,7 @@ final class MemoryIndex implements Index {
     int mask = slots.length - 1;
     for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
       if (tagged(slot, hash) && hash(runIn(slot)) == hash) {
-        for (int run = runIn(slot); run != NONE; run = (int) field(run, EARLIER_RUN)) {
+        for (int run = runIn(slot); run != NONE; run = earlierRun(run)) {
           found.add(run(run));
         }
       }
@@ -153,7 +182,31 @@ final class MemoryIndex implements Index {
   }
 
   Run run(int run) {
-    return new Slice(places, (int) field(run, PLACES_AT), (int) field(run, SIZE));
+    return new Slice(places, high(field(run, PLACES)), size(run));
+  }
+
+  int size(int run) {
+    return (int) field(run, PLACES);
+  }
+
+  /** Copies some of a run's places. */
+  void copyPlaces(int run, int first, int count, long[] into, int at) {
+    int start = high(field(run, PLACES)) + first;
+    for (int i = 0; i < count; i++) {
+      into[at + i] = places.get(start + i);
+    }
+  }
+
+  private int earlierRun(int run) {
+    return ((int) field(run, SUBJECT) >>> Byte.SIZE) - 1;
+  }
+
+  private static int high(long word) {
+    return (int) (word >>> Integer.SIZE);
+  }
+
+  private static long pair(int high, int low) {
+    return (long) high << Integer.SIZE | low;
   }
 
   private long field(int run, int field) {
@@ -168,39 +221,42 @@ final class MemoryIndex implements Index {
     return (int) (slots[slot] >>> Integer.SIZE) == (int) hash;
   }
 
-  private boolean named(int run, byte[] subject) {
-    int at = (int) field(run, NAME_AT);
-    return Arrays.equals(names, at, at + (int) field(run, NAME_LENGTH), subject, 0, subject.length);
+  private boolean named(int run, Entry entry) {
+    long subject = field(run, SUBJECT);
+    int at = high(subject);
+    int length = Byte.toUnsignedInt((byte) subject);
+    return Arrays.equals(names, at, at + length, entry.subject, 0, entry.subjectLength);
   }
 
-  private int startRun(long hash, byte[] subject, long generation, int earlier) {
+  private int startRun(Entry entry, int earlier) {
+    int length = entry.subjectLength;
     int at = runs.grow(RUN_LONGS);
-    runs.set(at + HASH, hash);
-    runs.set(at + GENERATION, generation);
-    runs.set(at + NAME_AT, namesEnd);
-    runs.set(at + NAME_LENGTH, subject.length);
-    runs.set(at + EARLIER_RUN, earlier);
-    if (namesEnd + subject.length > names.length) {
-      names = Arrays.copyOf(names, 2 * namesEnd + subject.length);
+    runs.set(at + HASH, entry.hash);
+    runs.set(at + GENERATION, entry.generation);
+    runs.set(at + SUBJECT, pair(namesEnd, (earlier + 1) << Byte.SIZE | length));
+    if (namesEnd + length > names.length) {
+      names = Arrays.copyOf(names, 2 * namesEnd + length);
     }
-    System.arraycopy(subject, 0, names, namesEnd, subject.length);
-    namesEnd += subject.length;
+    System.arraycopy(entry.subject, 0, names, namesEnd, length);
+    namesEnd += length;
     return at / RUN_LONGS;
   }
 
-  private void extend(int run, long place) {
-    int size = (int) field(run, SIZE);
-    int start = (int) field(run, PLACES_AT);
+  /** Returns the run's new size. */
+  private int extend(int run, long place) {
+    long where = field(run, PLACES);
+    int size = (int) where;
+    int start = high(where);
     if (Integer.bitCount(size) <= 1) {
       int roomier = places.grow(Math.max(1, 2 * size));
       for (int i = 0; i < size; i++) {
         places.set(roomier + i, places.get(start + i));
       }
       start = roomier;
-      runs.set(run * RUN_LONGS + PLACES_AT, start);
     }
     places.set(start + size, place);
-    runs.set(run * RUN_LONGS + SIZE, size + 1L);
+    runs.set(run * RUN_LONGS + PLACES, pair(start, size + 1));
+    return size + 1;
   }
 
   private void doubleSlots() {

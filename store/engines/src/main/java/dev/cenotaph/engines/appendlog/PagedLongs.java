@@ -7,8 +7,8 @@ import java.util.Arrays;
  * thread writes. Another may read an element once it has synchronized with that write.
  */
 final class PagedLongs {
-  /** A page just fills one of G1's smallest regions, so no collection copies it. */
-  private static final int PAGE_LONGS = (1 << 17) - 8;
+  private static final int PAGE_BITS = 15;
+  private static final int PAGE_LONGS = 1 << PAGE_BITS;
 
   private volatile long[][] pages = new long[0][];
   private int length;
@@ -17,11 +17,15 @@ final class PagedLongs {
   int grow(int count) {
     length += count;
     while (pages.length * PAGE_LONGS < length) {
-      long[][] more = Arrays.copyOf(pages, pages.length + 1);
-      more[more.length - 1] = new long[PAGE_LONGS];
-      pages = more;
+      addPage();
     }
     return length - count;
+  }
+
+  private void addPage() {
+    long[][] more = Arrays.copyOf(pages, pages.length + 1);
+    more[more.length - 1] = new long[PAGE_LONGS];
+    pages = more;
   }
 
   int length() {
@@ -29,10 +33,10 @@ final class PagedLongs {
   }
 
   long get(int i) {
-    return pages[i / PAGE_LONGS][i % PAGE_LONGS];
+    return pages[i >>> PAGE_BITS][i & (PAGE_LONGS - 1)];
   }
 
   void set(int i, long value) {
-    pages[i / PAGE_LONGS][i % PAGE_LONGS] = value;
+    pages[i >>> PAGE_BITS][i & (PAGE_LONGS - 1)] = value;
   }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Checksum;
-import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.protocol.Ids;
@@ -47,15 +47,24 @@ final class RecordReader {
     this.windowBytes = windowBytes;
   }
 
-  static void encode(Change.Put put, byte[] subject, ByteBuffer out) throws IOException {
+  /** Adds a record to a buffer that has an array of its own, and returns the record's length. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  static int encode(PackedPut put, ByteBuffer out) {
     int start = out.position();
-    byte[] key = put.key().getBytes(ISO_8859_1);
-    ByteString value = put.value().load();
-    out.putInt(0).putInt(HEADER_BYTES + subject.length + key.length + value.size());
-    out.putLong(put.offset()).putLong(put.generation());
-    out.put((byte) subject.length).put((byte) key.length).put(subject).put(key);
-    value.copyTo(out);
-    Checksum.put(out, start, out.position(), start);
+    int subjectAt = start + HEADER_BYTES;
+    int keyAt = subjectAt + put.subjectLength;
+    int valueAt = keyAt + put.keyLength;
+    int end = valueAt + put.valueLength;
+    out.position(end).putInt(start + LENGTH_AT, end - start);
+    out.putLong(start + OFFSET_AT, put.offset).putLong(start + GENERATION_AT, put.generation);
+    byte[] bytes = out.array();
+    bytes[start + SUBJECT_LENGTH_AT] = (byte) put.subjectLength;
+    bytes[start + KEY_LENGTH_AT] = (byte) put.keyLength;
+    System.arraycopy(put.bytes, put.subjectAt, bytes, subjectAt, put.subjectLength);
+    System.arraycopy(put.bytes, put.keyAt, bytes, keyAt, put.keyLength);
+    System.arraycopy(put.bytes, put.valueAt, bytes, valueAt, put.valueLength);
+    Checksum.put(out, start, end, start);
+    return end - start;
   }
 
   /** Makes the record at this position the current one, and checks it. */
@@ -92,6 +101,21 @@ final class RecordReader {
     int before = HEADER_BYTES + subjectLength() + keyLength();
     ByteString value = ByteString.copyFrom(window.array(), at + before, length() - before);
     return new StoredRow(offset(), subject(), generation(), key(), new Value.InMemory(value), 0);
+  }
+
+  /** The current record where it lies, until the reader moves. */
+  PackedPut packed() {
+    var put = new PackedPut();
+    put.bytes = window.array();
+    put.offset = offset();
+    put.generation = generation();
+    put.subjectAt = at + HEADER_BYTES;
+    put.subjectLength = subjectLength();
+    put.keyAt = put.subjectAt + put.subjectLength;
+    put.keyLength = keyLength();
+    put.valueAt = put.keyAt + put.keyLength;
+    put.valueLength = at + length() - put.valueAt;
+    return put;
   }
 
   private int subjectLength() {

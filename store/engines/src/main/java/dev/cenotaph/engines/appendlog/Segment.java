@@ -1,12 +1,11 @@
 package dev.cenotaph.engines.appendlog;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.cenotaph.core.DiskBudget;
-import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.Snapshots;
 import java.io.Closeable;
 import java.io.IOException;
@@ -119,9 +118,7 @@ final class Segment implements Closeable {
   private MemoryIndex indexAgain() throws IOException {
     RecordReader records = records(RecordReader.DENSE_BYTES);
     while (next < end) {
-      records.moveTo(Place.position(next));
-      byte[] subject = records.subject().getBytes(ISO_8859_1);
-      indexNext(subject, records.key(), records.generation(), records.offset(), records.length());
+      indexNext(records.moveTo(Place.position(next)).packed(), records.length());
     }
     MemoryIndex built = (MemoryIndex) index;
     built.settle();
@@ -171,11 +168,8 @@ final class Segment implements Closeable {
   }
 
   /** Encodes a record into a buffer that must next go to this segment's {@link #write}. */
-  void append(Change.Put put, ByteBuffer buffer) throws IOException {
-    byte[] subject = put.subject().getBytes(ISO_8859_1);
-    int start = buffer.position();
-    RecordReader.encode(put, subject, buffer);
-    indexNext(subject, put.key(), put.generation(), put.offset(), buffer.position() - start);
+  void append(PackedPut put, ByteBuffer buffer) {
+    indexNext(put, RecordReader.encode(put, buffer));
   }
 
   /** Writes the buffer's records, shows them to readers and clears it. */
@@ -298,10 +292,9 @@ final class Segment implements Closeable {
     }
   }
 
-  private void indexNext(
-      byte[] subject, String key, long generation, long offset, int recordBytes) {
-    ((MemoryIndex) index).add(subject, key, generation, offset, next);
+  private void indexNext(PackedPut put, int recordBytes) {
+    ((MemoryIndex) index).add(put, next);
     next = Place.after(next, recordBytes);
-    lastOffset = offset;
+    lastOffset = put.offset;
   }
 }

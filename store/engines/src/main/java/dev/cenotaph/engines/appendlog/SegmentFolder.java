@@ -8,7 +8,7 @@ import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
-import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.ScratchCopy;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,6 +31,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's folder: appends to the last segment, seals full ones in the background, and saves the
@@ -41,10 +43,13 @@ final class SegmentFolder implements Closeable {
   /** A snapshot seals a larger last segment, to link it instead of copying it. */
   private static final int MAX_COPIED_BYTES = 16 << 20;
 
+  /** This much is still in the processor's cache when it is written. */
+  private static final int WRITE_BYTES = 128 << 10;
+
   private final Path folder;
   private final int maxRows;
   private final ThreadLoop sealer = new ThreadLoop("append-log-sealer");
-  private final ByteBuffer unwritten = ByteBuffer.allocateDirect(2 * RecordReader.MAX_BYTES);
+  private final ByteBuffer unwritten = ByteBuffer.allocate(WRITE_BYTES + RecordReader.MAX_BYTES);
   private final AtomicBoolean syncing = new AtomicBoolean();
   private long unsyncedBytes;
   private final Lock writer = new ReentrantLock();
@@ -59,14 +64,19 @@ final class SegmentFolder implements Closeable {
       new View(ImmutableList.of(), CompletableFuture.completedFuture(null));
 
   /** The segments, and when all but the last of them will have been sealed. */
-  private record View(ImmutableList<Segment> segments, CompletableFuture<?> sealed) {
+  private record View(
+      ImmutableList<Segment> segments, CompletableFuture<?> sealed, @Nullable Segment newest) {
+    View(ImmutableList<Segment> segments, CompletableFuture<?> sealed) {
+      this(segments, sealed, segments.isEmpty() ? null : segments.get(segments.size() - 1));
+    }
+
     View plus(Segment last, CompletableFuture<?> othersSealed) {
       return new View(
           ImmutableList.<Segment>builder().addAll(segments).add(last).build(), othersSealed);
     }
 
     Segment last() {
-      return segments.get(segments.size() - 1);
+      return Objects.requireNonNull(newest);
     }
 
     void awaitSealed() throws IOException {
@@ -106,16 +116,18 @@ final class SegmentFolder implements Closeable {
   }
 
   long lastOffset() {
-    return all().isEmpty() ? 0 : last().lastOffset();
+    Segment last = view.newest();
+    return last == null ? 0 : last.lastOffset();
   }
 
   /** Adds a record, which readers see after the next {@link #publish}. */
-  void append(Change.Put put) throws IOException {
-    if (unwritten.remaining() < RecordReader.MAX_BYTES) {
+  void append(PackedPut put) throws IOException {
+    if (unwritten.position() >= WRITE_BYTES) {
       publish();
     }
-    if (all().isEmpty() || isFull(last().next())) {
-      roll(put.offset());
+    Segment last = view.newest();
+    if (last == null || isFull(last.next())) {
+      roll(put.offset);
     }
     last().append(put, unwritten);
   }

@@ -1,7 +1,5 @@
 package dev.cenotaph.engines.appendlog;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.common.collect.Lists;
 import dev.cenotaph.engines.WorkBudget;
 import java.io.IOException;
@@ -32,7 +30,7 @@ final class SubjectRecords {
   }
 
   static long hashOf(String subject) {
-    return Index.hash(subject.getBytes(ISO_8859_1));
+    return Index.hash(subject);
   }
 
   boolean mayBeIn(Segment segment) {

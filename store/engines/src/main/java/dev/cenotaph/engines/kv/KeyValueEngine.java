@@ -3,6 +3,8 @@ package dev.cenotaph.engines.kv;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Changes;
+import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
@@ -46,12 +48,7 @@ public final class KeyValueEngine implements RowEngine {
   public void apply(List<Change> changes) throws IOException {
     rocks.call(
         () -> {
-          staging.add(changes);
-          for (Change change : changes) {
-            if (change instanceof Change.Put put) {
-              sweeper.written(put.subject(), put.generation());
-            }
-          }
+          Changes.visit(changes, new Applying());
           return true;
         });
   }
@@ -126,6 +123,25 @@ public final class KeyValueEngine implements RowEngine {
   public void close() {
     rocks.close();
     batch.close();
+  }
+
+  private final class Applying implements Changes.Visitor {
+    @Override
+    public void put(PackedPut put) throws IOException {
+      staging.add(put);
+      if (sweeper.hasBookmarks()) {
+        sweeper.written(put.subject(), put.generation);
+      }
+    }
+
+    @Override
+    public void other(Change change) throws IOException {
+      if (change instanceof Change.Put put) {
+        put(PackedPut.of(put));
+      } else if (change instanceof Change.Delete delete) {
+        staging.add(delete);
+      }
+    }
   }
 
   private <T> T reading(List<String> subjects, Rocks.Work<T> work) throws IOException {

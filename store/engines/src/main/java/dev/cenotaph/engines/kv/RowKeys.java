@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Longs;
+import dev.cenotaph.engines.PackedPut;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -27,6 +28,12 @@ public final class RowKeys {
 
   public static byte[] of(String subject, String key) {
     return start(subject, key.length() + 1).put(key.getBytes(US_ASCII)).array();
+  }
+
+  static byte[] of(PackedPut put) {
+    return start(put.bytes, put.subjectAt, put.subjectLength, put.keyLength + 1)
+        .put(put.bytes, put.keyAt, put.keyLength)
+        .array();
   }
 
   static long hash(byte[] entry) {
@@ -93,9 +100,14 @@ public final class RowKeys {
 
   private static ByteBuffer start(String subject, int spareBytes) {
     byte[] id = subject.getBytes(US_ASCII);
-    return ByteBuffer.allocate(HASH_BYTES + id.length + 1 + spareBytes)
-        .putLong(Hashing.farmHashFingerprint64().hashBytes(id).asLong())
-        .put(id)
+    return start(id, 0, id.length, spareBytes);
+  }
+
+  private static ByteBuffer start(byte[] bytes, int subjectAt, int subjectLength, int spareBytes) {
+    return ByteBuffer.allocate(HASH_BYTES + subjectLength + 1 + spareBytes)
+        .putLong(
+            Hashing.farmHashFingerprint64().hashBytes(bytes, subjectAt, subjectLength).asLong())
+        .put(bytes, subjectAt, subjectLength)
         .put((byte) 0);
   }
 

@@ -1,7 +1,7 @@
 package dev.cenotaph.engines.kv;
 
-import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.PackedPut;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -50,18 +50,24 @@ final class Staging {
     adding = table.newEncodedBatch();
   }
 
-  /** One thread at a time may call. */
-  void add(List<Change> changes) throws IOException, RocksDBException {
-    for (Change change : changes) {
-      if (change instanceof Change.Put put) {
-        add(put);
-      } else if (change instanceof Change.Delete delete) {
-        byte[] key = RowKeys.of(delete.subject(), delete.key());
-        Bin bin = binWithRoom(key, EncodedBatch.DELETION);
-        synchronized (bin) {
-          reserve(bin, key, EncodedBatch.DELETION);
-        }
-      }
+  /** One thread at a time may add. */
+  void add(PackedPut put) throws IOException {
+    byte[] key = RowKeys.of(put);
+    int length = KeyValueEngine.HEADER_BYTES + put.valueLength;
+    Bin bin = binWithRoom(key, length);
+    synchronized (bin) {
+      reserve(bin, key, length)
+          .putLong(put.generation)
+          .putLong(put.offset)
+          .put(put.bytes, put.valueAt, put.valueLength);
+    }
+  }
+
+  void add(Change.Delete delete) throws IOException {
+    byte[] key = RowKeys.of(delete.subject(), delete.key());
+    Bin bin = binWithRoom(key, EncodedBatch.DELETION);
+    synchronized (bin) {
+      reserve(bin, key, EncodedBatch.DELETION);
     }
   }
 
@@ -85,21 +91,11 @@ final class Staging {
     }
   }
 
-  private void add(Change.Put put) throws IOException, RocksDBException {
-    ByteString bytes = put.value().load();
-    byte[] key = RowKeys.of(put.subject(), put.key());
-    int length = KeyValueEngine.HEADER_BYTES + bytes.size();
-    Bin bin = binWithRoom(key, length);
-    synchronized (bin) {
-      bytes.copyTo(reserve(bin, key, length).putLong(put.generation()).putLong(put.offset()));
-    }
-  }
-
   /**
    * Returns the key's bin with room for the change. The room cannot be taken meanwhile, because
    * only one thread adds.
    */
-  private Bin binWithRoom(byte[] key, int valueLength) throws RocksDBException {
+  private Bin binWithRoom(byte[] key, int valueLength) throws IOException {
     Bin bin = binOf(RowKeys.hash(key));
     int bytes = Integer.BYTES + adding.recordBytes(key, valueLength);
     synchronized (bin) {
@@ -107,7 +103,11 @@ final class Staging {
         return bin;
       }
     }
-    empty(bin, adding);
+    try {
+      empty(bin, adding);
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot write out staged rows", e);
+    }
     return bin;
   }
 

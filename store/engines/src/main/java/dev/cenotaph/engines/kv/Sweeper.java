@@ -46,6 +46,10 @@ public final class Sweeper {
     this.dependants = dependants;
   }
 
+  boolean hasBookmarks() {
+    return !bookmarks.isEmpty();
+  }
+
   /** Must be told of every entry that is written, in case it lands behind a bookmark. */
   public void written(String subject, long generation) {
     Bookmark bookmark = bookmarks.isEmpty() ? null : bookmarks.get(subject);

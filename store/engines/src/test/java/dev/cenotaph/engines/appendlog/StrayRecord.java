@@ -1,8 +1,8 @@
 package dev.cenotaph.engines.appendlog;
 
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.PackedPut;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -17,10 +17,11 @@ public final class StrayRecord {
     Path file;
     int position;
     ByteBuffer record = ByteBuffer.allocate(RecordReader.MAX_BYTES);
-    RecordReader.encode(row, row.subject().getBytes(StandardCharsets.ISO_8859_1), record);
+    RecordReader.encode(PackedPut.of(row), record);
     try (SegmentFolder segments = new SegmentFolder(folder, 1 << 10)) {
       segments.append(
-          new Change.Put(row.offset(), alias, row.generation(), row.key(), row.value()));
+          PackedPut.of(
+              new Change.Put(row.offset(), alias, row.generation(), row.key(), row.value())));
       segments.publish();
       Segment last = segments.all().reverse().get(0);
       file = folder.resolve(last.state().name().records());

@@ -237,7 +237,7 @@ public final class GroupCommit {
     }
     Frame made = next.sealed().frame();
     long offset = made.last();
-    commits.add(new CommitQueue.Entry(offset, new OwnRecords(made, files), next.ending()));
+    commits.add(new CommitQueue.Entry(offset, Records.own(made, files), next.ending()));
     if (!next.published()) {
       followers.accept(made);
       unpublished.decrementAndGet();

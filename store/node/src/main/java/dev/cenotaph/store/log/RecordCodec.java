@@ -1,9 +1,9 @@
 package dev.cenotaph.store.log;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.participant.Claim;
@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  * bits belong to {@link StampCodec}.
  */
 public final class RecordCodec {
-  private static final int PUT = PackedWrites.PUT;
-  private static final int PUT_FILE = 2;
-  private static final int DELETE = PackedWrites.DELETE;
-  private static final int ACK = 4;
-  private static final int DEAD_LETTER = 5;
-  private static final int BLANK = 6;
-  private static final int REFUSED = 7;
-  private static final int TYPE_MASK = 0x0f;
+  static final int PUT = PackedWrites.PUT;
+  static final int PUT_FILE = 2;
+  static final int DELETE = PackedWrites.DELETE;
+  static final int ACK = 4;
+  static final int DEAD_LETTER = 5;
+  static final int BLANK = 6;
+  static final int REFUSED = 7;
+  static final int TYPE_MASK = 0x0f;
 
   private RecordCodec() {}
 
@@ -119,39 +119,33 @@ public final class RecordCodec {
    */
   static @Nullable Frame without(Frame frame, Tombstones tombstones, Set<Long> withSideFile)
       throws IOException {
-    CodedInputStream in = frame.records().newCodedInput();
     ByteString.Output kept = null;
     CodedOutputStream out = null;
-    long offset = frame.after();
-    long previous = offset;
-    while (!in.isAtEnd()) {
-      int start = in.getTotalBytesRead();
-      int type = in.readRawByte();
-      offset += in.readUInt64();
-      int body = in.getTotalBytesRead();
-      StampCodec.skipSender(type, in);
-      int end = in.getTotalBytesRead();
-      if (!skipAndJudge(type, in, tombstones)) {
-        end = in.getTotalBytesRead();
-      } else {
-        if (out == null) {
-          kept = ByteString.newOutput(frame.records().size());
-          out = CodedOutputStream.newInstance(kept);
-          out.writeRawBytes(frame.records().substring(0, start));
-        }
-        if ((type & StampCodec.SENDER_FLAGS) == 0) {
-          continue;
-        }
-        type = BLANK | (type & StampCodec.SENDER_FLAGS);
+    long previous = frame.after();
+    for (var record = new RecordCursor(frame); record.next(); ) {
+      PackedPut row = record.fields;
+      boolean covered =
+          record.hasRow()
+              && tombstones.cover(row.bytes, row.subjectAt, row.subjectLength, row.generation);
+      if (covered && out == null) {
+        kept = ByteString.newOutput(frame.records().size());
+        out = CodedOutputStream.newInstance(kept);
+        record.copyEarlier(out);
+      }
+      if (covered && record.senderFlags() == 0) {
+        continue;
       }
       if (out != null) {
-        begin(type, offset - previous, out);
-        out.writeRawBytes(frame.records().substring(body, end));
+        begin(
+            covered ? BLANK | record.senderFlags() : record.flaggedType(),
+            row.offset - previous,
+            out);
+        record.copyBody(!covered, out);
       }
-      if ((type & TYPE_MASK) == PUT_FILE) {
-        withSideFile.add(offset);
+      if (!covered && record.type() == PUT_FILE) {
+        withSideFile.add(row.offset);
       }
-      previous = offset;
+      previous = row.offset;
     }
     if (out == null || kept == null) {
       return null;
@@ -160,85 +154,11 @@ public final class RecordCodec {
     return new Frame(frame.after(), frame.last(), frame.fencePosition(), kept.toByteString());
   }
 
-  /** Reads past a record's body, and says whether a tombstone covers it. */
-  private static boolean skipAndJudge(int flaggedType, CodedInputStream in, Tombstones tombstones)
-      throws IOException {
-    int type = flaggedType & TYPE_MASK;
-    if (type == BLANK) {
-      return false;
-    }
-    if (type == REFUSED) {
-      in.skipRawBytes(in.readRawVarint32());
-      return false;
-    }
-    if (type == ACK || type == DEAD_LETTER) {
-      in.readUInt64();
-      return false;
-    }
-    boolean covered = tombstones.cover(in.readString(), in.readUInt64());
-    in.skipRawBytes(in.readRawVarint32());
-    if ((flaggedType & StampCodec.KEYED) != 0) {
-      in.skipRawBytes(StampCodec.KEY_BYTES);
-    }
-    switch (type) {
-      case PUT -> in.skipRawBytes(in.readRawVarint32());
-      case PUT_FILE -> {
-        in.readUInt64();
-        in.readFixed32();
-      }
-      case DELETE -> {}
-      default -> throw new IOException("A log record has unknown type " + type);
-    }
-    return covered;
-  }
-
   /** Adds a frame's records to {@code changes}, checking the side files that they name. */
   public static void decode(Frame frame, ValueFiles files, List<Change> changes)
       throws IOException {
-    decodeWith(frame, (offset, size, crc) -> files.verified(offset, size, crc), changes);
-  }
-
-  /** Finds the side file that a record names. */
-  interface SideFiles {
-    Value of(long offset, long size, int crc) throws IOException;
-  }
-
-  static void decodeWith(Frame frame, SideFiles files, List<Change> changes) throws IOException {
-    CodedInputStream in = frame.records().newCodedInput();
-    // Engines copy the values, so those can stay in the frame.
-    in.enableAliasing(true);
-    long offset = frame.after();
-    StampCodec stamps = new StampCodec();
-    while (!in.isAtEnd()) {
-      int type = in.readRawByte();
-      offset += in.readUInt64();
-      stamps.readSender(type, in);
-      changes.add(
-          switch (type & TYPE_MASK) {
-            case PUT, PUT_FILE, DELETE -> readWrite(type, offset, in, stamps, files);
-            case ACK -> new Change.Ack(offset, in.readUInt64());
-            case DEAD_LETTER -> new Change.DeadLetter(offset, in.readUInt64());
-            case BLANK -> new Change.Blank(offset, stamps.stamp(type));
-            case REFUSED -> new Change.Blank(offset, stamps.readRefusal(in));
-            default -> throw new IOException("Log record " + offset + " has unknown type " + type);
-          });
+    for (var record = new RecordCursor(frame); record.next(); ) {
+      changes.add(record.toChange((offset, size, crc) -> files.verified(offset, size, crc)));
     }
-  }
-
-  private static Change readWrite(
-      int type, long offset, CodedInputStream in, StampCodec stamps, SideFiles files)
-      throws IOException {
-    String subject = in.readString();
-    long generation = in.readUInt64();
-    String key = in.readString();
-    Stamp stamp = stamps.readStamp(type, subject, generation, in);
-    if ((type & TYPE_MASK) == DELETE) {
-      return new Change.Delete(offset, subject, generation, key, stamp);
-    }
-    Value value =
-        (type & TYPE_MASK) == PUT
-            ? new Value.InMemory(in.readBytes())
-            : files.of(offset, in.readUInt64(), in.readFixed32());
-    return new Change.Put(offset, subject, generation, key, value, stamp);
   }
 }

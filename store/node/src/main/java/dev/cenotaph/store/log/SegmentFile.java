@@ -8,6 +8,7 @@ import dev.cenotaph.core.Framing;
 import dev.cenotaph.core.RecordScan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -273,28 +274,34 @@ final class SegmentFile implements AutoCloseable, Framing {
     into.putInt(header.crc()).putInt(headerCrc(into, at));
   }
 
-  /** The bytes of frames that one sync will cover, for any place in this segment. */
-  byte[] encodeTogether(List<Frame> frames) {
-    byte[] bytes = new byte[frames.stream().mapToInt(each -> padded(each.records().size())).sum()];
-    int at = 0;
+  /** The room that these frames take in a segment. */
+  static int bytesOf(List<Frame> frames) {
+    int bytes = 0;
     for (Frame frame : frames) {
-      int length = frame.records().size();
-      frame.records().copyTo(bytes, at + FRAME_HEADER_BYTES);
-      int crc = Checksum.of(ByteBuffer.wrap(bytes, at + FRAME_HEADER_BYTES, length));
-      var header = new Header(at, length, frame.after(), frame.last(), frame.fencePosition(), crc);
-      put(at == 0 ? FRAME_MAGIC : JOINED_FRAME_MAGIC, header, ByteBuffer.wrap(bytes).position(at));
-      at += padded(length);
+      bytes += padded(frame.records().size());
     }
     return bytes;
   }
 
-  void write(byte[] frames, long position) {
-    file.write(ByteBuffer.wrap(frames), position);
+  /** Writes frames that one sync will cover, by way of a buffer that has room for them. */
+  void write(List<Frame> frames, long position, ByteBuffer buffer) {
+    buffer.clear();
+    for (Frame frame : frames) {
+      int at = buffer.position();
+      int length = frame.records().size();
+      frame.records().copyTo(buffer.position(at + FRAME_HEADER_BYTES));
+      int crc = Checksum.of(buffer, at + FRAME_HEADER_BYTES, buffer.position());
+      Arrays.fill(buffer.array(), buffer.position(), at + padded(length), (byte) 0);
+      var header = new Header(at, length, frame.after(), frame.last(), frame.fencePosition(), crc);
+      put(at == 0 ? FRAME_MAGIC : JOINED_FRAME_MAGIC, header, buffer.position(at));
+      buffer.position(at + padded(length));
+    }
+    file.write(buffer.flip(), position);
   }
 
   /** Adds a frame at the end of a {@link #draft}, and returns the new end. */
   long append(Frame frame) {
-    write(encodeTogether(List.of(frame)), size());
+    write(List.of(frame), size(), ByteBuffer.allocate(padded(frame.records().size())));
     return size();
   }
 

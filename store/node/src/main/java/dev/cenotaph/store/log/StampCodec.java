@@ -1,10 +1,7 @@
 package dev.cenotaph.store.log;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import dev.cenotaph.engines.repeats.IdempotencyKey;
 import dev.cenotaph.engines.repeats.Stamp;
-import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The encoding of records' stamps, which the high bits of a record's type announce. A sender and id
  * come before the record's row, and a key's hash after it. The rest of a run of ids takes no bytes.
- * An instance reads one frame.
+ * {@link RecordCursor} reads them.
  */
 final class StampCodec {
   /** The record names its sender and id. */
@@ -28,9 +25,6 @@ final class StampCodec {
 
   static final int SENDER_FLAGS = FIRST | RESENT | NEXT;
   static final int KEY_BYTES = 2 * Long.BYTES;
-
-  private @Nullable Sender sender;
-  private long id;
 
   /** A frame is committed and read by itself, so a run never continues into one. */
   static int flagsOf(@Nullable Sender from, boolean continues, boolean startsFrame) {
@@ -58,51 +52,5 @@ final class StampCodec {
       out.writeFixed64NoTag(stamp.key().high());
       out.writeFixed64NoTag(stamp.key().low());
     }
-  }
-
-  static void skipSender(int flags, CodedInputStream in) throws IOException {
-    if ((flags & FIRST) != 0) {
-      in.readFixed64();
-      in.readUInt64();
-      in.readUInt64();
-      in.readUInt64();
-    }
-  }
-
-  /** Moves on to the next record, and reads its sender and id if it has them. */
-  void readSender(int flags, CodedInputStream in) throws IOException {
-    if ((flags & FIRST) != 0) {
-      Sender.Builder named =
-          Sender.newBuilder().setId(in.readFixed64()).setStartedAtMs(in.readUInt64());
-      id = in.readUInt64();
-      sender = named.setSettledBelow(id - in.readUInt64()).setResent((flags & RESENT) != 0).build();
-    } else if ((flags & NEXT) == 0) {
-      sender = null;
-      id = 0;
-    } else if (sender == null) {
-      throw new IOException("A log record continues a run of ids that has no start");
-    } else {
-      id++;
-    }
-  }
-
-  /** The stamp of the current record, which has no row. */
-  @Nullable Stamp stamp(int flags) {
-    return sender == null ? null : new Stamp(sender, id, (flags & NEXT) != 0, null);
-  }
-
-  /** The stamp of the current record, which is of a refused write. */
-  Stamp readRefusal(CodedInputStream in) throws IOException {
-    return new Stamp(sender, id, false, null, Refused.parseFrom(in.readBytes()));
-  }
-
-  /** The stamp of the current record, once its subject, generation and key have been read. */
-  @Nullable Stamp readStamp(int flags, String subject, long generation, CodedInputStream in)
-      throws IOException {
-    if ((flags & KEYED) == 0) {
-      return stamp(flags);
-    }
-    var key = new IdempotencyKey(subject, generation, in.readFixed64(), in.readFixed64());
-    return new Stamp(sender, id, (flags & NEXT) != 0, key);
   }
 }

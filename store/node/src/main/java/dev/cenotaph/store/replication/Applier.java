@@ -1,5 +1,6 @@
 package dev.cenotaph.store.replication;
 
+import dev.cenotaph.engines.Changes;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Change;
@@ -97,17 +98,19 @@ public final class Applier implements ChangeSink {
     }
     scheduled.set(false);
     List<Pending> batch = new ArrayList<>();
-    List<Change> changes = new ArrayList<>();
-    while (changes.size() < BATCH_RECORDS && !queue.isEmpty()) {
+    List<List<Change>> parts = new ArrayList<>();
+    int records = 0;
+    while (records < BATCH_RECORDS && !queue.isEmpty()) {
       Pending next = queue.remove();
       batch.add(next);
-      changes.addAll(next.changes());
+      parts.add(next.changes());
+      records += next.changes().size();
     }
-    waitingRecords.addAndGet(-changes.size());
-    boolean more = changes.size() >= BATCH_RECORDS;
-    if (!changes.isEmpty()) {
+    waitingRecords.addAndGet(-records);
+    boolean more = records >= BATCH_RECORDS;
+    if (records > 0) {
       // A failure ends the process: the writes are acknowledged, and a restart replays them.
-      Io.run(() -> engine.apply(changes));
+      Io.run(() -> engine.apply(Changes.joined(parts)));
     }
     movedAtNanos = loop.nanos();
     for (Pending pending : batch) {

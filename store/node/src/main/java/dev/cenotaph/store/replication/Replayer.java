@@ -1,12 +1,11 @@
 package dev.cenotaph.store.replication;
 
 import dev.cenotaph.engines.Change;
-import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Claim;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.store.log.ChangeSink;
 import dev.cenotaph.store.log.Frame;
-import dev.cenotaph.store.log.RecordCodec;
+import dev.cenotaph.store.log.Records;
 import dev.cenotaph.store.log.ValueFiles;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -88,20 +87,10 @@ public final class Replayer {
       throw new IOException(
           "Expected the records after " + offset + ", not " + frames.get(0).after());
     }
-    List<Change> changes = new ArrayList<>();
-    for (Frame frame : frames) {
-      RecordCodec.decode(frame, files, changes);
-    }
+    Records changes = Records.checked(frames, files);
     journal.append(frames);
-    List<Claim> claims = new ArrayList<>(changes.size());
-    long bytes = 0;
-    for (Change change : changes) {
-      if (change instanceof Claim claim) {
-        claims.add(claim);
-      }
-      Value value = change instanceof Change.Put put ? put.value() : Value.EMPTY;
-      bytes += RECORD_OVERHEAD_BYTES + value.size();
-    }
+    List<Claim> claims = changes.claims();
+    long bytes = (long) RECORD_OVERHEAD_BYTES * changes.size() + changes.valueBytes();
     long through = frames.get(frames.size() - 1).last();
     long fencePosition = frames.stream().mapToLong(Frame::fencePosition).max().orElseThrow();
     offset = through;

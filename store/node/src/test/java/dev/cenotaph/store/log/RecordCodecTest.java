@@ -1,6 +1,7 @@
 package dev.cenotaph.store.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -67,11 +68,28 @@ class RecordCodecTest {
     assertThat(encode(stamped).records().size()).isEqualTo(encode(plain).records().size() + 16);
   }
 
+  @Test
+  void aRecordThatIsCutShortIsNeverReadFromTheBytesAfterItsFrame() throws IOException {
+    for (Change record : randomLog(new Random(1))) {
+      Frame whole = encode(List.of(record));
+      for (int length = 1; length < whole.records().size(); length++) {
+        var cut = new Frame(whole.after(), whole.last(), 0, whole.records().substring(0, length));
+
+        assertThatThrownBy(() -> Records.checked(List.of(cut), null))
+            .hasMessageContaining("cut short");
+      }
+    }
+  }
+
   /** A decoded stamp says how it was encoded, which depends on where its frame starts. */
   private static void assertSame(int seed, Frame frame, List<Change> expected) throws IOException {
     List<Change> decoded = new ArrayList<>();
     RecordCodec.decode(frame, null, decoded);
     assertThat(describe(decoded)).as("seed %d", seed).isEqualTo(describe(expected));
+    Records lying = Records.checked(List.of(frame), null);
+    assertThat(lying).hasSameSizeAs(decoded).containsExactlyElementsOf(decoded);
+    assertThat(lying.claims().toArray())
+        .isEqualTo(decoded.stream().filter(Claim.class::isInstance).toArray());
   }
 
   private static List<String> describe(List<Change> changes) {
