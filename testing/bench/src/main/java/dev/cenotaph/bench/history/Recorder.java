@@ -8,13 +8,15 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.protocol.Json;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,12 @@ public final class Recorder {
   private static final int MOST_PARTS = 8192;
   private static final int BUFFER_BYTES = 32 << 10;
   private static final int MOST_WAITING_BUFFERS = 8192;
+
+  /**
+   * The history need not be durable. But left alone, the kernel writes half a minute of it at once,
+   * and the servers' syncs on the same disk wait for that. No sync is made while many buffers wait.
+   */
+  private static final int BUFFERS_PER_SYNC = 8;
 
   private final History history;
   private final Part[] parts;
@@ -74,6 +82,9 @@ public final class Recorder {
     private CodedOutputStream out = CodedOutputStream.newInstance(buffer);
     private boolean closed;
 
+    /** Starts anywhere, so that the parts do not all sync at once. */
+    private int appends = ThreadLocalRandom.current().nextInt(BUFFERS_PER_SYNC);
+
     Part(Path file) {
       this.file = file;
     }
@@ -109,8 +120,12 @@ public final class Recorder {
     }
 
     private void append(byte[] bytes, int length) {
-      try (OutputStream stream = Files.newOutputStream(file, CREATE, APPEND)) {
-        stream.write(bytes, 0, length);
+      try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
+        Channels.newOutputStream(channel).write(bytes, 0, length);
+        if (++appends % BUFFERS_PER_SYNC == 0
+            && room.availablePermits() > MOST_WAITING_BUFFERS * 7 / 8) {
+          channel.force(false);
+        }
       } catch (IOException e) {
         failure = e;
       } finally {
