@@ -1,12 +1,12 @@
 package dev.cenotaph.store;
 
-import dev.cenotaph.protocol.ByteRange;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.protocol.ByteRange;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.PackedWrites;

@@ -10,6 +10,7 @@ import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.log.Frame;
+import dev.cenotaph.store.log.FrameRing;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.ValueFiles;
@@ -17,54 +18,50 @@ import dev.cenotaph.store.v1.LogPiece;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The frames that a replica has received since its last checkpoint, in numbered files. Each is
+ * The frames that a replica has received since its last checkpoint, in a {@link FrameRing}. Each is
  * synced before it is applied, so a crash loses nothing that the replica has served. The files lie
  * inside the data that they continue, and go when that is replaced. Thread-safe.
  */
 public final class ReceivedLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReceivedLog.class);
   private static final String FOLDER = "received";
-  private static final int VERSION = 1;
-
-  /** A file that takes no more frames, and the end of its last one. */
-  private record Full(long number, long last) {}
+  private static final long SEGMENT_BYTES = 8 << 20;
 
   private final Disk folder;
   private final ValueFiles values;
-  private final Queue<Full> full = new ArrayDeque<>();
+  private final FrameRing ring;
 
   /** The side files that the frames in the files name. */
   private final NavigableSet<Long> named = new TreeSet<>();
 
-  private @Nullable RecordFile file;
-  private long number;
-  private long fileAfter;
-  private long last;
   private boolean redone;
 
   /** Nothing may be appended until an earlier process's frames are {@link #redone}. */
   public ReceivedLog(DataFolder data, ValueFiles values) {
-    this(new FolderDisk(pathIn(data)), values);
+    this(new FolderDisk(pathIn(data)), values, SEGMENT_BYTES, new SecureRandom());
   }
 
   /** The same, in a folder that goes when the data is replaced. */
-  public ReceivedLog(Disk folder, ValueFiles values) {
+  public ReceivedLog(Disk folder, ValueFiles values, long segmentBytes, RandomGenerator random) {
+    ring = new FrameRing(folder, segmentBytes, random.nextLong());
     this.folder = folder;
     this.values = values;
   }
@@ -113,9 +110,7 @@ public final class ReceivedLog implements AutoCloseable {
 
   /** Deletes an earlier process's files, once a checkpoint covers all that they could give. */
   public synchronized void redone() {
-    for (long old : numbersIn(folder)) {
-      folder.delete(Long.toString(old));
-    }
+    folder.list().forEach(folder::delete);
     redone = true;
   }
 
@@ -130,132 +125,110 @@ public final class ReceivedLog implements AutoCloseable {
   public synchronized void append(List<Frame> frames, Supplier<Optional<Tombstones>> known)
       throws IOException {
     Tombstones tombstones = known.get().orElse(null);
-    LogPiece.Builder piece = LogPiece.newBuilder();
+    List<Frame> kept = new ArrayList<>(frames.size());
     Set<Long> sideFiles = new HashSet<>();
     for (Frame frame : frames) {
       if (tombstones == null) {
         sideFiles.addAll(values.offsetsIn(frame));
       }
-      piece.addFrames(
-          (tombstones == null ? frame : frame.without(tombstones, sideFiles)).toMessage());
+      kept.add(tombstones == null ? frame : frame.without(tombstones, sideFiles));
     }
     if (!sideFiles.isEmpty()) {
       values.syncFolder();
       named.addAll(sideFiles);
     }
-    try {
-      if (file == null) {
-        fileAfter = frames.get(0).after();
-        full.add(new Full(++number, Long.MAX_VALUE));
-        file = open(folder, number);
-      }
-      file.appendDurably(piece.build().toByteArray());
-    } catch (RuntimeException e) {
-      // After a failed sync, a later one of the same file would prove nothing.
-      cut();
-      throw e;
-    }
-    last = frames.get(frames.size() - 1).last();
+    ring.append(kept);
   }
 
-  /** Has later frames go to another file, and returns the end of those so far. */
+  /**
+   * Begins a purge, and returns the end of the frames so far. Once a checkpoint is there, {@link
+   * #trim} leaves nothing of them on the disk.
+   */
   public synchronized long cut() {
-    if (file != null) {
-      file.close();
-      file = null;
-    }
-    if (full.remove(new Full(number, Long.MAX_VALUE))) {
-      full.add(new Full(number, last));
-    }
-    return last;
+    return ring.condemn();
   }
 
-  /** Deletes the files and side files that no start would need. */
+  /** Gives up the frames and side files that no start would need. */
   public synchronized void trim(long checkpoint, long applied) {
     if (!redone) {
       return;
     }
-    if (checkpoint > fileAfter) {
-      cut();
-    }
-    while (!full.isEmpty() && full.element().last() <= checkpoint) {
-      folder.delete(Long.toString(full.element().number()));
-      full.remove();
-    }
+    ring.covered(checkpoint);
     named.headSet(checkpoint, true).clear();
     values.purge(0, applied, named);
   }
 
   @Override
-  public void close() {
-    cut();
-  }
-
-  private static List<Long> numbersIn(Disk folder) {
-    return folder.list().stream().map(Longs::tryParse).filter(Objects::nonNull).sorted().toList();
-  }
-
-  private static RecordFile open(Disk folder, long number) {
-    Disk.File raw = folder.open(Long.toString(number));
-    try {
-      return new RecordFile(raw, "received frames", VERSION);
-    } catch (RuntimeException e) {
-      raw.close();
-      throw e;
-    }
+  public synchronized void close() {
+    ring.close();
   }
 
   /** It passes over damage, and over frames that do not come next. For one thread. */
   public static final class Reader implements AutoCloseable {
     private final Disk folder;
-    private final Queue<Long> unread;
-    private @Nullable RecordFile file;
+    private final Queue<String> unread;
+    private @Nullable RecordFile oldFile;
     private long position;
     private long offset;
 
     private Reader(Disk folder, long offset) {
       this.folder = folder;
       this.offset = offset;
-      unread = new ArrayDeque<>(numbersIn(folder));
+      Comparator<String> byNumber =
+          Comparator.comparing(String::length).thenComparing(name -> name);
+      unread = new ArrayDeque<>(folder.list().stream().sorted(byNumber).toList());
     }
 
     /** The next frames, or none at the end. */
     public List<Frame> read() {
       List<Frame> frames = new ArrayList<>();
-      while (frames.isEmpty() && (file != null || !unread.isEmpty())) {
-        if (file == null) {
-          file = open(folder, unread.remove());
-          position = file.start();
-        }
-        RecordFile.Entry entry = file.next(position, file.end());
-        if (entry == null) {
-          close();
-        } else {
-          position = entry.end();
-          addNext(entry, frames);
+      while (frames.isEmpty() && (oldFile != null || !unread.isEmpty())) {
+        for (Frame frame : oldFile == null ? begin(unread.remove()) : readOld(oldFile)) {
+          if (frame.after() == offset) {
+            frames.add(frame);
+            offset = frame.last();
+          }
         }
       }
       return frames;
     }
 
-    private void addNext(RecordFile.Entry entry, List<Frame> frames) {
+    /** Up to 0.3.0, a file had a plain number for its name, and held pieces as they were sent. */
+    private List<Frame> begin(String name) {
+      if (Longs.tryParse(name) == null) {
+        return FrameRing.read(folder, name, offset);
+      }
+      Disk.File raw = folder.open(name);
+      try {
+        oldFile = new RecordFile(raw, "received frames", 1);
+      } catch (RuntimeException e) {
+        raw.close();
+        throw e;
+      }
+      position = oldFile.start();
+      return List.of();
+    }
+
+    private List<Frame> readOld(RecordFile file) {
+      RecordFile.Entry entry = file.next(position, file.end());
+      if (entry == null) {
+        close();
+        return List.of();
+      }
+      position = entry.end();
       if (entry.damaged()) {
         LOG.error("A file in {} is damaged before byte {}", folder, entry.end());
-        return;
+        return List.of();
       }
-      for (var sent : Io.call(() -> LogPiece.parseFrom(entry.bytes())).getFramesList()) {
-        if (sent.getAfter() == offset) {
-          frames.add(Frame.from(sent));
-          offset = sent.getLast();
-        }
-      }
+      LogPiece piece = Io.call(() -> LogPiece.parseFrom(entry.bytes()));
+      return piece.getFramesList().stream().map(Frame::from).toList();
     }
 
     @Override
     public void close() {
-      if (file != null) {
-        file.close();
-        file = null;
+      if (oldFile != null) {
+        oldFile.close();
+        oldFile = null;
       }
     }
   }

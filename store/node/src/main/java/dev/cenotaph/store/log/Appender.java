@@ -1,6 +1,5 @@
 package dev.cenotaph.store.log;
 
-import java.nio.ByteBuffer;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
@@ -28,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class Appender implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
   private static final long FIRST_SEGMENT_BYTES = 1 << 20;
-  private static final int KEPT_BUFFER_BYTES = 1 << 20;
+
   private static final Duration RETRY = Duration.ofSeconds(10);
 
   /** From here on a sync carries over 8 KiB, so its zeros would cost more than its metadata. */
@@ -48,7 +47,7 @@ final class Appender implements AutoCloseable {
   private final long maxSegmentBytes;
   private final Loop preparer;
   private final AtomicReference<@Nullable Spare> spare = new AtomicReference<>();
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private final FrameBuffer buffer = new FrameBuffer();
   private SegmentFile file;
   private boolean reused;
   private long sequence;
@@ -95,19 +94,8 @@ final class Appender implements AutoCloseable {
   /** Writes frames that continue this log, with one sync for them all. */
   synchronized void append(List<Frame> frames) {
     rollIfFull();
-    int bytes = SegmentFile.bytesOf(frames);
-    file.write(frames, position, bufferFor(bytes));
+    int bytes = file.write(frames, position, buffer);
     sync(position + bytes, frames.get(frames.size() - 1).last());
-  }
-
-  private ByteBuffer bufferFor(int bytes) {
-    if (bytes > KEPT_BUFFER_BYTES) {
-      return ByteBuffer.allocate(bytes);
-    }
-    if (bytes > buffer.capacity()) {
-      buffer = ByteBuffer.allocate(Math.min(2 * bytes, KEPT_BUFFER_BYTES));
-    }
-    return buffer;
   }
 
   /** Durably removes the frames past an offset, which must be where one ends. */

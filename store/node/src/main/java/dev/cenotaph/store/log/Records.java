@@ -1,9 +1,9 @@
 package dev.cenotaph.store.log;
 
-import dev.cenotaph.core.Io;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Changes;
 import dev.cenotaph.engines.PackedPut;

@@ -8,8 +8,10 @@ import dev.cenotaph.core.Framing;
 import dev.cenotaph.core.RecordScan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,9 @@ final class SegmentFile implements AutoCloseable, Framing {
 
   private static final int FRAME_MAGIC = 0xf7a3e0c1;
   private static final int JOINED_FRAME_MAGIC = 0xf7a3e0c2;
+  private static final Pattern NAME = Pattern.compile("(\\d{16})\\.log");
+  private static final byte[] PADDING = new byte[ALIGNMENT];
+  private static final int LOG_ID_AT = 8;
   private static final int LENGTH_AT = 4;
   private static final int RECORDS_CRC_AT = 32;
   private static final int HEADER_CRC_AT = 36;
@@ -76,6 +81,11 @@ final class SegmentFile implements AutoCloseable, Framing {
 
   static String name(long sequence) {
     return Strings.padStart(Long.toString(sequence), 16, '0') + ".log";
+  }
+
+  static OptionalLong sequenceIn(String name) {
+    Matcher parts = NAME.matcher(name);
+    return parts.matches() ? OptionalLong.of(Long.parseLong(parts.group(1))) : OptionalLong.empty();
   }
 
   /** Creates a segment of written zeros, so that syncing a frame later changes no metadata. */
@@ -141,6 +151,18 @@ final class SegmentFile implements AutoCloseable, Framing {
     } catch (IOException | RuntimeException e) {
       segment.close();
       throw e;
+    }
+  }
+
+  /** Opens a segment as one of the log that its header names. Gives null for any other name. */
+  static @Nullable SegmentFile openOfAnyLog(Disk folder, String name) throws IOException {
+    OptionalLong sequence = sequenceIn(name);
+    try (Disk.File file = sequence.isEmpty() ? null : folder.openExisting(name)) {
+      if (file == null) {
+        return null;
+      }
+      ByteBuffer logId = file.readUpTo(LOG_ID_AT, Long.BYTES);
+      return open(folder, logId.limit() < Long.BYTES ? 0 : logId.getLong(), sequence.getAsLong());
     }
   }
 
@@ -274,34 +296,30 @@ final class SegmentFile implements AutoCloseable, Framing {
     into.putInt(header.crc()).putInt(headerCrc(into, at));
   }
 
-  /** The room that these frames take in a segment. */
-  static int bytesOf(List<Frame> frames) {
+  /** Writes frames that one sync will cover, and returns the room that they took. */
+  int write(List<Frame> frames, long position, FrameBuffer memory) {
     int bytes = 0;
     for (Frame frame : frames) {
       bytes += padded(frame.records().size());
     }
-    return bytes;
-  }
-
-  /** Writes frames that one sync will cover, by way of a buffer that has room for them. */
-  void write(List<Frame> frames, long position, ByteBuffer buffer) {
-    buffer.clear();
+    ByteBuffer buffer = memory.withRoomFor(bytes);
     for (Frame frame : frames) {
       int at = buffer.position();
       int length = frame.records().size();
       frame.records().copyTo(buffer.position(at + FRAME_HEADER_BYTES));
       int crc = Checksum.of(buffer, at + FRAME_HEADER_BYTES, buffer.position());
-      Arrays.fill(buffer.array(), buffer.position(), at + padded(length), (byte) 0);
+      buffer.put(PADDING, 0, at + padded(length) - buffer.position());
       var header = new Header(at, length, frame.after(), frame.last(), frame.fencePosition(), crc);
       put(at == 0 ? FRAME_MAGIC : JOINED_FRAME_MAGIC, header, buffer.position(at));
       buffer.position(at + padded(length));
     }
     file.write(buffer.flip(), position);
+    return bytes;
   }
 
   /** Adds a frame at the end of a {@link #draft}, and returns the new end. */
   long append(Frame frame) {
-    write(List.of(frame), size(), ByteBuffer.allocate(padded(frame.records().size())));
+    write(List.of(frame), size(), new FrameBuffer());
     return size();
   }
 

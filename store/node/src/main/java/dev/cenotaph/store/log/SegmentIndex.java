@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Which segment file holds which offsets, and which files wait to be reused. Thread-safe. */
@@ -36,7 +35,6 @@ final class SegmentIndex {
   private static final String DRAFT = "purged-segment.new";
   private static final String RETIRED = ".retired";
   private static final int MOST_RETIRED = 32;
-  private static final Pattern NAME = Pattern.compile("\\d{16}\\.log");
 
   private final Disk folder;
   private final long logId;
@@ -302,8 +300,8 @@ final class SegmentIndex {
 
   private List<Long> onDisk() {
     return folder.list().stream()
-        .filter(name -> NAME.matcher(name).matches())
-        .map(name -> Long.parseLong(name.substring(0, name.indexOf('.'))))
+        .flatMapToLong(name -> SegmentFile.sequenceIn(name).stream())
+        .boxed()
         .toList();
   }
 }

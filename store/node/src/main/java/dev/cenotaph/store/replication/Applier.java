@@ -1,9 +1,9 @@
 package dev.cenotaph.store.replication;
 
-import dev.cenotaph.engines.Changes;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Changes;
 import dev.cenotaph.store.log.ChangeSink;
 import java.io.IOException;
 import java.time.Duration;

@@ -21,6 +21,7 @@ import dev.cenotaph.store.replication.ServedMark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -53,7 +54,7 @@ final class SimReplica implements SimRole, PrimaryLink {
     files = new ValueFiles(received, values);
     served = new ServedMark(disk);
     disks = process.disks();
-    frames = new ReceivedLog(disks.received, files);
+    frames = new ReceivedLog(disks.received, files, 200, new SplittableRandom(1));
   }
 
   @Override
