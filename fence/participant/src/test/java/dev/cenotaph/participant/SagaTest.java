@@ -53,6 +53,21 @@ class SagaTest extends Scenario {
   }
 
   @Test
+  void aChildServesNothingUntilItHasSweptWhatCompletedWithoutIt() {
+    write(new Row("gone", 1));
+    sweeperSkips.add("gone");
+    authority.exempt = Positions.of(authority.fence("gone"));
+    restart();
+    pass(1000);
+    assertThat(node.condition()).isEqualTo(Condition.QUARANTINED);
+
+    sweeperSkips.clear();
+    pass(10_000);
+    assertThat(node.condition()).isEqualTo(Condition.SERVING);
+    assertThat(rows).isEmpty();
+  }
+
+  @Test
   void aSweeperThatLeavesARowIsNeverConfirmed() {
     write(new Row("gone", 1));
     sweeperSkips.add("gone");

@@ -61,6 +61,7 @@ final class ScriptedAuthority implements AuthorityLink {
   int barriersToMembers;
   int receiptBatches;
   Positions confirmed = Positions.NONE;
+  Positions exempt = Positions.NONE;
   Directives directives = Directives.getDefaultInstance();
   final List<Receipt> receipts = new ArrayList<>();
   private CleanStop cleanStop = CleanStop.getDefaultInstance();
@@ -173,6 +174,7 @@ final class ScriptedAuthority implements AuthorityLink {
             .setForeignProgress(!HistoryTag.fits(Positions.from(request.getProgress()), log, era))
             .setShard(shard)
             .setRegisteredAt(recoveredAt)
+            .setExempt(exempt.toMessage())
             .setConfirmed(confirmed.toMessage())
             .setCustody(
                 NodeCustody.newBuilder().setDoubted(doubted.toMessage()).setCleanStop(cleanStop))

@@ -56,7 +56,10 @@ final class SimSplit {
     ShardState state = parent.state();
     return Convergence.unless(
         state.getModulus() == 2 && state.getSplit() == SplitPhase.NOT_SPLITTING,
-        "The split has not ended: " + state + child.state());
+        "The split has not ended: "
+            + family().map(host -> host + " " + host.program().split()).toList()
+            + state
+            + child.state());
   }
 
   private Stream<StoreHost> family() {

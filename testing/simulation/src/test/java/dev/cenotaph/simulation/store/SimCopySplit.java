@@ -63,8 +63,10 @@ public final class SimCopySplit {
     }
   }
 
+  /** A real repair skips far past the cut, but a simulated one may begin again from nothing. */
   public boolean hasReachedCut() {
-    return process.data().applier().offset() >= portion().cut().getOffset();
+    return process.host().shard().orElseThrow().lossAccepted()
+        || process.data().applier().offset() >= portion().cut().getOffset();
   }
 
   /** Takes a snapshot now. The result puts it on a child's disks. */
@@ -103,5 +105,17 @@ public final class SimCopySplit {
       process.data().backUp();
     }
     return true;
+  }
+
+  @Override
+  public String toString() {
+    return "shard "
+        + portion().shard()
+        + " is "
+        + process.condition()
+        + " at offset "
+        + process.data().applier().offset()
+        + ", and holds modulus "
+        + process.disks().data.heldModulus();
   }
 }
