@@ -10,7 +10,6 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.LogMark;
-import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
@@ -79,16 +78,6 @@ public final class ShardCopy implements Store, Closeable {
   @Override
   public Portion portion() {
     return context.ownership().portion();
-  }
-
-  /**
-   * Whether a child that this node lacks, from a split of so many shards, must wait for its rows.
-   */
-  boolean mayHoldChildOf(int fromShards) {
-    Portion portion = portion();
-    boolean cutting = portion.split() == SplitPhase.CUTTING && portion.modulus() == 2 * fromShards;
-    return role.incarnation().heldModulus() <= fromShards
-        && (cutting || status().durableOffset() > 0);
   }
 
   @Override

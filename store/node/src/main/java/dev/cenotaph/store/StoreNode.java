@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.PlaceReport;
 import dev.cenotaph.protocol.v1.PlaceRuling;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.CopyContext;
@@ -33,7 +34,6 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +42,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -52,7 +51,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A built-in store's node without its servers: its copies of the store's shards. */
 public final class StoreNode implements NodeCopies, SplitHost, Closeable {
-  private static final Duration LOOK_AGAIN = Duration.ofMillis(250);
 
   private final NodeConfig config;
   private final StoreSpec spec;
@@ -68,7 +66,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
   private final Set<Integer> newborn = new HashSet<>();
 
   private final ThreadLoop opener = new ThreadLoop("open-copies");
-  private final AtomicBoolean looksAgain = new AtomicBoolean();
+
   private volatile List<Store> copies = List.of();
   private volatile Function<PlaceReport, PlaceRuling> authority =
       report -> {
@@ -119,26 +117,9 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
 
   private synchronized void open(Collection<Integer> shards) throws IOException {
     for (int shard : shards) {
-      if (!isUnopened(shard)) {
-        continue;
-      }
-      if (awaitsParent(shard)) {
-        lookAgainSoon();
-      } else {
+      if (isUnopened(shard) && !awaitsParent(shard)) {
         add(open(shard));
       }
-    }
-  }
-
-  /** A parent may finish cleaning without making a child that the node was given meanwhile. */
-  private void lookAgainSoon() {
-    if (!looksAgain.getAndSet(true)) {
-      opener.schedule(
-          LOOK_AGAIN,
-          () -> {
-            looksAgain.set(false);
-            openNewCopies();
-          });
     }
   }
 
@@ -154,10 +135,8 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     if (!born.isChild() || !lacks(shard) || !peers.ownShards().contains(born.otherHalf())) {
       return false;
     }
-    ShardCopy parent = copy(born.otherHalf());
-    return parent == null
-        ? newborn.contains(born.otherHalf()) || awaitsParent(born.otherHalf())
-        : parent.mayHoldChildOf(born.modulus() / 2);
+    Portion parent = peers.ownership(born.otherHalf()).portion();
+    return parent.split() == SplitPhase.CUTTING && parent.modulus() == born.modulus();
   }
 
   private boolean lacks(int shard) {
@@ -182,7 +161,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
       synchronized (this) {
         newborn.remove(shard);
       }
-      lookAgainSoon();
+      opener.execute(this::openNewCopies);
     }
   }
 
@@ -255,7 +234,8 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
             logSyncNanos);
     SeedSwap.finish(context);
     context.data().tidy();
-    NodeRole role = spec.primary() == null ? new WritableCopy(context) : new Replica(context);
+    NodeRole role =
+        spec.primary() == null ? new WritableCopy(context, primaries) : new Replica(context);
     if (role instanceof WritableCopy primary) {
       primaries.add(shard, primary);
     }

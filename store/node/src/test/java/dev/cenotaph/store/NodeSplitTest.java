@@ -6,6 +6,7 @@ import static dev.cenotaph.protocol.v1.SplitPhase.NOT_SPLITTING;
 import static dev.cenotaph.store.TestNode.ACCEPTED;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
@@ -47,6 +48,7 @@ class NodeSplitTest {
   /** Null while the authority does not answer the question that comes before a child's birth. */
   private volatile SplitPhase ruling = CUTTING;
 
+  private volatile boolean allServe = true;
   private TestNode node;
   private String childsNode = "main-0";
   private Cut cut;
@@ -110,6 +112,7 @@ class NodeSplitTest {
     hear(CUTTING);
     until(() -> node.host().copy(1) != null);
     Store child = node.host().copy(1);
+    until(() -> String.valueOf(child.status().notServing()).matches("null|.*may be lost.*"));
     assertThat(child.status().notServing()).contains("may be lost");
 
     child.acceptLoss(RepairOptions.NONE).get();
@@ -151,6 +154,36 @@ class NodeSplitTest {
   }
 
   @Test
+  void backupsFromBeforeTheSplitRepairBothHalves() throws Exception {
+    fillAndCut();
+    node.store().backup().get();
+    TestNode.copy(node.layout().backups(), dir.resolve("old"));
+    awaitChild();
+    node.loseDisk();
+    Files.createDirectories(node.home());
+    TestNode.copy(dir.resolve("old"), node.layout().backups());
+    allServe = false;
+    startUnready();
+    hear(CLEANING);
+    until(() -> node.host().copy(1) != null);
+    Store child = node.host().copy(1);
+    until(() -> String.valueOf(child.status().notServing()).contains("may be lost"));
+
+    assertThatThrownBy(child.acceptLoss(RepairOptions.NONE)::get)
+        .hasMessageContaining("Accept its loss first");
+    node.repair(RepairOptions.NONE);
+    until(
+        () ->
+            node.count(LEAVES) == 0
+                || reports.stream().filter(report -> report.getSplit().getServes()).count() > 1);
+    child.acceptLoss(RepairOptions.NONE).get();
+
+    until(() -> child.status().notServing() == null);
+    assertThat(rowsOf(child)).hasSize(3);
+    assertThat(rowsOf(node.store())).hasSize(3);
+  }
+
+  @Test
   void aChildThatMovesInWhileItsParentIsCleaningIsOpenedAfterwards() throws Exception {
     childsNode = "main-1";
     fillAndCut();
@@ -178,7 +211,12 @@ class NodeSplitTest {
 
   private void restart() throws Exception {
     node.close();
-    node.serve(TestNode.NO_TRIMMING);
+    startUnready();
+    node.awaitServing();
+  }
+
+  private void startUnready() throws IOException {
+    node.start(TestNode.NO_TRIMMING);
     node.host()
         .reportTo(
             report -> {
@@ -187,7 +225,11 @@ class NodeSplitTest {
               if (phase == null) {
                 throw Status.UNAVAILABLE.asRuntimeException();
               }
-              return PlaceRuling.newBuilder().setSplit(phase).setShards(2).build();
+              return PlaceRuling.newBuilder()
+                  .setSplit(phase)
+                  .setShards(2)
+                  .setAllServe(allServe)
+                  .build();
             });
   }
 

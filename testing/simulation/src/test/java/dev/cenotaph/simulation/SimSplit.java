@@ -34,6 +34,7 @@ final class SimSplit {
   private final World world;
   private final SimShard parent;
   private final Set<String> born = new HashSet<>();
+  private final Set<SimCopySplit> allowed = new HashSet<>();
 
   SimSplit(Simulation run) {
     this.run = run;
@@ -82,10 +83,26 @@ final class SimSplit {
     boolean done =
         portion.split() == SplitPhase.CUTTING
             ? portion.isChild() || hasChild(host, copy)
-            : !portion.hasSplit() || (copy.hasReachedCut() && copy.clean());
+            : !portion.hasSplit()
+                || (copy.hasReachedCut() && mayDropRows(host, copy) && copy.clean());
     if (done && portion.split() != SplitPhase.NOT_SPLITTING) {
       report(host, copy.news().setDone(portion.split()), ruling -> {});
     }
+  }
+
+  private boolean mayDropRows(StoreHost host, SimCopySplit copy) {
+    if (copy.portion().split() == SplitPhase.NOT_SPLITTING || allowed.contains(copy)) {
+      return true;
+    }
+    report(
+        host,
+        copy.news().setServes(true),
+        ruling -> {
+          if (ruling.getAllServe()) {
+            allowed.add(copy);
+          }
+        });
+    return false;
   }
 
   private boolean hasChild(StoreHost host, SimCopySplit copy) {

@@ -124,7 +124,8 @@ final class SplitLedger {
     if (news.getShards() == store.getShards()
         && news.getIncarnation() == ledger.nodes().get(member).incarnation()) {
       switch (news.getKindCase()) {
-        case DONE -> done(member, news);
+        case SERVES -> serves(member);
+        case DONE -> done(serves(member), news);
         case CUT -> {
           List<String> names = store.getSplitting().getStoresList();
           if (names.indexOf(store.getStore()) == 0) {
@@ -140,6 +141,7 @@ final class SplitLedger {
         .setKind(PlaceRuling.Kind.HOLD)
         .setSplit(phase(now))
         .setShards(now.getShards())
+        .setAllServe(now.getSplitting().getServingCount() == now.getShards())
         .build();
   }
 
@@ -166,6 +168,16 @@ final class SplitLedger {
         }
       }
     }
+  }
+
+  /** Gives the member as it then is. */
+  private Member serves(Member member) {
+    Registration.Builder next = member.store().toBuilder();
+    if (next.hasSplitting() && !next.getSplitting().getServingList().contains(member.shard())) {
+      next.getSplittingBuilder().addServing(member.shard());
+      put(next);
+    }
+    return new Member(next.build(), member.copy());
   }
 
   private void done(Member member, SplitNews news) {
@@ -234,6 +246,7 @@ final class SplitLedger {
         .filter(split -> split.getFromShards() >= heldModulus)
         .forEach(Split.Builder::clearParted);
     if (store.hasSplitting()) {
+      next.getSplittingBuilder().clearServing();
       put(next);
     } else if (!next.build().equals(store)) {
       enter(next, CLEANING, List.of(store.getStore()));

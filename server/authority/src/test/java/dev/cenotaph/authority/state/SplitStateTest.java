@@ -18,6 +18,7 @@ import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.PlaceReport;
+import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.ShardTable;
 import dev.cenotaph.protocol.v1.SplitNews;
 import dev.cenotaph.protocol.v1.SplitPhase;
@@ -145,6 +146,19 @@ class SplitStateTest extends CopiesFixture {
   }
 
   @Test
+  void noRowsAreDroppedUntilEveryShardHasServedSinceOldDataCameBack() {
+    doubleShards(1);
+    cut(1, 0);
+    finish(CUTTING);
+    done(1, 1, CLEANING);
+    start(onDisk(0, 100).setShards(1));
+    assertThat(tell(0, 0, news(0, 0).setServes(true)).getAllServe()).isFalse();
+
+    done(1, 1, CLEANING);
+    assertThat(tell(0, 0, news(0, 0).setServes(true)).getAllServe()).isTrue();
+  }
+
+  @Test
   void aCopyOnDataFromBeforeTheSplitIsWaitedForUntilItIsCleanAgain() {
     splitWholly(1);
     start(onDisk(0, 100).setShards(1));
@@ -230,11 +244,12 @@ class SplitStateTest extends CopiesFixture {
         .setIncarnation(copy(node, shard).getNumber());
   }
 
-  private void tell(int node, int shard, SplitNews.Builder news) {
-    apply(
-        Change.newBuilder()
-            .setReportPlace(
-                PlaceReport.newBuilder().setNode("kv-" + node).setShard(shard).setSplit(news)));
+  private PlaceRuling tell(int node, int shard, SplitNews.Builder news) {
+    return apply(
+            Change.newBuilder()
+                .setReportPlace(
+                    PlaceReport.newBuilder().setNode("kv-" + node).setShard(shard).setSplit(news)))
+        .getRuling();
   }
 
   private void startAll(int shard, int heldModulus) {

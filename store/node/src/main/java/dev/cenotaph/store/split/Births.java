@@ -1,7 +1,7 @@
 package dev.cenotaph.store.split;
 
 import com.google.common.base.Stopwatch;
-import dev.cenotaph.protocol.v1.Cut;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.store.data.CopyContext;
@@ -10,11 +10,12 @@ import dev.cenotaph.store.data.StoreIncarnation;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes the copies of its children that a parent's node lacks. One thread calls. */
+/** Makes a parent's child on its node. One thread calls. */
 final class Births {
   private static final Logger LOG = LoggerFactory.getLogger(Births.class);
 
@@ -44,37 +45,25 @@ final class Births {
   }
 
   /** The parent's data must have reached the cut. */
-  void makeMissing(Portion portion, StoreIncarnation store) throws IOException {
-    for (int from = store.heldModulus(); from < portion.modulus(); from *= 2) {
-      int child = portion.shard() + from;
-      Stopwatch watch = Stopwatch.createStarted();
-      if (portion.shard() < from && host.makeIfMissing(child, () -> fill(child, portion, store))) {
-        LOG.info(
-            "Made and opened the copy of shard {} in {} ms", child, watch.elapsed().toMillis());
-      }
+  void makeIfMissing(Portion portion, StoreIncarnation store) throws IOException {
+    Stopwatch watch = Stopwatch.createStarted();
+    if (host.makeIfMissing(portion.otherHalf(), () -> fill(portion, store))) {
+      LOG.info(
+          "Made and opened the copy of shard {} in {} ms",
+          portion.otherHalf(),
+          watch.elapsed().toMillis());
     }
   }
 
-  private void fill(int child, Portion portion, StoreIncarnation store) throws IOException {
-    ChildFolders folders = folders(child);
-    Cut cut = portion.cut();
-    ChildStart start = cut == null ? null : new ChildStart(cut);
-    if (start != null && child == portion.otherHalf() && portion.split() == SplitPhase.CUTTING) {
-      folders.takeRows(store, start.marker());
-      if (start.isHeldBy(parent.data().lineage(), store.applied()) && isStillWhole(portion)) {
-        folders.begin(start);
-        LOG.info("Filled the folders of shard {}", child);
-        return;
-      }
-    }
-    // The child's first files are lost. Other copies rebuild it, unless these rows may be the last.
-    boolean hasOthers = parent.peers().copiesOf(child).size() > 1;
-    boolean lostWrites = start != null && !start.isIn(parent.data().lineage());
-    if (parent.identity().store().primary() == null
-        && (!hasOthers || lostWrites || portion.split() == SplitPhase.CUTTING)) {
-      // Rows under a marker that the child's lineage lacks would be set aside by a rebuild.
-      folders.takeRows(store, start == null || lostWrites ? store.applied() : start.inParent());
-      folders.orphan();
+  /** A child that is left empty is rebuilt from its other copies, or else waits for a repair. */
+  private void fill(Portion portion, StoreIncarnation store) throws IOException {
+    ChildFolders folders = folders(portion.otherHalf());
+    var start = new ChildStart(Objects.requireNonNull(portion.cut()));
+    folders.takeRows(store, start.marker());
+    LogMarker applied = store.applied();
+    if (start.isHeldBy(parent.data().lineage(), applied) && isStillWhole(portion)) {
+      folders.begin(start);
+      LOG.info("Filled the folders of shard {}", portion.otherHalf());
     } else {
       folders.discardRows();
     }

@@ -60,11 +60,6 @@ final class ChildFolders {
     }
   }
 
-  /** Leaves the rows as those of a copy that has lost its log, for a repair to go on from. */
-  void orphan() {
-    data.keep(parent.data().lineage().unnumbered());
-  }
-
   void discardRows() throws IOException {
     FileTrees.delete(layout.writes());
     FileTrees.delete(data.current());

@@ -28,12 +28,8 @@ public record ChildStart(Cut cut) {
   }
 
   /** Whether the parent's history has the cut, as it does unless a loss was accepted. */
-  public boolean isIn(Lineage parent) {
-    return parent.includes(inParent());
-  }
-
-  LogMarker inParent() {
-    return new LogMarker(cut.getEpochId(), cut.getOffset());
+  private boolean isIn(Lineage parent) {
+    return parent.includes(new LogMarker(cut.getEpochId(), cut.getOffset()));
   }
 
   /** Whether a parent's data that has got this far has the child's rows as they were at the cut. */

@@ -44,6 +44,7 @@ public final class CopySplit implements AutoCloseable {
   /** The child's writes wait while its parent's copy reaches the cut. */
   private static final Duration NEAR_CUT = Duration.ofMillis(5);
 
+  private static final Duration ASK_AGAIN = Duration.ofSeconds(1);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
 
   /** A repeated report ends a phase that waited only for a node which has been written off. */
@@ -66,6 +67,7 @@ public final class CopySplit implements AutoCloseable {
   private volatile boolean closed;
 
   // These belong to the loop.
+  private @Nullable Situation allowed;
   private @Nullable Situation done;
   private @Nullable SplitNews told;
   private long toldAtNanos;
@@ -178,7 +180,7 @@ public final class CopySplit implements AutoCloseable {
       stepAfter(NEAR_CUT);
       return false;
     }
-    births.makeMissing(portion, now.store());
+    births.makeIfMissing(portion, now.store());
     return true;
   }
 
@@ -192,11 +194,7 @@ public final class CopySplit implements AutoCloseable {
   /** Rids the data, the log and then the backups of the other half's rows. */
   private boolean clean(Situation now) throws IOException {
     if (now.store().heldModulus() < now.portion().modulus()) {
-      if (!hasReachedCut(now)) {
-        return false;
-      }
-      births.makeMissing(now.portion(), now.store());
-      if (!host.cleaning().tryAcquire()) {
+      if (!hasReachedCut(now) || !mayDropRows(now) || !host.cleaning().tryAcquire()) {
         return false;
       }
       try {
@@ -208,6 +206,21 @@ public final class CopySplit implements AutoCloseable {
       LOG.info("Shard {} has dropped the other half's rows", now.portion().shard());
     }
     return onUpkeep(() -> replaceOldBackups(now));
+  }
+
+  /**
+   * After a restore these may be the last of a child's rows, which its repair will need. A copy
+   * that began empty reopens no split, and has only what another copy has had.
+   */
+  private boolean mayDropRows(Situation now) {
+    if (now.portion().split() == NOT_SPLITTING
+        || now.equals(allowed)
+        || report(news(now).setServes(true).build()).getAllServe()) {
+      allowed = now;
+      return true;
+    }
+    restUntilNanos = loop.nanos() + ASK_AGAIN.toNanos();
+    return false;
   }
 
   /** Newer backups displace the old ones. One that is set aside goes only when it expires. */

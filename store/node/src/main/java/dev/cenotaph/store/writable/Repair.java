@@ -55,7 +55,12 @@ final class Repair {
    *
    * @throws IllegalStateException if a better one may exist, or the chosen one cannot be had
    */
-  Repair(CopyContext context, CopyIncarnation primary, Survivors survivors, RepairOptions options)
+  Repair(
+      CopyContext context,
+      CopyIncarnation primary,
+      Survivors survivors,
+      Inheritance inheritance,
+      RepairOptions options)
       throws IOException {
     this.context = context;
     data = context.data();
@@ -63,6 +68,9 @@ final class Repair {
     own = primary.soundHolding();
     sources.addAll(own.withBackups(context));
     hearReplicas(primary.replicas().list(), survivors, options.without());
+    if (sources.stream().allMatch(source -> source.reaches().offset() == 0)) {
+      inheritance.find(options.from() != null).ifPresent(sources::add);
+    }
     List<Holding> furthest = choose(options.from());
     hearOtherCopies(furthest.get(0), options, primary.log().loss() == null);
     Holding tried;

@@ -54,12 +54,14 @@ public final class WritableCopy implements NodeRole {
   private static final Logger LOG = LoggerFactory.getLogger(WritableCopy.class);
 
   private final CopyContext context;
+  private final WritableCopies onNode;
   private final WriteChecks checks;
   private final Survivors survivors = new Survivors();
   private final Multiset<Path> rebuilds = ConcurrentHashMultiset.create();
   private volatile CopyIncarnation current;
 
-  public WritableCopy(CopyContext context) throws IOException {
+  public WritableCopy(CopyContext context, WritableCopies onNode) throws IOException {
+    this.onNode = onNode;
     this.context = context;
     checks = new WriteChecks(context.identity(), context.ownership());
     current = new CopyIncarnation(context);
@@ -205,7 +207,8 @@ public final class WritableCopy implements NodeRole {
     if (!alone) {
       checkStopped();
     }
-    Repair repair = new Repair(context, current, survivors, options);
+    Repair repair =
+        new Repair(context, current, survivors, new Inheritance(context, onNode), options);
     try {
       if (!alone) {
         recordLoss();
