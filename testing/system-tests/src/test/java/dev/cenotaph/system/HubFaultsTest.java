@@ -211,12 +211,7 @@ class HubFaultsTest {
       for (String node : RecoveryFixture.AUTHORITY) {
         cluster.wipe(node);
       }
-      for (String node : List.of("authority-1", "authority-2", "hub-0", "hub-1")) {
-        cluster.node(node).start();
-        soon().until(() -> cluster.send(node, "", "GET", "/readyz", "").status() != 0);
-      }
-      stage.command(0, "recover", "authority-0", "--yes");
-      stage.command(0, "hold", "confirm", "--yes");
+      recoverBeside(stage, "authority-1", "authority-2", "hub-0", "hub-1");
 
       stage.command(9, "erase", "cy", "--yes", "--wait");
       soon().until(() -> cluster.look("/v1/erasures?state=settled").items().size() == 3);
@@ -229,6 +224,22 @@ class HubFaultsTest {
           .untilAsserted(
               () -> assertThat(stage.verdict("hub-1", "crm", "ann", 1)).isEqualTo("erased"));
       cluster.awaitComplete(cluster.erase("ann"));
+
+      // This time the disks know the services, which have no nodes.
+      for (String node : RecoveryFixture.AUTHORITY) {
+        cluster.node(node).kill();
+      }
+      recoverBeside(stage, "authority-1", "authority-2");
+      assertThat(cluster.awaitComplete(cluster.erase("di")).get("stores").has("crm")).isTrue();
     }
+  }
+
+  private static void recoverBeside(ServiceStage stage, String... stopped) throws IOException {
+    for (String node : stopped) {
+      stage.cluster.node(node).start();
+      soon().until(() -> stage.cluster.send(node, "", "GET", "/readyz", "").status() != 0);
+    }
+    stage.command(0, "recover", "authority-0", "--yes");
+    stage.command(0, "hold", "confirm", "--yes");
   }
 }

@@ -134,7 +134,9 @@ public final class AuthorityRecovery implements Closeable {
             sources.standing().stream().flatMap(image -> image.view().stores().stream()).toList(),
             shards,
             survivingTokens.newcomers());
-    List<Register> stores = layout.stores();
+    var hosting =
+        new SurvivingHosting(config.cluster().hubs().size(), sources.standing(), survey.stores());
+    List<Register> stores = hosting.withNodesOfTheirOwn(layout.stores());
     checkNames(
         survey.lists(),
         stores,
@@ -148,9 +150,7 @@ public final class AuthorityRecovery implements Closeable {
     MemberChange.Builder seats =
         MemberChange.newBuilder()
             .setRecovered(SurvivingMembers.after(config, lists, order.lost, number));
-    var hosting =
-        new SurvivingHosting(config.cluster().hubs().size(), sources.standing(), survey.stores());
-    catchUp(state, layout, hosting.withNodesOfTheirOwn(stores), by);
+    catchUp(state, layout, stores, by);
     hosting.registerForgotten(state, by);
     Set<String> external =
         config.cluster().stores().stream()
