@@ -286,7 +286,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
     return engine.marker().offset();
   }
 
-  /** The copies of a shard count the same records, and would otherwise all flush at once. */
+  /** Copies that start together, or count the same records, would otherwise all flush at once. */
   private static double drawDueShare() {
     return ThreadLocalRandom.current().nextDouble(0.7, 1);
   }
@@ -295,7 +295,8 @@ public final class StoreIncarnation implements OpenData, Closeable {
   public void checkpointIfDue() {
     Tuning tuning = context.tuning();
     long records = applier.offset() - checkpointOffset();
-    boolean old = System.nanoTime() - checkpointNanos >= tuning.checkpointInterval().toNanos();
+    boolean old =
+        System.nanoTime() - checkpointNanos >= dueShare * tuning.checkpointInterval().toNanos();
     if (records >= dueShare * tuning.checkpointRecords()
         || engine.journalBytes() >= JOURNAL_BYTES
         || (old && (records > 0 || engine.hasSweepsToRedo()))) {

@@ -1,6 +1,7 @@
 package dev.cenotaph.store.data;
 
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Trades disk against restart time. None of it affects safety.
@@ -33,5 +34,15 @@ public record Tuning(
         checkpointInterval,
         checkpointRecords,
         Duration.ofSeconds(10));
+  }
+
+  /**
+   * The same, with backups up to half as far apart again. A shard's copies have equal logs, and
+   * would otherwise all flush for a backup at once.
+   */
+  public Tuning staggered() {
+    long bytes = backupAfterBytes + ThreadLocalRandom.current().nextLong(backupAfterBytes / 2);
+    return new Tuning(
+        segmentBytes, bytes, keepLogBytes, checkpointInterval, checkpointRecords, replicaPatience);
   }
 }
