@@ -32,6 +32,10 @@ public final class Jvm {
 
   private static final long MIN_HEAP_MIB = 256;
   private static final long LEAST_YOUNG_MIB = 64;
+
+  /** A busy node fills this in about a second, so its pauses touch under 1% of the writes. */
+  private static final long WRITERS_YOUNG_MIB = 176;
+
   private static final long MAX_DEDICATED_HEAP_MIB = 8192;
 
   /** Classes, compiled code, threads and buffers. */
@@ -64,6 +68,17 @@ public final class Jvm {
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
           "-XX:LoopOptsCount=5");
+
+  /**
+   * Code that runs once a round is optimised after 6 s of traffic. By default that takes 40 s, and
+   * meanwhile it runs in a form that counts every branch.
+   */
+  private static final List<String> EARLY_COMPILING =
+      List.of(
+          "-XX:Tier4InvocationThreshold=750",
+          "-XX:Tier4MinInvocationThreshold=90",
+          "-XX:Tier4CompileThreshold=2250",
+          "-XX:Tier3InvokeNotifyFreqLog=7");
 
   private static final int FIRST_JAVA_WITHOUT_PREVENTIVE_GC = 20;
   private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
@@ -159,19 +174,21 @@ public final class Jvm {
                 "-XX:ActiveProcessorCount=" + seen,
                 "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + networkThreads,
                 "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + networkThreads,
-                "-XX:+UseTransparentHugePages"));
+                "-XX:+UseTransparentHugePages",
+                "-XX:+UnlockDiagnosticVMOptions",
+                // Otherwise all threads stop every second, until the last of them has had a core.
+                "-XX:GuaranteedSafepointInterval=30000"));
     options.addAll(
         nodes > cores * CROWDED_NODES_PER_CORE
             ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms" + heapMib / 8 + "m")
-            : shortPauses(heapMib));
+            : shortPauses(heapMib, writesWaitFor(layout, node)));
     if (Runtime.version().feature() < FIRST_JAVA_WITHOUT_PREVENTIVE_GC) {
       // Those collections copy all of the old generation's candidates in one long pause.
-      options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UsePreventiveGC"));
+      options.add("-XX:-G1UsePreventiveGC");
     }
     if (nodes * CORES_FOR_FULL_COMPILING > cores) {
       options.addAll(BRIEF_COMPILING);
-      // A pause lasts until the last of its threads has found a core.
-      options.add("-XX:ParallelGCThreads=" + Math.min(cores, 2));
+      options.addAll(EARLY_COMPILING);
     }
     return options;
   }
@@ -222,13 +239,14 @@ public final class Jvm {
    * pauses become frequent. It never shrinks, because a page's first touch is slow. The
    * measurements are in journal/jvm-defaults.md.
    */
-  private static List<String> shortPauses(long heapMib) {
-    long leastYoungMib = Math.min(heapMib / 5, LEAST_YOUNG_MIB);
+  private static List<String> shortPauses(long heapMib, boolean writesWait) {
+    long mostYoungMib = Math.max(Math.min(heapMib / 5, LEAST_YOUNG_MIB), heapMib / 10);
+    long leastYoungMib = Math.min(mostYoungMib, writesWait ? WRITERS_YOUNG_MIB : LEAST_YOUNG_MIB);
     return List.of(
         "-XX:+UseG1GC",
         "-Xms" + 2 * leastYoungMib + "m",
         "-XX:NewSize=" + leastYoungMib + "m",
-        "-XX:MaxNewSize=" + Math.max(leastYoungMib, heapMib / 10) + "m",
+        "-XX:MaxNewSize=" + mostYoungMib + "m",
         "-XX:MaxTenuringThreshold=1",
         "-XX:GCTimeRatio=4",
         "-XX:MinHeapFreeRatio=50",
@@ -249,6 +267,12 @@ public final class Jvm {
             ? nodes.size()
             : nodes.stream().filter(other -> layout.spec(other).store() != null).count();
     return Ints.constrainToRange((int) (cores / sharing / 2), 1, MAX_CORES_SEEN);
+  }
+
+  private static boolean writesWaitFor(Layout layout, String node) {
+    NodeSpec spec = layout.spec(node);
+    return spec.store() == null
+        || (!spec.hub() && layout.cluster().map().store(spec.store()).primary() == null);
   }
 
   private static boolean indexesOnHeap(Layout layout, String node) {

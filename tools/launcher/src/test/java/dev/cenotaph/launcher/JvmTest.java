@@ -49,6 +49,13 @@ class JvmTest {
         .containsExactly("-Xms48m", "-XX:NewSize=24m", "-XX:MaxNewSize=24m");
   }
 
+  @ParameterizedTest
+  @CsvSource({"448m, 64", "1g, 102", "8g, 176"})
+  void aPrimaryStartsWithAsLargeAYoungGenerationAsItsHeapAllows(String heap, long youngMib) {
+    assertThat(command(new Machine(8, 65536, false), "-Xmx" + heap))
+        .contains("-XX:NewSize=" + youngMib + "m");
+  }
+
   @Test
   void nodesUseTheClassArchiveOnceItIsThere(@TempDir Path lib) throws IOException {
     Path archive = lib.resolve("classes.jsa");
