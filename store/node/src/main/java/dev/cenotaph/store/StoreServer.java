@@ -64,7 +64,10 @@ public final class StoreServer {
       StoreNode store =
           closer.register(
               new StoreNode(
-                  node.config(), Tuning.DEFAULT.staggered(), fencing, StoreMeters.logSyncs(node.meters())));
+                  node.config(),
+                  Tuning.DEFAULT.staggered(),
+                  fencing,
+                  StoreMeters.logSyncs(node.meters())));
       var spoolPeers = closer.register(new GrpcSpoolPeers(node.config(), store.peers()));
       store.peers().listen(spool.forwardTo(spoolPeers));
       MapWatch map = closer.register(new MapWatch(node.config(), node.grants().authority(), store));

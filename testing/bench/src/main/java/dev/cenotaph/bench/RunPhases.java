@@ -47,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The phases of one run, from set-up to the last look at the cluster. */
 final class RunPhases {
+  private static final double WAITS_COUNTED_EARLY_S = 3;
+
   private final Run run;
   private final Clients clients;
   private final RunEnvironment environment;
@@ -201,9 +203,9 @@ final class RunPhases {
     Machine machine = environment.machine();
     if (machine != null) {
       List<LocalNode> nodes = machine.cluster().nodes();
-      // A node's first answer loads many classes, which must not fall in the measured time.
+      // Answers cost the nodes much, above all the first, so they must precede the measured time.
       nodes.forEach(LocalNode::metrics);
-      run.clock.sleepUntil(run.clock.atUs(0));
+      run.clock.sleepUntil(run.clock.atUs(-WAITS_COUNTED_EARLY_S));
       WaitMeter waits = new WaitMeter(nodes);
       run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));
       waitsMs = waits.sinceStart();

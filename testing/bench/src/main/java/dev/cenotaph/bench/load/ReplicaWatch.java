@@ -61,14 +61,15 @@ public final class ReplicaWatch {
         .toList();
   }
 
-  /** Samples the lag through the measured time. */
+  /** Samples the lag. It begins with the warm-up, as the other reads do. */
   public void sample() throws InterruptedException {
-    for (long dueUs = run.clock.atUs(0); run.clock.measured(dueUs); ) {
+    long endUs = run.clock.atUs(run.workload.durationS());
+    for (long dueUs = run.clock.nowUs(); dueUs < endUs; ) {
       run.clock.sleepUntil(dueUs);
       Draft marker = writer.draft(subject, run.stores.primary(store), 1);
       if (run.tasks.await(write(marker))) {
         long lagUs = awaitMarker(marker);
-        if (!run.health.excusedSince(shard, dueUs)) {
+        if (run.clock.nowUs() >= run.clock.atUs(0) && !run.health.excusedSince(shard, dueUs)) {
           run.meters.replicaLag.addSample(lagUs, SAMPLE_GAP_US);
         }
       }
