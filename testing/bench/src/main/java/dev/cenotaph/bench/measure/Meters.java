@@ -111,7 +111,7 @@ public final class Meters {
     boolean steady = bursts.isEmpty() && workload.faultsInTime().isEmpty();
     settling = new Settling(steady ? 0 : workload.durationS());
     acknowledgedBySecond = new BySecond(steady ? 0 : workload.durationS(), Long::sum);
-    longestWaitMsBySecond = new BySecond(steady ? 0 : workload.durationS(), Math::max);
+    longestWaitMsBySecond = new BySecond(workload.durationS(), Math::max);
     writesByStore = Stream.generate(Latencies::new).limit(stores).toList();
     confirmsByStore = Stream.generate(Latencies::new).limit(stores).toList();
   }
