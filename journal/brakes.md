@@ -31,6 +31,7 @@ These are single runs with three authority nodes, on a machine with a load of ab
 | It is cancelled, and each request is audited | 111 s. It was stopped from the first command. |
 | 100,000 start after an approval | 7 s |
 | An authority node's live heap after all that | 76 MB |
+| A restore of the authority, with 1,000,000 cancelled and 200,000 waiting | 71 s, and all were as before |
 
 The cancellation first sent its steps as fast as they committed, and the audit trail followed afterwards. Every operator's change waits for the events before its own,
 so a hold or a revocation would have waited behind a million of them. Each step now waits for its events. The figure above is from before that change.
@@ -70,6 +71,7 @@ strictest of all histories, because nothing shows which came last.
 
 ## Not solved
 
-- A subject has one waiting request. If two files name them, cancelling the first file cancels it for both. The command warns of that.
+- A subject has one waiting request. If two files name them, cancelling the first file cancels it for both. The command warns of that, and the second request is audited.
+  Filing it again by itself was rejected, because a cancellation could then cause an erasure.
 - A thief can still revoke the other operators, who then cannot cancel until a token is added to the configuration. Only the approver stops such a thief.
 - A node with a slow clock shortens the grace period of the requests that it takes. A fast clock cannot end one early.

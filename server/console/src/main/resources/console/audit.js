@@ -12,6 +12,7 @@ const COMMON_TYPES = [
   "replay_refused",
   "erasure_held",
   "erasure_delayed",
+  "erasure_repeated",
   "erasure_cancelled",
   "batch_approved",
   "policy_set",

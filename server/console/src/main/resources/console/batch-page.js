@@ -102,7 +102,7 @@ function actions(batch, refresh) {
   }
   async function cancel() {
     const others = repeats
-      ? " Later calls asked for some of them too, and are cancelled with it. Send again those that should stand."
+      ? " Later calls asked for some of them too, and are cancelled with it. Send again those that should stand. The audit trail lists those of other tokens or tickets as erasure_repeated."
       : "";
     const text = `${count(waiting + held, "subject")} will not be erased.${others}`;
     if (!(await confirmation({ title: `Withdraw batch ${id}?`, text, verb: "Withdraw batch" })))

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.state.ShardBook;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.SavedTakeover;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,11 +51,17 @@ record Health(
     List<ShardHealth> shards = shards(Maps.uniqueIndex(nodes, NodeHealth::name), records.shards);
     List<Trouble> troubles = new ArrayList<>();
     records.whyNoErasures.ifPresent(
-        why -> troubles.add(Trouble.ofAuthority("erasures_refused", why)));
+        why -> troubles.add(Trouble.ofCluster("erasures_refused", why)));
     if (!hasMajority) {
       troubles.add(
-          Trouble.ofAuthority(
+          Trouble.ofCluster(
               "authority_out", "No majority of the authority serves, as far as this node can see"));
+    }
+    List<NodeHealth> hubs = nodes.stream().filter(node -> Hubs.LABEL.equals(node.store())).toList();
+    if (!hubs.isEmpty() && hubs.stream().noneMatch(NodeHealth::serves)) {
+      troubles.add(
+          Trouble.ofCluster(
+              "hubs_out", "No hub serves, so no service is swept or can pass its gate"));
     }
     nodes.stream()
         .filter(node -> !node.serves() && !node.state().equals(NodeStates.WRITTEN_OFF))

@@ -22,7 +22,7 @@ record Trouble(
     @Nullable String since,
     String text) {
 
-  static Trouble ofAuthority(String type, String text) {
+  static Trouble ofCluster(String type, String text) {
     return new Trouble(type, true, null, null, null, null, sentence(text));
   }
 

@@ -38,6 +38,7 @@ record Tail(Image disk, List<Step> steps, long committedThrough) {
           "authority_rolled_back",
           "confirmations_withdrawn",
           "copy_registered",
+          "erasure_repeated",
           "retention_ended",
           "retry_requested");
 

@@ -112,6 +112,20 @@ public final class EraseJudge {
         desk.host.records().put(known.toBuilder().setRepeatedAtMs(intent.getAtMs()).build());
         boolean braked = desk.batches.keeps(known);
         repeats.add(known.getBatch(), braked ? 1 : 0);
+        if (braked
+            && !(known.getBy().equals(intent.getBy())
+                && known.getTicket().equals(intent.getTicket()))) {
+          // Cancelling the batch would end this request too, and nothing else would show who made
+          // it.
+          desk.host
+              .events()
+              .add(
+                  RequestLedger.event(
+                          "erasure_repeated",
+                          known.toBuilder().setTicket(intent.getTicket()).build(),
+                          intent)
+                      .putDetails("batch_id", BrakeBook.batchId(known.getBatch())));
+        }
         answerWaiting(known, braked);
       }
     }

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.rpc.v1.Sighting;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.state.ShardBook;
 import dev.cenotaph.authority.state.v1.SavedShards;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.util.List;
@@ -54,6 +55,17 @@ class ClusterHealthTest {
   void aCopyThatAMoveIsFillingIsNotMissed() {
     add("s-3").setReplaces("s-2");
     assertThat(troubles()).isEmpty();
+  }
+
+  @Test
+  void theLastHubsDeathIsAnOutage() {
+    Health.Records none = new Health.Records(List.of(), ShardBook.EMPTY, Optional.empty());
+    NodeHealth dead = new NodeHealth("hub-0", Hubs.LABEL, "down", null, List.of());
+    NodeHealth alive = new NodeHealth("hub-1", Hubs.LABEL, "serving", null, List.of());
+    assertThat(Health.of(List.of(dead, alive), true, none).troubles()).noneMatch(Trouble::outage);
+    assertThat(Health.of(List.of(dead), true, none).troubles())
+        .map(Trouble::type)
+        .containsExactly("hubs_out", "node_down");
   }
 
   private CopyPlace.Builder add(String node) {

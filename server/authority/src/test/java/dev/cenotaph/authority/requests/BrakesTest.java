@@ -168,6 +168,19 @@ class BrakesTest {
   }
 
   @Test
+  void someoneElsesRequestForAWaitingSubjectIsOnRecord() {
+    twoPeople(grace(60));
+    erase("olga", "ann");
+    long events = view().controls().saved().getEvents();
+    erase("olga", "ann");
+    apply("pia", call(EraseRequest.newBuilder().setTicket("DSR-1"), "ann"));
+
+    assertThat(view().controls().events(Positions.range(events + 1, events + 9)))
+        .map(event -> List.of(event.getType(), event.getBy(), event.getDetailsOrThrow("ticket")))
+        .containsExactly(List.of("erasure_repeated", "pia", "DSR-1"));
+  }
+
+  @Test
   void looseningTakesTwo() throws IOException {
     twoPeople(grace(60).setApproveAbove(5));
     BrakePolicy strict = policy();

@@ -52,7 +52,7 @@ public final class BrakeText {
           case "cancelled" ->
               batch.path("repeats").asLong() == 0
                   ? ""
-                  : " Warning: later calls asked for some of these subjects too, and are cancelled with it. Send again those that should stand.";
+                  : " Warning: later calls asked for some of these subjects too, and are cancelled with it. Send again those that should stand. The audit trail lists those of other tokens or tickets as erasure_repeated.";
           default -> "";
         };
   }
