@@ -103,7 +103,9 @@ class JoinedRowsTest extends AttachedBank {
       assertFails("CE001", client, bill);
       assertFails("23503", client, item);
     }
-    assertThat(refusals()).hasSize(10).filteredOn(event -> event.contains("NO_OWNER")).hasSize(4);
+    List<String> events = refusals();
+    assertThat(events).hasSize(10).filteredOn("1 ERASED 2 1"::equals).hasSize(6);
+    assertThat(events).filteredOn(event -> event.startsWith("(unknown) NO_OWNER")).hasSize(4);
     sql(
         app,
         "INSERT INTO items VALUES (20, 'x') RETURNING *; INSERT INTO letters VALUES ('kim@x')");
