@@ -91,6 +91,24 @@ def test_a_job_whose_answer_was_lost_is_enqueued_once(
     assert list(jobs.rows("worker-0")) == []
 
 
+def test_a_taker_follows_a_split(cluster: RunningCluster) -> None:
+    jobs = cluster.app.store("jobs")
+    subjects = [f"split-{i}" for i in range(24)]
+    for subject in subjects:
+        jobs.put(subject, 1, "job", b"pay")
+    taken = jobs.take(4, visibility_s=600)
+    command("store", "split", "jobs", "--yes", "--wait", "--dir", cluster.dir)
+
+    done = set()
+    while taken:
+        for job in taken:
+            jobs.ack(job)
+            done.add(job.subject)
+        taken = jobs.take(24)
+    assert done == set(subjects)
+    assert not any(list(jobs.rows(subject)) for subject in subjects)
+
+
 def test_calls_go_on_without_an_authority_node_and_a_primary(cluster: RunningCluster) -> None:
     ledger = cluster.app.store("ledger")
     subjects = [f"failover-{i}" for i in range(8)]

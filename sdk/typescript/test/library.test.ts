@@ -104,6 +104,24 @@ test("a job whose answer was lost is enqueued once", async () => {
   assert.deepEqual(await all(jobs.rows("worker")), []);
 });
 
+test("a taker follows a split", async () => {
+  const jobs = cluster.app.store("jobs");
+  const subjects = Array.from({ length: 24 }, (_, i) => `split-${i}`);
+  for (const subject of subjects) await jobs.put(subject, 1, "job", bytes("pay"));
+  let taken = await jobs.take(4, 600_000);
+  await command("store", "split", "jobs", "--yes", "--wait", "--dir", cluster.dir);
+
+  const done = new Set<string>();
+  for (; taken.length > 0; taken = await jobs.take(24)) {
+    for (const job of taken) {
+      await jobs.ack(job);
+      done.add(job.subject);
+    }
+  }
+  assert.deepEqual(done, new Set(subjects));
+  for (const subject of subjects) assert.deepEqual(await all(jobs.rows(subject)), []);
+});
+
 test("calls go on without an authority node and a primary", async () => {
   const subjects = Array.from({ length: 8 }, (_, i) => `failover-${i}`);
   await cluster.without(["authority-0", "ledger-0"], async () => {
