@@ -35,7 +35,6 @@ import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.authority.service.Replica;
-import dev.cenotaph.authority.service.StoreMaps;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.storage.Folders;
@@ -157,11 +156,7 @@ public final class AuthorityServer implements AutoCloseable {
     } else {
       archived.complete(Mark.getDefaultInstance());
     }
-    new Rounds(
-            own(new ThreadLoop("caretaker")),
-            authority.controls(),
-            new StoreMaps(config.cluster()),
-            health::down)
+    new Rounds(own(new ThreadLoop("caretaker")), authority.controls(), config, health::down)
         .start();
     LapseAlarms.start(own(new ThreadLoop("alarms")), fences, audit);
     // Parts close in reverse, so this comes while the node still answers.

@@ -177,6 +177,8 @@ class MovedCopiesTest {
   private void checkNothingIsLeft(TestCluster cluster, String node) throws IOException {
     assertThat(cluster.node(node).isRunning()).isFalse();
     assertThat(Layout.open(dir).nodes()).doesNotContain(node);
+    String token = cluster.layout.config(node).token();
+    soon().until(() -> cluster.send("authority-1", token, "GET", "/v1/shards", "").status() == 401);
     NodeFolder folder = cluster.node(node).folder();
     for (Path stored : List.of(folder.data(), folder.log(), folder.backups())) {
       assertThat(FileTrees.walk(stored))

@@ -3,16 +3,28 @@ package dev.cenotaph.authority.moves;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.service.StoreMaps;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.MoveOrder;
+import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
+import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.v1.Token;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has the {@link Caretaker} look at the cluster each second while this authority node leads. */
+/**
+ * Has the {@link Caretaker} look at the cluster each second while this authority node leads, and
+ * revokes the tokens of drained nodes.
+ */
 public final class Rounds {
   private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -22,13 +34,15 @@ public final class Rounds {
   private final Controls controls;
   private final StoreMaps maps;
   private final Supplier<Set<String>> down;
+  private final List<Token> configured;
   private Caretaker caretaker = new Caretaker();
 
   /** {@code down} may block the loop. */
-  public Rounds(Loop loop, Controls controls, StoreMaps maps, Supplier<Set<String>> down) {
+  public Rounds(Loop loop, Controls controls, NodeConfig config, Supplier<Set<String>> down) {
     this.loop = loop;
     this.controls = controls;
-    this.maps = maps;
+    maps = new StoreMaps(config.cluster());
+    configured = config.grants().stream().map(Grant::toMessage).toList();
     this.down = down;
   }
 
@@ -40,10 +54,37 @@ public final class Rounds {
   private void round() {
     if (controls.leads() && controls.cleared()) {
       review();
+      controls.peek(this::drainedNodesTokens).orElse(List.of()).forEach(this::revoke);
     } else {
       caretaker = new Caretaker();
     }
     start();
+  }
+
+  private List<Token> drainedNodesTokens(View view) {
+    Set<String> drained =
+        view.storesInService().stream()
+            .flatMap(store -> view.roster(store).stream())
+            .flatMap(
+                roster ->
+                    roster.everHad().stream()
+                        .filter(node -> roster.entry(node).getRemoved())
+                        .map(roster::name))
+            .collect(Collectors.toSet());
+    return Grants.merge(configured, view.controls().saved().getTokenList()).stream()
+        .filter(
+            token ->
+                token.getRole().equals(Role.NODE.name())
+                    && token.getRevokedIn() == 0
+                    && drained.contains(token.getName()))
+        .toList();
+  }
+
+  /** The state cannot do this itself, since it knows no token that is only in the configuration. */
+  private void revoke(Token token) {
+    TokenChange.Builder change = TokenChange.newBuilder().setToken(token).addConfigured(token);
+    // The next round tries again if this fails.
+    var unused = controls.change(Control.newBuilder().setRevokeToken(change), REQUESTER);
   }
 
   private void review() {

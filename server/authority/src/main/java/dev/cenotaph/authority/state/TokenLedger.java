@@ -101,15 +101,21 @@ public final class TokenLedger {
     tokenList = tokenList.toBuilder().setVersion(revision).addAllTokens(tokens).build();
   }
 
-  /** Revoking a token again changes nothing. */
+  /**
+   * Revoking a token again changes nothing. A node's must be named by its hash, as no operator
+   * does.
+   */
   Outcome.Builder revoke(TokenChange change, Intent intent, long revision, SealKey sealKey) {
     List<Token> live = known(change).filter(token -> token.getRevokedIn() == 0).toList();
     Token named = change.getToken();
     Token token =
         live.stream()
-            .filter(other -> other.getName().equals(named.getName()) && !is(Role.NODE, other))
+            .filter(other -> other.getName().equals(named.getName()))
             .filter(
-                other -> named.getSha256().isEmpty() || named.getSha256().equals(other.getSha256()))
+                other ->
+                    named.getSha256().isEmpty()
+                        ? !is(Role.NODE, other)
+                        : named.getSha256().equals(other.getSha256()))
             .findFirst()
             .orElse(null);
     if (token == null) {
@@ -123,6 +129,8 @@ public final class TokenLedger {
             .setRevokedBy(intent.getBy())
             .setRevokedAtMs(intent.getAtMs())
             .setRevokedIn(revision)
+            // A recovery must not take a node's token, once it is listed, for a sign of a raise.
+            .setJoinedEmpty(is(Role.NODE, token))
             .setRevocationSeal(sealKey.ofRevoking(token));
     int index = tokenList.getTokensList().indexOf(token);
     TokenList.Builder next = tokenList.toBuilder().setVersion(revision);
