@@ -5,6 +5,7 @@ import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.v1.Mark;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /**
  * The newest {@link Mark} that a node has been given, on its disk. Two files take turns, so that
@@ -33,8 +34,10 @@ final class MarkFiles {
 
   void save(Mark mark) {
     try (Disk.File file = open(turn)) {
-      file.truncate(0);
-      file.append(RecordFile.ofOne(FORMAT, VERSION, mark.toByteArray()));
+      // Emptying the file first would free its block, and every sync on the disk may wait for that.
+      byte[] contents = RecordFile.ofOne(FORMAT, VERSION, mark.toByteArray());
+      file.write(ByteBuffer.wrap(contents), 0);
+      file.truncate(contents.length);
       file.sync();
     }
     turn = 1 - turn;
