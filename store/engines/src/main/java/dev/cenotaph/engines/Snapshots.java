@@ -15,7 +15,11 @@ public final class Snapshots {
    * hard link, or a copy where no link can be made, as between two file systems.
    */
   public static void share(Path file, Path folder) throws IOException {
-    Path shared = folder.resolve(file.getFileName());
+    shareAs(file, folder.resolve(file.getFileName()));
+  }
+
+  /** The same, under another name. */
+  public static void shareAs(Path file, Path shared) throws IOException {
     try {
       Files.createLink(shared, file);
     } catch (FileSystemException cannotLink) {

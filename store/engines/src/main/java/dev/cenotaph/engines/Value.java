@@ -39,8 +39,13 @@ public sealed interface Value {
    * A file that never changes, though it is deleted with its row.
    *
    * @param checksum its CRC-32C, or 0 if that is not known
+   * @param mayBeKept whether the file is synced, and an engine may link to it and not copy it
    */
-  record InFile(Path file, long size, int checksum) implements Value {
+  record InFile(Path file, long size, int checksum, boolean mayBeKept) implements Value {
+    public InFile(Path file, long size, int checksum) {
+      this(file, size, checksum, false);
+    }
+
     public InFile(Path file, long size) {
       this(file, size, 0);
     }

@@ -12,6 +12,8 @@ import dev.cenotaph.protocol.config.StoreKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,38 @@ class LargeValueTest {
       primary.start(NO_TRIMMING);
       assertThat(primary.awaitLoss()).contains("missing or damaged");
     }
+  }
+
+  @Test
+  void anOnlyCopysLogHasBlocksOfItsOwn() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.BLOB)) {
+      node.serve(NO_TRIMMING);
+      assertThat(node.write("ann", "scan", stage(node))).isEqualTo(TestNode.ACCEPTED);
+
+      assertThat(holdsIt(node)).isTrue();
+      assertThat(namesOfValuesInLog(node)).containsExactly(1);
+    }
+  }
+
+  @Test
+  void eachOfThreeCopiesWritesItOnce() throws Exception {
+    try (var copies = new ThreeCopies(dir, StoreKind.BLOB, NO_TRIMMING)) {
+      TestNode first = copies.primary();
+      assertThat(first.write("ann", "scan", stage(first))).isEqualTo(TestNode.ACCEPTED);
+
+      for (TestNode node : copies.nodes) {
+        until(() -> namesOfValuesInLog(node).equals(List.of(2)));
+      }
+      assertThat(holdsIt(first)).isTrue();
+    }
+  }
+
+  private static List<Object> namesOfValuesInLog(TestNode node) throws IOException {
+    List<Object> links = new ArrayList<>();
+    for (Path file : MoreFiles.listFiles(node.layout().writes().resolve("values"))) {
+      links.add(Files.getAttribute(file, "unix:nlink"));
+    }
+    return links;
   }
 
   @Test

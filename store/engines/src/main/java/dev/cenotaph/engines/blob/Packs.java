@@ -2,6 +2,7 @@ package dev.cenotaph.engines.blob;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -14,6 +15,7 @@ import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
+import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Packs {
   static final int PACK_BYTES = 64 << 20;
+  private static final int READ_BYTES = 128 << 10;
 
   private static final byte[] FORMAT = "cenotaph blobs 2\n".getBytes(US_ASCII);
 
@@ -113,6 +116,19 @@ final class Packs {
     return Objects.requireNonNull(sealedSizes.remove(pack));
   }
 
+  /** Makes a sealed pack of a file that holds one blob. */
+  private Extent keep(Value.InFile blob) throws IOException {
+    long pack = names.nextLong();
+    try (var in =
+        new CheckedInputStream(new BufferedInputStream(blob.open(), READ_BYTES), new CRC32C())) {
+      ByteStreams.exhaust(in);
+      Snapshots.shareAs(blob.file(), file(pack));
+      DurableFiles.sync(folder);
+      sealedSizes.put(pack, blob.size());
+      return new Extent(pack, 0, Math.toIntExact(blob.size()), (int) in.getChecksum().getValue());
+    }
+  }
+
   private ByteString readUnchecked(Extent extent) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(extent.length());
     if (bytes.hasRemaining()) {
@@ -142,6 +158,9 @@ final class Packs {
     private int size;
 
     Extent add(Value value) throws IOException {
+      if (value instanceof Value.InFile large && large.mayBeKept()) {
+        return keep(large);
+      }
       if (value.size() > Limits.VALUE_BYTES) {
         try (Writer alone = new Writer();
             var in = new CheckedInputStream(value.open(), new CRC32C())) {

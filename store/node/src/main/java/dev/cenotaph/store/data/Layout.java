@@ -106,17 +106,26 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
     return logIn(writes());
   }
 
+  /** The same, for a log whose records go to the engine. */
+  public LogFolder writeLog(StoreSpec store) {
+    return logIn(writes(), store.copies() > 1);
+  }
+
   public static LogFolder logIn(Path folder) {
+    return logIn(folder, false);
+  }
+
+  private static LogFolder logIn(Path folder, boolean heldElsewhere) {
     return new LogFolder(
         new FolderDisk(folder.resolveSibling("")),
         folder.getFileName().toString(),
-        new ValueFolder(folder.resolve(LogFolder.VALUES)));
+        new ValueFolder(folder.resolve(LogFolder.VALUES), heldElsewhere));
   }
 
   /** The large values that a replica has received since its last checkpoint. */
   public ValueFiles receivedValues() {
     Path received = log.resolve("received");
-    return new ValueFiles(new FolderDisk(received), new ValueFolder(received));
+    return new ValueFiles(new FolderDisk(received), new ValueFolder(received, true));
   }
 
   /** Uploads on their way into the log, which must be on the same file system. */

@@ -1,13 +1,13 @@
 package dev.cenotaph.store.data;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.store.Upload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -53,7 +53,7 @@ public final class StagedUpload implements Upload, Staging.Open {
 
   private CheckedOutputStream spill() throws IOException {
     if (file == null) {
-      file = new CheckedOutputStream(Files.newOutputStream(path), new CRC32C());
+      file = new CheckedOutputStream(DiskBudget.create(path), new CRC32C());
     }
     small.writeTo(file);
     return file;
@@ -64,9 +64,13 @@ public final class StagedUpload implements Upload, Staging.Open {
     if (file == null) {
       return new Value.InMemory(small);
     }
-    file.close();
-    int crc = (int) file.getChecksum().getValue();
-    Value value = staging.onDisk(() -> Staging.seal(path, crc));
+    CheckedOutputStream whole = file;
+    Value value =
+        staging.onDisk(
+            () -> {
+              whole.close();
+              return Staging.seal(path, (int) whole.getChecksum().getValue());
+            });
     file = null;
     return value;
   }

@@ -6,8 +6,14 @@ import dev.cenotaph.store.log.ValueStore;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** Large values in a folder of the file system. */
-public record ValueFolder(Path folder) implements ValueStore {
+/**
+ * Large values in a folder of the file system.
+ *
+ * @param heldElsewhere whether other nodes have them too. The engine may then share these files,
+ *     which halves what a value costs the disk. A shard's only log needs blocks of its own, because
+ *     it is what repairs the engine's.
+ */
+public record ValueFolder(Path folder, boolean heldElsewhere) implements ValueStore {
   @Override
   public void moveIn(Value.InFile staged, String name) throws IOException {
     DurableFiles.rename(staged.file(), folder.resolve(name));
@@ -15,6 +21,6 @@ public record ValueFolder(Path folder) implements ValueStore {
 
   @Override
   public Value.InFile value(String name, long size) {
-    return new Value.InFile(folder.resolve(name), size);
+    return new Value.InFile(folder.resolve(name), size, 0, heldElsewhere);
   }
 }

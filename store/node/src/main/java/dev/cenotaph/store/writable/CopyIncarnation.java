@@ -76,7 +76,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   CopyIncarnation(CopyContext context) throws IOException {
     Recovery.Result recovered =
-        Recovery.recover(context.layout().writeLog(), new Folders(context), new SecureRandom());
+        Recovery.recover(
+            context.layout().writeLog(context.identity().store()),
+            new Folders(context),
+            new SecureRandom());
     this.context = context;
     network = NetworkThread.shared(context.identity().shard());
     control = ThreadLoop.sharing(network.executor());

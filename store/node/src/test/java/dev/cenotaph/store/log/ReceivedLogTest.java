@@ -37,7 +37,7 @@ class ReceivedLogTest {
   void open() {
     folder = new FolderDisk(root.resolve("received"));
     Path values = root.resolve("values");
-    var files = new ValueFiles(new FolderDisk(values), new ValueFolder(values));
+    var files = new ValueFiles(new FolderDisk(values), new ValueFolder(values, true));
     log = new ReceivedLog(folder, files, SEGMENT_BYTES, random);
   }
 
