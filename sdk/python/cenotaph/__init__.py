@@ -7,15 +7,19 @@ from .errors import CenotaphError, Held, Problem, Refused, Unavailable
 from .gate import Gate, Verdict
 from .service import Directory, Reading, Service
 from .store import Job, Row, Store, Write
+from .unfenced import AttestedService, CountedService, EraseRequest, Waiting
 from .web import TestRoutes, application, serve
 
 __all__ = [
+    "AttestedService",
     "Authority",
     "CenotaphError",
     "Cluster",
+    "CountedService",
     "Cursor",
     "Database",
     "Directory",
+    "EraseRequest",
     "Erasure",
     "Evidence",
     "ExportedRow",
@@ -35,6 +39,7 @@ __all__ = [
     "TestRoutes",
     "Unavailable",
     "Verdict",
+    "Waiting",
     "Write",
     "application",
     "serve",

@@ -1,11 +1,11 @@
 """A service's side of an erasure: its fenced writes and reads, and its answers to the hubs."""
 
-import base64
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
+from ._pages import PAGE_ROWS, page_of
 from .database import Database, Purpose
 from .errors import Refused, Unavailable
 from .gate import Gate
@@ -14,8 +14,6 @@ Tx = TypeVar("Tx")
 T = TypeVar("T")
 
 _LEFTOVERS_AT_ONCE = 10_000
-_PAGE_ROWS = 500
-_PAGE_BYTES = 4 << 20
 
 # With these reasons the gate has not judged the write, or has yet to record its refusal.
 _UNDECIDED = {"unverified", "audit_pending"}
@@ -185,17 +183,5 @@ class Service(Generic[Tx]):
             return None
         with self._database.transaction(Purpose.READ) as tx:
             generation = self._database.guard(tx, subject)
-            rows = self._export(tx, subject, cursor, _PAGE_ROWS)
-        items: list[dict[str, str]] = []
-        size = 0
-        for key, value in rows:
-            size += len(key) + len(value)
-            if items and size > _PAGE_BYTES:
-                break
-            items.append({"key": key, "value": base64.b64encode(value).decode("ascii")})
-        more = len(rows) >= _PAGE_ROWS or len(items) < len(rows)
-        return {
-            "generation": generation,
-            "items": items,
-            "next": items[-1]["key"] if more else None,
-        }
+            rows = self._export(tx, subject, cursor, PAGE_ROWS)
+        return {"generation": generation, **page_of(rows)}

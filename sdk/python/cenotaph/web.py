@@ -12,8 +12,10 @@ from typing import Any, Generic, TypeVar
 from wsgiref.simple_server import WSGIRequestHandler, WSGIServer, make_server
 
 from ._ids import checked
+from ._pages import PAGE_ROWS, page_of
 from .errors import CenotaphError, Refused
 from .service import Service
+from .unfenced import CountedService, EraseRequest, Unfenced
 
 Tx = TypeVar("Tx")
 Wsgi = Callable[[dict[str, Any], Callable[..., Any]], Iterable[bytes]]
@@ -45,7 +47,10 @@ class _BadRequest(Exception):
 
 
 def application(
-    service: Service[Tx], token: str, app: Wsgi | None = None, test: TestRoutes[Tx] | None = None
+    service: Service[Tx] | Unfenced,
+    token: str,
+    app: Wsgi | None = None,
+    test: TestRoutes[Tx] | None = None,
 ) -> Wsgi:
     """Answers the hubs, which must show `token`, and hands every other path to `app`."""
     if not token:
@@ -84,7 +89,9 @@ def serve(app: Wsgi, port: int, host: str = "127.0.0.1") -> None:
         server.serve_forever()
 
 
-def _answer(service: Service[Tx], test: TestRoutes[Tx] | None, environ: dict[str, Any]) -> _Answer:
+def _answer(
+    service: Service[Tx] | Unfenced, test: TestRoutes[Tx] | None, environ: dict[str, Any]
+) -> _Answer:
     method, path = environ["REQUEST_METHOD"], environ.get("PATH_INFO", "")
     try:
         if (method, path) == ("GET", _PREFIX + "state"):
@@ -92,16 +99,20 @@ def _answer(service: Service[Tx], test: TestRoutes[Tx] | None, environ: dict[str
         if method != "POST" or not path.startswith(_PREFIX):
             return 404, {"detail": "There is no such call"}
         call, body = path.removeprefix(_PREFIX), _body(environ)
+        if not isinstance(service, Service):
+            return _unfenced(service, call, body)
         if test is not None and call.startswith("test/"):
             return _test(service, test, call, body)
         return _hub(service, call, body)
     except _BadRequest as error:
         return 400, {"detail": str(error)}
     except Exception as error:
-        # A database's error can quote the address that was looked up.
-        quotable = path != _PREFIX + "resolve"
+        # An error can quote an address that the service was given.
+        quotable = path != _PREFIX + "resolve" and not getattr(service, "needs", ())
         _LOG.error("%s %s failed with %s", method, path, type(error).__name__, exc_info=quotable)
-        return 500, {"detail": "The call failed. See the service's log"}
+        # With no fence, a deletion that failed here may yet happen, and 504 tells the hub so.
+        may_go_on = path == _PREFIX + "erase" and not isinstance(service, Service)
+        return (504 if may_go_on else 500), {"detail": "The call failed. See the service's log"}
 
 
 def _hub(service: Service[Tx], call: str, body: Any) -> _Answer:
@@ -124,6 +135,29 @@ def _hub(service: Service[Tx], call: str, body: Any) -> _Answer:
     elif call == "identifiers":
         found = service.answer_identifiers(_subject(_field(body, "subject", str)))
     return (404, {"detail": "There is no such call"}) if found is None else (200, found)
+
+
+def _unfenced(service: Unfenced, call: str, body: Any) -> _Answer:
+    if call == "erase":
+        limit = _number(body, "limit")
+        requests = [_request(target) for target in _field(body, "targets", list)]
+        return 200, {"results": [service.answer_one(request, limit) for request in requests]}
+    if call == "export" and service.export:
+        subject = _subject(_field(body, "subject", str))
+        return 200, page_of(service.export(subject, _field(body, "cursor", str), PAGE_ROWS))
+    if isinstance(service, CountedService):
+        if call == "count":
+            subjects = [_subject(one) for one in _field(body, "subjects", list)]
+            return 200, {"results": [{"rows": int(service.count(one))} for one in subjects]}
+        if call == "test/write" and service.test_write:
+            service.test_write(_subject(_field(body, "subject", str)))
+            return 200, {}
+    return 404, {"detail": "There is no such call"}
+
+
+def _request(target: Any) -> EraseRequest:
+    subject = _subject(_field(target, "subject", str))
+    return EraseRequest(subject, _number(target, "generation"), target.get("identifiers", {}))
 
 
 def _test(service: Service[Tx], test: TestRoutes[Tx], call: str, body: Any) -> _Answer:

@@ -1,3 +1,4 @@
+import json
 from collections import Counter
 from typing import Any
 
@@ -5,7 +6,7 @@ import pytest
 from rig import RunningCluster, command, ports, soon
 
 import cenotaph
-from cenotaph._http import Request, Transport
+from cenotaph._http import Request, Response, Transport
 
 
 def test_rows_are_written_erased_refused_and_written_again(cluster: RunningCluster) -> None:
@@ -59,6 +60,35 @@ def test_bad_ids_held_subjects_and_wrong_roles_are_told_apart(cluster: RunningCl
     cluster.run("hold", "place", "held", "--reason", "Case 7")
     with pytest.raises(cenotaph.Held):
         cluster.authority.erase("held")
+
+
+@pytest.mark.parametrize("status", [207, 413])
+def test_a_write_that_a_batch_leaves_open_goes_alone_and_is_stored_once(
+    status: int, cluster: RunningCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send = Transport._send
+    alone: set[str] = set()
+
+    def doubting_batches(self: Transport, url: str, request: Request, limit: float) -> Response:
+        response = send(self, url, request, limit)
+        if request.method == "PUT":
+            alone.add(request.path)
+        if request.path != "/v1/writes" or response.status != 200:
+            return response
+        writes = json.loads(request.body or b"")["writes"]
+        failures = [{"index": i, "status": 503 if i else 421} for i in range(len(writes))]
+        return Response(status, json.dumps({"failures": failures}).encode())
+
+    monkeypatch.setattr(Transport, "_send", doubting_batches)
+    jobs = cluster.app.store("jobs")
+    # The last value is too large for a batch.
+    writes = [cenotaph.Write(f"open-{status}-{i}", 1, "job", b"x" * 10**i) for i in range(5)]
+
+    assert jobs.put_many(writes) == [None] * 5
+    assert len(alone) == 5
+    for write in writes:
+        assert [row.value for row in jobs.rows(write.subject)] == [write.value]
+        cluster.erase(write.subject)
 
 
 def test_a_job_whose_answer_was_lost_is_enqueued_once(

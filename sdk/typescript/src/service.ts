@@ -1,10 +1,9 @@
 import type { Database } from "./database.js";
 import { Refused, Unavailable } from "./errors.js";
 import type { Claim, Gate } from "./gate.js";
+import { PAGE_ROWS, pageOf } from "./pages.js";
 
 const LEFTOVERS_AT_ONCE = 10_000;
-const PAGE_ROWS = 500;
-const PAGE_BYTES = 4 << 20;
 
 /** With these reasons the gate has not judged the write, or has yet to record its refusal. */
 const UNDECIDED = new Set<string | null>(["unverified", "audit_pending"]);
@@ -144,15 +143,7 @@ export class Service<Tx> {
     return this.database.transaction("read", async (tx) => {
       const rows = await this.tables.export?.(tx, subject, cursor, PAGE_ROWS);
       if (!rows) return null;
-      let bytes = 0;
-      const items = rows
-        .filter(
-          (row, index) => (bytes += row.key.length + row.value.length) <= PAGE_BYTES || !index,
-        )
-        .map(({ key, value }) => ({ key, value: Buffer.from(value).toString("base64") }));
-      const more = rows.length >= PAGE_ROWS || items.length < rows.length;
-      const generation = await this.database.guard(tx, subject);
-      return { generation, items, next: more ? items.at(-1)?.key : null };
+      return { generation: await this.database.guard(tx, subject), ...pageOf(rows) };
     });
   }
 

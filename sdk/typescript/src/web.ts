@@ -4,7 +4,9 @@ import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { CenotaphError, Refused } from "./errors.js";
 import { checked } from "./ids.js";
+import { PAGE_ROWS, pageOf } from "./pages.js";
 import type { Service } from "./service.js";
+import { eraseOne, type EraseRequest, stateOf, type Unfenced } from "./unfenced.js";
 
 const PREFIX = "/cenotaph/v1/";
 const MAX_BODY_BYTES = 16 << 20;
@@ -31,7 +33,7 @@ class BadRequest extends Error {}
  * Answers the hubs, which must show `token`. It is a listener for `http.createServer`, and also
  * middleware that passes on every other path. Mount it before anything that reads bodies.
  */
-export function handler<Tx>(service: Service<Tx>, token: string, test?: TestRoutes<Tx>) {
+export function handler<Tx>(service: Service<Tx> | Unfenced, token: string, test?: TestRoutes<Tx>) {
   if (!token) throw new RangeError("The hubs' token must not be empty");
   const digest = (header: string) => createHash("sha256").update(header).digest();
   const expected = digest(`Bearer ${token}`);
@@ -42,9 +44,12 @@ export function handler<Tx>(service: Service<Tx>, token: string, test?: TestRout
     }
     if (!request.url?.startsWith(PREFIX)) return NO_SUCH_CALL;
     const call = request.url.slice(PREFIX.length);
-    if (request.method === "GET" && call === "state") return [200, await service.answerState()];
+    if (request.method === "GET" && call === "state") {
+      return [200, "level" in service ? stateOf(service) : await service.answerState()];
+    }
     if (request.method !== "POST") return NO_SUCH_CALL;
     const body = await Fields.of(request);
+    if ("level" in service) return answerUnfenced(service, call, body);
     return test && call.startsWith("test/")
       ? answerTest(service, test, call, body)
       : answerHub(service, call, body);
@@ -87,6 +92,42 @@ async function answerHub<Tx>(service: Service<Tx>, call: string, body: Fields): 
     (call === "resolve" && (await service.answerResolve(body.text("kind"), body.text("value")))) ||
     (call === "identifiers" && (await service.answerIdentifiers(body.subject())));
   return found ? [200, found] : NO_SUCH_CALL;
+}
+
+async function answerUnfenced(service: Unfenced, call: string, body: Fields): Promise<Answer> {
+  if (call === "erase") return eraseUnfenced(service, body);
+  if (call === "export" && service.export) {
+    return [200, pageOf(await service.export(body.subject(), body.text("cursor"), PAGE_ROWS))];
+  }
+  if (service.level === "counted" && call === "count") {
+    const results = [];
+    for (const subject of body.list("subjects").map(id)) {
+      results.push({ rows: await service.count(subject) });
+    }
+    return [200, { results }];
+  }
+  if (service.level === "counted" && call === "test/write" && service.testWrite) {
+    await service.testWrite(body.subject());
+    return [200, {}];
+  }
+  return NO_SUCH_CALL;
+}
+
+async function eraseUnfenced(service: Unfenced, body: Fields): Promise<Answer> {
+  const limit = body.number("limit");
+  const results = [];
+  for (const request of body.list("targets").map((target) => new Fields(target).request())) {
+    try {
+      results.push(await eraseOne(service, request, limit));
+    } catch (error) {
+      // An error can quote an address that the service was given.
+      const quotable = Object.keys(request.identifiers).length === 0;
+      console.error("An erasure failed:", quotable ? error : Object(error).constructor.name);
+      // With no fence, a deletion that failed here may yet happen, and 504 tells the hub so.
+      return [504, { detail: "The call failed. See the service's log" }];
+    }
+  }
+  return [200, { results }];
 }
 
 async function answerTest<Tx>(
@@ -147,6 +188,11 @@ class Fields {
 
   subject(): string {
     return id(this.#json.subject);
+  }
+
+  request(): EraseRequest {
+    const identifiers = Object(this.#json.identifiers) as EraseRequest["identifiers"];
+    return { subject: this.subject(), generation: this.number("generation"), identifiers };
   }
 
   text(name: string): string {

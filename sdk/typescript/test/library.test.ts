@@ -4,7 +4,7 @@ import { request, type RequestListener } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
-import { Cluster, Gate, Held, Problem, Refused, Unavailable } from "cenotaph";
+import { Cluster, Gate, handler, Held, Problem, Refused, Unavailable } from "cenotaph";
 import { command, openShop, ports, serving, soon, startCluster, startPostgres } from "./rig.js";
 
 const postgres = await startPostgres();
@@ -73,11 +73,37 @@ test("bad ids, held subjects, wrong roles and dead nodes are told apart", async 
   await assert.rejects(dead.judge([], ["ann"]), Unavailable);
 });
 
-test("a job whose answer was lost is enqueued once", async () => {
+test("a counted service earns its level", async () => {
+  const rows = new Map<string, number>();
+  const count = async (subject: string) => rows.get(subject) ?? 0;
+  const legacy = handler(
+    {
+      level: "counted",
+      count,
+      testWrite: async (subject) => rows.set(subject, (await count(subject)) + 1),
+      async delete(subject, limit) {
+        const removed = Math.min(limit, await count(subject));
+        rows.set(subject, (await count(subject)) - removed);
+        return removed;
+      },
+    },
+    readFileSync(cluster.tokenFile, "utf8"),
+  );
+  const port = ports();
+  await serving(legacy, port, async () => {
+    const url = `http://127.0.0.1:${port}`;
+    assert.match(
+      await command("check-service", url, "--token-file", cluster.tokenFile),
+      /Level earned: counted/,
+    );
+  });
+});
+
+test("a job is enqueued once, though its answer was lost or its batch left it open", async () => {
   const file = JSON.parse(readFileSync(join(cluster.dir, "app.json"), "utf8"));
   const node = file.nodes.find((one: { store: string }) => one.store === "jobs");
   const [real, port] = [node.http, ports()];
-  let stored = 0;
+  let storedAlone = 0;
   const http = `http://127.0.0.1:${port}`;
   const table = [{ shard: 0, modulus: 1, residue: 0, copies: [{ node: node.name, http }] }];
   // It plays the authority too, and names itself as the store's node.
@@ -86,7 +112,11 @@ test("a job whose answer was lost is enqueued once", async () => {
       return void answer.end(JSON.stringify({ items: table, next: null }));
     const options = { method: asked.method, path: asked.url, headers: asked.headers };
     const onward = request(real, options, (reply) => {
-      if (reply.statusCode === 200 && ++stored === 1) answer.destroy();
+      const stored = reply.statusCode === 200;
+      if (stored && asked.url === "/v1/writes") {
+        reply.resume();
+        answer.writeHead(207).end(JSON.stringify({ failures: [{ index: 0, status: 421 }] }));
+      } else if (stored && ++storedAlone === 1) answer.destroy();
       else reply.pipe(answer.writeHead(reply.statusCode ?? 500));
     });
     asked.pipe(onward);
@@ -94,13 +124,18 @@ test("a job whose answer was lost is enqueued once", async () => {
   file.nodes = [{ name: "authority-0", store: null, http }];
   writeFileSync(join(cluster.dir, "proxied.json"), JSON.stringify(file));
   const proxied = new Cluster(join(cluster.dir, "proxied.json")).store("jobs");
-  await serving(proxy, port, () => proxied.put("worker", 1, "job", bytes("pay")));
-  assert.equal(stored, 2);
+  await serving(proxy, port, async () => {
+    await proxied.put("worker", 1, "job", bytes("pay"));
+    assert.equal(storedAlone, 2);
+    const batched = { subject: "worker", generation: 1, key: "job", value: bytes("bill") };
+    assert.deepEqual(await proxied.putMany([batched]), [null]);
+    assert.equal(storedAlone, 3);
+  });
 
   const jobs = cluster.app.store("jobs");
   const taken = await jobs.take(10);
-  assert.equal(taken.map((job) => `${job.subject} ${job.value}`).join(), "worker pay");
-  await jobs.ack(taken[0]!);
+  assert.equal(taken.map((job) => `${job.subject} ${job.value}`).join(), "worker pay,worker bill");
+  for (const job of taken) await jobs.ack(job);
   assert.deepEqual(await all(jobs.rows("worker")), []);
 });
 
@@ -199,14 +234,18 @@ test("a service's customer is exported, erased, restored and reopened", async ()
     await authority.erase("literal@example.com", { literalIds: true });
 
     const asked: string[] = [];
-    const vendor: RequestListener = async (call, answer) => {
-      const { targets = [] } = JSON.parse((await text(call)) || "{}");
-      const results = targets.map((target: { identifiers: { email: string } }) => {
-        asked.push(target.identifiers.email);
-        return { status: "done", reference: "R-1" };
-      });
-      answer.end(JSON.stringify({ protocol: 1, level: "attested", results }));
-    };
+    const vendor = handler(
+      {
+        level: "attested",
+        needs: ["email"],
+        async erase({ identifiers }) {
+          const known = asked.includes(String(identifiers.email));
+          asked.push(String(identifiers.email));
+          return known ? "R-1" : { retryAfterS: 1 };
+        },
+      },
+      readFileSync(cluster.tokenFile, "utf8"),
+    );
     const vendorPort = ports();
     await serving(vendor, vendorPort, async () => {
       const attested = [

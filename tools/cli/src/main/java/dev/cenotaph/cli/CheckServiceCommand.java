@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,10 +44,10 @@ final class CheckServiceCommand implements Callable<Integer> {
 
   @Option(
       names = "--gate-port",
-      required = true,
       paramLabel = "PORT",
-      description = "Where this command answers as the gate.")
-  int gatePort;
+      description =
+          "Where this command answers as the gate. Leave it out for a counted or attested service.")
+  @Nullable Integer gatePort;
 
   @Option(
       names = "--token-file",
@@ -60,12 +61,13 @@ final class CheckServiceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    checkArgument(gatePort >= 1 && gatePort <= 65_535, "--gate-port is 1 to 65535");
+    checkArgument(
+        gatePort == null || (gatePort >= 1 && gatePort <= 65_535), "--gate-port is 1 to 65535");
     checkArgument(Files.isRegularFile(tokenFile), "%s: no such file", tokenFile);
     var address = new ServiceAddress(url, Files.readString(tokenFile).strip());
     PrintWriter out = spec.commandLine().getOut();
     List<ServiceCheck.Result> results = new ArrayList<>();
-    boolean earned =
+    Optional<StoreLevel> earned =
         ServiceCheck.run(
             address,
             gatePort,
@@ -78,11 +80,11 @@ final class CheckServiceCommand implements Callable<Integer> {
                         : "FAILED  " + result.check() + ": " + result.failure());
               }
             });
-    String level = earned ? StoreLevel.FENCED.text() : null;
+    String level = earned.map(StoreLevel::text).orElse(null);
     out.println(
         json
             ? Json.MAPPER.writeValueAsString(new Report(level, results))
             : "Level earned: " + requireNonNullElse(level, "none"));
-    return earned ? 0 : Failure.Kind.FAILED.exitCode;
+    return earned.isPresent() ? 0 : Failure.Kind.FAILED.exitCode;
   }
 }

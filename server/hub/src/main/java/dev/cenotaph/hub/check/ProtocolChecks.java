@@ -8,6 +8,7 @@ import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.service.ServiceAddress;
 import dev.cenotaph.hub.service.ServiceCalls;
+import dev.cenotaph.hub.service.ServiceClient;
 import dev.cenotaph.hub.service.ServiceConnector;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -23,21 +24,30 @@ import org.jspecify.annotations.Nullable;
 record ProtocolChecks(Deployment target) {
   private static final int LONG_PROGRESS = 100_000;
 
+  /** Pairs of endings. Erasing an id with the first must spare one with the second. */
+  static final List<List<String>> LOOK_ALIKES =
+      List.of(
+          List.of("Ann", "ann"),
+          List.of("a%", "ab"),
+          List.of("a_", "ab"),
+          List.of("a", "ab"),
+          List.of("'\"\\", "'\""));
+
   void token() throws StoreFailure {
-    ServiceAddress wrong = new ServiceAddress(target.service.address().url(), "not-the-token");
     Map<String, @Nullable Object> calls = new LinkedHashMap<>();
     calls.put("/state", null);
     calls.put("/erase", target.nextCall(1, TOMBSTONE));
     calls.put("/count", Map.of("subjects", List.of()));
     for (var call : calls.entrySet()) {
-      int status =
-          target
-              .service
-              .calls()
-              .send(wrong, call.getKey(), call.getValue(), Duration.ofSeconds(10))
-              .status();
-      require(status == 401, call.getKey() + " answered a wrong token with " + status);
+      requireToken(target.service, call.getKey(), call.getValue());
     }
+  }
+
+  static void requireToken(ServiceClient service, String path, @Nullable Object body)
+      throws StoreFailure {
+    ServiceAddress wrong = new ServiceAddress(service.address().url(), "not-the-token");
+    int status = service.calls().send(wrong, path, body, Duration.ofSeconds(10)).status();
+    require(status == 401, path + " answered a wrong token with " + status);
   }
 
   void mark() throws StoreFailure {
@@ -117,13 +127,7 @@ record ProtocolChecks(Deployment target) {
   }
 
   void lookAlikes() throws StoreFailure {
-    for (List<String> pair :
-        List.of(
-            List.of("Ann", "ann"),
-            List.of("a%", "ab"),
-            List.of("a_", "ab"),
-            List.of("a", "ab"),
-            List.of("'\"\\", "'\""))) {
+    for (List<String> pair : LOOK_ALIKES) {
       PlayedGate.Subject stem = target.newSubject();
       PlayedGate.Subject erased = target.beside(stem, pair.get(0));
       PlayedGate.Subject spared = target.beside(stem, pair.get(1));

@@ -1,24 +1,55 @@
 package dev.cenotaph.hub.check;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Throwables;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.hub.service.ServiceAddress;
+import dev.cenotaph.hub.service.ServiceCalls;
+import dev.cenotaph.hub.service.ServiceClient;
+import dev.cenotaph.hub.service.UnfencedClient;
+import dev.cenotaph.protocol.StoreLevel;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs every check against a test deployment, whose gate must be the one on {@code gatePort}. */
+/** Runs every check of the level that a test deployment claims. */
 public final class ServiceCheck {
   /** {@code failure} is null if the check passed. */
   public record Result(String check, @Nullable String failure) {}
 
   private ServiceCheck() {}
 
-  /** Gives each result as it comes, and returns whether the service has earned {@code fenced}. */
-  public static boolean run(ServiceAddress address, int gatePort, Consumer<Result> report)
+  /**
+   * Gives each result as it comes, and returns the claimed level if the service has earned it.
+   *
+   * @param gatePort where a fenced deployment asks the gate
+   */
+  public static Optional<StoreLevel> run(
+      ServiceAddress address, @Nullable Integer gatePort, Consumer<Result> report)
+      throws IOException {
+    try (ServiceCalls calls = new ServiceCalls()) {
+      ServiceClient service = new ServiceClient(calls, address);
+      if (!passes("level", service::level, report)) {
+        return Optional.empty();
+      }
+      StoreLevel level = gatePort == null ? service.level() : StoreLevel.FENCED;
+      checkArgument(
+          gatePort != null || level != StoreLevel.FENCED,
+          "The service says that it is fenced, so give --gate-port");
+      boolean earned =
+          gatePort == null
+              ? allPass(new UnfencedChecks(new UnfencedClient(service, level)).all(), report)
+              : isFenced(address, gatePort, report);
+      return earned ? Optional.of(level) : Optional.empty();
+    }
+  }
+
+  private static boolean isFenced(ServiceAddress address, int gatePort, Consumer<Result> report)
       throws IOException {
     try (Deployment target = new Deployment(address, gatePort)) {
       // Nothing else can pass unless the service answers, and asks this gate.
@@ -44,12 +75,16 @@ public final class ServiceCheck {
       checks.put("lock timeout", races::lockTimeout);
       checks.put("neighbours", races::neighbours);
       checks.put("races", races::races);
-      boolean earned = true;
-      for (var check : checks.entrySet()) {
-        earned &= passes(check.getKey(), check.getValue(), report);
-      }
-      return earned;
+      return allPass(checks, report);
     }
+  }
+
+  private static boolean allPass(Map<String, Io.Action> checks, Consumer<Result> report) {
+    boolean earned = true;
+    for (var check : checks.entrySet()) {
+      earned &= passes(check.getKey(), check.getValue(), report);
+    }
+    return earned;
   }
 
   private static boolean passes(String name, Io.Action check, Consumer<Result> report) {

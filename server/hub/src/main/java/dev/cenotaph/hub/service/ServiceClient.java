@@ -31,6 +31,11 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
     return new State(state.text("mark"), state.text("progress"));
   }
 
+  /** The level that the service claims. */
+  public StoreLevel level() throws StoreFailure {
+    return StoreLevel.parse(state(StoreLevel.ATTESTED).text("level"));
+  }
+
   AnswerFields state(StoreLevel least) throws StoreFailure {
     AnswerFields state = AnswerFields.of(calls.send(address, "/state", null, STATE_TIMEOUT));
     state.require(state.number("protocol") == PROTOCOL, "protocol", "1");

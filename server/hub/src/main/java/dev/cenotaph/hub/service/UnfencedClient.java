@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.UUID;
 
 /** The calls to a service that is registered as counted or attested. */
-record UnfencedClient(ServiceClient service, StoreLevel level) implements UnfencedStore {
+public record UnfencedClient(ServiceClient service, StoreLevel level) implements UnfencedStore {
   @Override
   public List<String> needs() throws StoreFailure {
     return service.state(level).texts("needs", StoreSpec::isName, "a list of kinds of identifier");
