@@ -31,7 +31,7 @@ A call notices restored data by the encoding of a string, which only `OBJECT ENC
 | Test each borrowed connection with `ROLE` | It doubles the round trips of a leased call. |
 | **Empty the pool when a server says that it is a replica** | Chosen. It costs nothing until then. |
 
-## A name that was never checked
+## A wrong guess
 
-Adding `ca_file` showed that the driver accepts a trusted certificate for any host unless it is told otherwise. `RedisConfig.connect` now tells it.
-The mutant `redis-accepts-any-name` is the earlier behaviour.
+I believed that the driver accepts a trusted certificate for any host, and added a check of the name. The mutant that removed it survived, because Jedis 7.5 checks the name itself.
+The extra code is gone. The test stays, in case a later driver differs.
