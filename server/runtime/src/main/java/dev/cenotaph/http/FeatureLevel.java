@@ -7,7 +7,6 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.levels.Levels;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -35,10 +34,10 @@ public final class FeatureLevel {
 
   /** Throws {@link IllegalArgumentException} if this release cannot run at the saved level. */
   static FeatureLevel load(NodeConfig config) {
-    if (!Files.exists(file(config))) {
+    if (!Files.exists(HeardFile.LEVEL.of(config))) {
       return new FeatureLevel(0);
     }
-    int level = Json.read(file(config), Saved.class).level;
+    int level = Json.read(HeardFile.LEVEL.of(config), Saved.class).level;
     Optional<String> refusal = Levels.againstRunning(config.name(), Levels.THIS_RELEASE, level);
     if (refusal.isPresent()) {
       throw new IllegalArgumentException(refusal.get());
@@ -53,8 +52,9 @@ public final class FeatureLevel {
 
   synchronized void learn(NodeConfig config, int heard) throws IOException {
     if (heard > level) {
-      DurableFiles.createFolder(SavedTokens.folder(config));
-      DurableFiles.replace(file(config), Json.MAPPER.writeValueAsBytes(new Saved(FORMAT, heard)));
+      DurableFiles.createFolder(HeardFile.folder(config));
+      DurableFiles.replace(
+          HeardFile.LEVEL.of(config), Json.MAPPER.writeValueAsBytes(new Saved(FORMAT, heard)));
       level = heard;
     }
   }
@@ -69,9 +69,5 @@ public final class FeatureLevel {
   /** Names the first such authority node, and says what to do. */
   Optional<String> mismatch() {
     return mismatches.values().stream().findFirst();
-  }
-
-  private static Path file(NodeConfig config) {
-    return SavedTokens.folder(config).resolve("level.json");
   }
 }

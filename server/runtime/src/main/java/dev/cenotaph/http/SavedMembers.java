@@ -8,7 +8,6 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.MemberList;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Base64;
 
 /** A node's own copy of the member list, so that it finds the authority after a restart. */
@@ -25,21 +24,19 @@ public final class SavedMembers {
 
   /** The list is empty if the node has saved none. */
   public static MemberList load(NodeConfig config) {
-    if (!Files.exists(file(config))) {
+    if (!Files.exists(HeardFile.MEMBERS.of(config))) {
       return MemberList.getDefaultInstance();
     }
-    byte[] list = Base64.getDecoder().decode(Json.read(file(config), Contents.class).listBase64);
+    byte[] list =
+        Base64.getDecoder()
+            .decode(Json.read(HeardFile.MEMBERS.of(config), Contents.class).listBase64);
     return Io.call(() -> MemberList.parseFrom(list));
   }
 
   public static void save(NodeConfig config, MemberList list) throws IOException {
     Contents contents =
         new Contents(FORMAT, Base64.getEncoder().encodeToString(list.toByteArray()));
-    DurableFiles.createFolder(SavedTokens.folder(config));
-    DurableFiles.replace(file(config), Json.MAPPER.writeValueAsBytes(contents));
-  }
-
-  private static Path file(NodeConfig config) {
-    return SavedTokens.folder(config).resolve("members.json");
+    DurableFiles.createFolder(HeardFile.folder(config));
+    DurableFiles.replace(HeardFile.MEMBERS.of(config), Json.MAPPER.writeValueAsBytes(contents));
   }
 }

@@ -9,7 +9,6 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.TokenList;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Base64;
 
 /** A node's own copy of the token list, so that a restart forgets no revocation. */
@@ -27,9 +26,10 @@ public final class SavedTokens {
   /** The node's configured tokens, and all that it has heard of since. */
   public static Grants load(NodeConfig config) {
     Grants grants = new Grants(config.grants(), config.self().hub() ? null : config.self().store());
-    if (Files.exists(file(config))) {
+    if (Files.exists(HeardFile.TOKENS.of(config))) {
       byte[] tokenList =
-          Base64.getDecoder().decode(Json.read(file(config), Contents.class).rollBase64);
+          Base64.getDecoder()
+              .decode(Json.read(HeardFile.TOKENS.of(config), Contents.class).rollBase64);
       grants.learn(Io.call(() -> TokenList.parseFrom(tokenList)));
     }
     grants.authority().learn(SavedMembers.load(config));
@@ -39,17 +39,7 @@ public final class SavedTokens {
   static void save(NodeConfig config, TokenList tokenList) throws IOException {
     Contents contents =
         new Contents(FORMAT, Base64.getEncoder().encodeToString(tokenList.toByteArray()));
-    DurableFiles.createFolder(folder(config));
-    DurableFiles.replace(file(config), Json.MAPPER.writeValueAsBytes(contents));
-  }
-
-  private static Path file(NodeConfig config) {
-    return folder(config).resolve("tokens.json");
-  }
-
-  /** A store keeps what it has heard beside its log, which a restore leaves alone. */
-  static Path folder(NodeConfig config) {
-    NodeConfig.Folders folders = config.folders();
-    return Path.of(folders == null ? config.self().dataDir() : folders.log());
+    DurableFiles.createFolder(HeardFile.folder(config));
+    DurableFiles.replace(HeardFile.TOKENS.of(config), Json.MAPPER.writeValueAsBytes(contents));
   }
 }

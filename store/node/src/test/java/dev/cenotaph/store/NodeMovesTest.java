@@ -126,14 +126,15 @@ class NodeMovesTest {
   }
 
   @Test
-  void theNodeKeepsWhatItHasHeardOfTokensAndMembers() throws Exception {
+  void theNodeKeepsWhatItHasHeardFromTheAuthority() throws Exception {
     stop();
-    for (String heard : List.of("tokens.json", "members.json")) {
+    for (String heard : List.of("tokens.json", "members.json", "level.json")) {
       Files.writeString(node.layout().log().resolve(heard), "{}");
     }
     new LeftShard(node.config(), 0).delete();
 
-    assertThat(files()).containsOnly("shard-0-left.json", "tokens.json", "members.json");
+    assertThat(files())
+        .containsOnly("shard-0-left.json", "tokens.json", "members.json", "level.json");
   }
 
   /** The mark is written and the data is gone, but the backups and the log are not. */

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.http.HeardFile;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.store.log.JsonFiles;
@@ -18,10 +19,6 @@ import java.util.List;
  */
 public record LeftShard(NodeConfig config, int shard) {
   private static final int FORMAT = 1;
-
-  /** Other copies and marks, and what the node has heard of revoked tokens and of the authority. */
-  private static final List<String> OF_THE_NODE =
-      List.of(Layout.SUBFOLDER, "tokens.json", "members.json", "lost+found");
 
   /** {@code diskId} is 0 if the node had no files of the shard. */
   record Mark(int format, long diskId) {
@@ -68,7 +65,9 @@ public record LeftShard(NodeConfig config, int shard) {
     DurableFiles.createFolder(folder);
     for (Path entry : MoreFiles.listFiles(folder)) {
       String name = entry.getFileName().toString();
-      if (OF_THE_NODE.stream().noneMatch(name::startsWith)
+      if (!name.startsWith(Layout.SUBFOLDER)
+          && !name.equals("lost+found")
+          && !HeardFile.isOne(name)
           && kept.stream().noneMatch(other -> other.startsWith(entry))) {
         FileTrees.delete(entry);
       }
