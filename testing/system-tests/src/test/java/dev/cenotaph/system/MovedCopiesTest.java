@@ -129,6 +129,50 @@ class MovedCopiesTest {
     }
   }
 
+  /** The moves cannot end while their sources are down. */
+  @Test
+  @SuppressWarnings("try")
+  void aMoveIsAbandonedOrderedAgainAndFinishedAfterARecovery() throws Exception {
+    try (TestCluster first = TestCluster.up(dir, TestCluster.ledgerAndCopy());
+        ExitGuard newNodes = new ExitGuard(() -> Io.run(() -> processes().killAll()))) {
+      first.put("ledger-0", "ann", 1, "key").expect(200);
+      cenotaph(0, "node", "add", "ledger", "--yes");
+      try (TestCluster cluster = new TestCluster(Layout.open(dir))) {
+        Path arriving = cluster.node("ledger-1").folder().log().resolve("shard-0");
+        drainWhileDown(cluster, arriving);
+        cenotaph(0, "store", "abandon-moves", "ledger", "--yes");
+        cluster.restart("ledger-0");
+        soon()
+            .until(() -> Files.notExists(arriving) && cluster.look("/v1/moves").items().isEmpty());
+        soon().until(() -> cluster.put("ledger-0", "ann", 1, "later").status() == 200);
+
+        drainWhileDown(cluster, arriving);
+        String backup =
+            Json.MAPPER
+                .readTree(cenotaph(0, "backup", "authority-1", "--json"))
+                .get("path")
+                .asText();
+        cluster.processes.killAll();
+        for (String node : List.of("ledger-0", "ledger-1", "copy-0")) {
+          cluster.node(node).start();
+          soon().until(() -> cluster.send(node, "", "GET", "/readyz", "").status() != 0);
+        }
+        recover(cluster, backup);
+
+        soon().until(() -> cluster.look("/v1/moves").items().isEmpty());
+        assertThat(holders(cluster)).containsExactly("ledger-1");
+        soon().until(() -> cluster.put("ledger-1", "ann", 1, "last").status() == 200);
+        cluster.awaitCount("copy-0", "ann", 3);
+      }
+    }
+  }
+
+  private void drainWhileDown(TestCluster cluster, Path arriving) throws IOException {
+    cluster.node("ledger-0").kill();
+    cenotaph(0, "node", "drain", "ledger-0", "--yes");
+    soon().until(() -> Files.exists(arriving));
+  }
+
   private void recover(TestCluster cluster, String backup) throws IOException {
     for (int member = 0; member < 3; member++) {
       cluster.wipe("authority-" + member);
@@ -183,7 +227,7 @@ class MovedCopiesTest {
     for (Path stored : List.of(folder.data(), folder.log(), folder.backups())) {
       assertThat(FileTrees.walk(stored))
           .filteredOn(Files::isRegularFile)
-          .allMatch(file -> file.toString().matches(".*(-left|/tokens|/members)\\.json"));
+          .allMatch(file -> file.toString().matches(".*(-left|/tokens|/members|/level)\\.json"));
     }
   }
 
