@@ -45,6 +45,34 @@ so the planner searches for a chain of hand-overs.
 - A primary knew a replica's nodes by the number in their names. A moved replica followed until its primary restarted with the new file, and was then refused. Only the test on real processes showed that.
 - Five of the simulation's first 500 runs failed, all in the test's own parts. Its node left with audit events unshipped, which a real one waits for, and a check read the disks of a copy that had been deleted.
 
+### Found later, by forcing what we had only suspected
+
+- **A recovery in the middle of an only copy's move could lose confirmed writes, in two ways.** We had suspected that the source could win with the shorter log. It cannot, as long as both ends are in the recovered set with their logs.
+  But the rule for raises left the source *alone* in the set if no survivor knew of a wider one. A raise needs two new copies to take over, and a move only one, which may have restarted before it saved that it led.
+  And a target that answered from an empty disk counted as heard. Now the first needs a target that has run throughout, and the second stops the shard.
+- A recovery left a moving replica with no primary until its new copy had caught up. Either end's report now appoints it.
+- The deletion of a copy loses no audit event. The node holds back its last report until its spool is shipped, also across a restart.
+- The copy in a node's own folders shares them with the node's saved member list, revocations and feature level. Deleting the copy deleted those too. A test for something else showed it, when a revocation wrote the file again.
+- `node add` never ended for a store with more shards than nodes. Node 3 took its own empty folders for a copy of shard 3. Every test had added a node whose number was above the shards'.
+
+## Not waiting for the new copy
+
+Erasures stay partial while a copy fills, so we looked for a way to complete them sooner. None was built.
+
+| Option | Verdict |
+|---|---|
+| Excuse the new copy until its seed is in, and have it sweep before it serves | The model's `EXCUSED_UNTIL_SEEDED`. An erasure is certified while the subject's rows are on their way to a new disk. With that one assertion removed, the other checks hold in all 224,532 states, so no row would be served. We kept the rule, since "complete" would then rest on a sweep that is yet to come. |
+| Have the new copy sweep the seed as it arrives | It lost on paper. A seed is an engine's files, which open only when all are there. |
+| Split first, and move the smaller shards one at a time | It needs no code. Each erasure then waits only while its own subject's shard fills, so a split halves the wait. It was not measured. |
+
+## Zones and tokens
+
+A store node has its zone in its own `node.json`, and tells the authority at each start. `cluster.json` could not carry it, because the client of 0.3.0 refuses a field that it does not know.
+A list of zones in the authority's own files would be stale until its nodes restart.
+No move lowers the number of a shard's zones. So the copies of a zone that is wholly down stay unbuilt, where they could have doubled up in another. Nothing would move them back afterwards.
+
+The leader revokes a drained node's token within a second. The state machine cannot, since a token from the configuration is not in the state until it is revoked.
+
 ## Measurements
 
 One run of the bench, on a 32-core machine that was busy with other builds, so the times are only a bound. It had 16 nodes, 304,400 rows, 10,000 writes/s and 300 erasures a minute.
@@ -64,5 +92,5 @@ Nothing was measured at 200,000 writes/s, on a quiet machine, or for the capacit
 
 ## What it leaves out
 
-The authority knows hosts only by their addresses, and no zones. A plan counts copies, and not their sizes or their traffic. The simulation moves one shard with real copies and a real authority,
+The authority knows hosts only by their addresses. A plan counts copies, and not their sizes or their traffic. The simulation moves one shard with real copies and a real authority,
 but stands in for the node that opens and deletes them, and leaves out replicas' moves and lost nodes. Tests on real processes cover those.

@@ -57,6 +57,8 @@ bool neighbour_confirmed;
 
 #ifdef COMPLETE_BY_SERVING
 #define awaited(c) (counted[c] && c == (taken_over -> NEW : OLD) && !receipt[c])
+#elif defined(EXCUSED_UNTIL_SEEDED)
+#define awaited(c) (counted[c] && (c == OLD || seeded) && !receipt[c])
 #else
 #define awaited(c) (counted[c] && !receipt[c])
 #endif
@@ -154,6 +156,9 @@ inline change_steps() {
   :: in_transit -> in_transit = false
   :: in_transit && begun && !abandoned ->
      in_transit = false; seeded = true; running[NEW] = true;
+#ifdef EXCUSED_UNTIL_SEEDED
+     erased_before_registration = erased;
+#endif
      logged[NEW] = seed_applied; applied[NEW] = seed_applied; rows[NEW] = seed_rows;
 #ifdef CONFIRM_BEFORE_SEED
      progress[NEW] = progress[NEW] || seed_progress
