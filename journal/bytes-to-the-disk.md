@@ -87,4 +87,53 @@ A real node also took 2.9 GB of 16 kB values, and was killed while it was reusin
 
 The plan was to let engines take batches as bytes. `perf` on eight nodes at 150,000 writes/s, on a busy machine, gave no reason to. The engine threads' largest items
 were the kernel clearing new pages (11%), one spot inside RocksDB (6%), staging rows (6%) and remembering stamps (7%). Decoding was not among the first 45.
-So engines still take lists of changes.
+At higher rates that proved wrong, and [they now take bytes](records-as-bytes.md).
+
+## Bursts and frees
+
+With folders in memory, `main.json` had a far shorter tail than on the disk. Reading the code gave two causes, and a trace gave a third.
+The trace was `perf record -e block:block_bio_queue` on a cluster of seven store nodes, for 33 s at 111,000 writes/s, once the first two were mended.
+**None of the three was timed by itself.**
+
+| Cause | What it did | Now |
+|---|---|---|
+| A replica's received frames | They took 240 bytes of new blocks a write. Each checkpoint then freed one file at once, of up to 200 MB by arithmetic. | They go to 8 MiB segments that are overwritten in turn (`FrameRing`). In the trace, no thread freed more than 0.1 MB in 10 ms. |
+| The bench's own history | It was never synced. By its defaults the kernel then writes half a minute of it at once, which is about 150 MB at 200,000 writes/s. | It is synced in steps of 256 KiB. |
+| The witnessed mark | Its file was emptied before each save, which freed a block. That was 37 of the trace's 45 discards a second. | It is overwritten in place. |
+
+The rest of the trace:
+
+| Threads | Data, MB/s | Metadata, MB/s | Syncs a second | Most in 10 ms, MB |
+|---|--:|--:|--:|--:|
+| Six write logs | 27.7 | 6.1 | 1,028 | 1.4 |
+| RocksDB's flushes | 19.4 | 0 | 4 | 2.1 |
+| The append log's sealer | 9.4 | 0 | 4 | 17.4 |
+| One replica's received frames | 6.8 | 0.1 | 15 | 2.0 |
+| Blob packs | 3.4 | 0 | | 2.1 |
+| Lucene | 1.8 | 0 | 2 | 6.3 |
+| Zeros for the logs | 1.3 | 0 | 7 | 4.2 |
+| The authority | 0.9 | 0.8 | 214 | 0.1 |
+| Sweeps and their counts | 0.4 | 0.4 | 104 | 0 |
+
+A log's sync writes 1.45 blocks of metadata. The sealer's index is the largest burst that is left.
+
+### Why the received frames stay
+
+Dropping them would save their 240 bytes, and a primary with three copies rarely needs a replica's help. But a replica that crashed would then fall back by up to
+30 s, and it may hold the last copy of those rows. Using `WriteLog` itself would have brought epochs and a lineage that a replica does not need.
+So `FrameRing` shares only the segment's format.
+
+Any of its files may hold old records. A purge does not look inside them. It condemns every file that exists when it begins, and those are deleted
+once its checkpoint covers them. Two mutants cover that, and the simulation's segments are small enough to be reused.
+
+## Large blobs
+
+A blob of over 1 MiB was written to a side file of the log, and then copied into a pack. With three copies and a replica, that made eight writes.
+`large-blobs.json` sends about 60 MB/s of blobs, and by arithmetic they asked about 480 MB/s of this disk.
+
+The engine now links to the side file, which leaves four writes. The objection in the table of options still holds for a shard with one copy, so that keeps its second write.
+With three copies, a node whose log and data are both damaged is rebuilt from another. The same reasoning would let the append log share the
+write log's segments, but only with three copies. That was not built.
+
+A large blob still holds up its shard's small writes. Its bytes go to the followers only once its record is in the log, and nothing behind it commits until they have arrived.
+To end that, the followers would have to stage an upload while it arrives.
