@@ -73,7 +73,9 @@ public final class Batch extends AbstractList<Write> implements RandomAccess {
       checkCount(sent.getWritesCount());
       List<Write> writes = new ArrayList<>(sent.getWritesCount());
       for (Mutation write : sent.getWritesList()) {
-        writes.add(toWrite(id++, write, sender));
+        // The value may lie in the message's array, and must not keep all of that alive.
+        ByteString value = ByteString.copyFrom(write.getValue().asReadOnlyByteBuffer());
+        writes.add(toWrite(id++, write.toBuilder().setValue(value).build(), sender));
       }
       return of(writes);
     }
@@ -81,6 +83,9 @@ public final class Batch extends AbstractList<Write> implements RandomAccess {
       throw new IllegalArgumentException("A batch may have `writes` or `packed`, but not both");
     }
     ByteRange packed = ByteRange.of(sent.getPacked());
+    if (isMostlyUnused(packed.array(), packed.length())) {
+      packed = new ByteRange(sent.getPacked().toByteArray(), 0, packed.length());
+    }
     byte[] bytes = packed.array();
     var batch = new Batch(bytes, sender, Math.min(2 + bytes.length / USUAL_WRITE_BYTES, 1024));
     for (var each = new PackedWrites(bytes, packed.from(), packed.to()); each.next(); id++) {
@@ -268,10 +273,14 @@ public final class Batch extends AbstractList<Write> implements RandomAccess {
         part.addObject(object);
       }
     }
-    // A small part must not keep a large message alive, since it is charged only for itself.
-    Batch compact = bytes.length > 2 * part.heldBytes + 1024 ? of(new ArrayList<>(part)) : part;
+    Batch compact = isMostlyUnused(bytes, part.heldBytes) ? of(new ArrayList<>(part)) : part;
     compact.timeoutMs = timeoutMs;
     return compact;
+  }
+
+  /** A small batch must not keep a large message alive, since it is charged only for itself. */
+  private static boolean isMostlyUnused(byte[] message, long usedBytes) {
+    return message.length > 2 * usedBytes + 1024;
   }
 
   /** What the packed writes lie in. The caller must not change it. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.PackedWrites;
@@ -22,6 +23,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BatchTest {
   private static final Write PLAIN = new Write(0, "ann", 1, "k", value(200));
+
+  @Test
+  void aSmallBatchDoesNotKeepTheLargeMessageThatItCameIn() throws IOException {
+    byte[] message = new byte[1 << 20];
+    CodedOutputStream out = CodedOutputStream.newInstance(message, 100, 100);
+    PackedWrites.write(out, "ann", 1, "k", ByteString.copyFromUtf8("v"), null);
+    ByteString packed = UnsafeByteOperations.unsafeWrap(message, 100, out.getTotalBytesWritten());
+
+    Batch batch = Batch.of(WriteBatch.newBuilder().setPacked(packed).build());
+
+    assertThat(batch.subject(0)).isEqualTo("ann");
+    assertThat(batch.bytes().length).isEqualTo(packed.size());
+  }
 
   @Test
   void aBatchAndAnyPartOfItHoldTheWritesThatWereSent() throws IOException {
