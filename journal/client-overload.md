@@ -1,5 +1,7 @@
 # Overload, from the client's side
 
+The limit that is chosen here was later [replaced](peak-takeovers.md), because it turned a slow takeover into a long stall.
+
 ## The problem
 
 A fifth over capacity gave waits of 10 s. Each client may have 65,536 writes in flight to each shard, so 128 clients can queue minutes of work.

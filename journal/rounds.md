@@ -76,6 +76,8 @@ It will matter when one node leads many shards.
 
 ## Overload
 
+This rule was later [replaced](peak-takeovers.md).
+
 A write is answered before its engine has it. So a store that fell behind used to accept writes until 192 MiB waited, and every read and sweep then waited for all of them.
 
 | Rule | Verdict, by reasoning |

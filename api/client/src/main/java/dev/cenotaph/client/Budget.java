@@ -1,5 +1,7 @@
 package dev.cenotaph.client;
 
+import dev.cenotaph.protocol.Limits;
+
 /**
  * Bounds the writes and bytes in flight to one shard, more tightly under {@link Congestion}. The
  * last write in may overshoot the bytes.
@@ -9,6 +11,7 @@ final class Budget {
   private final Congestion congestion = new Congestion();
   private int writes;
   private long bytes;
+  private volatile long windowBytes = Long.MAX_VALUE;
 
   Budget(ClientOptions limits) {
     this.limits = limits;
@@ -17,12 +20,22 @@ final class Budget {
   synchronized boolean tryAcquire(int size) {
     if (writes >= limits.maxWritesPerNode()
         || bytes >= limits.maxBytesPerNode()
-        || (writes >= Congestion.LEAST_LIMIT && !congestion.hasRoom(writes, System.nanoTime()))) {
+        || (writes >= Congestion.LEAST_LIMIT
+            && !congestion.hasRoom(writes, fillsWindow(), System.nanoTime()))) {
       return false;
     }
     writes++;
     bytes += size;
     return true;
+  }
+
+  private boolean fillsWindow() {
+    return bytes + (long) writes * Limits.WRITE_OVERHEAD_BYTES >= windowBytes;
+  }
+
+  /** Takes a node's word on how much it wants to have unanswered. */
+  void window(long newBytes) {
+    windowBytes = newBytes;
   }
 
   synchronized void acquire(int size) throws InterruptedException {

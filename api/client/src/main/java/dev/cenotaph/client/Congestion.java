@@ -9,10 +9,12 @@ import com.google.common.primitives.Doubles;
  * <p>Writes are late either because the app sends more or because the shard does less, as in a
  * takeover. The first is overload. The second passes, and the shortest waits then come from keeping
  * every write in its place in the queue. So while writes are late, the client may have in flight
- * the larger of two amounts:
+ * the largest of three amounts:
  *
  * <ul>
- *   <li>what the shard accepts from it in a second, which keeps the shard busy
+ *   <li>what the shard accepts from it in a second
+ *   <li>what fills the node's window, up to five seconds' worth. That keeps a shard busy even if
+ *       its every answer takes over a second.
  *   <li>what it would have sent at its <i>usual rate</i>, with some slack, since the last accepted
  *       write was queued
  * </ul>
@@ -31,7 +33,7 @@ final class Congestion {
   /** In a period of a second or more, waits that grow by less than this count as steady. */
   private static final double STEADY_S = 0.1;
 
-  private static final double FORGETS_BEHIND_S = 5;
+  private static final double LONGEST_WAIT_S = 5;
   private static final int SMOOTHING = 4;
 
   // Of the last accepted write.
@@ -48,11 +50,10 @@ final class Congestion {
   private double usualPerS = Double.POSITIVE_INFINITY;
   private double behindS;
 
-  boolean hasRoom(int inFlight, long nowNanos) {
+  boolean hasRoom(int inFlight, boolean fillsWindow, long nowNanos) {
+    double busyWrites = Math.max(acceptedPerS, periodWrites) * (fillsWindow ? 1 : LONGEST_WAIT_S);
     double usualWrites = SLACK * usualPerS * ((nowNanos - queuedAt) / NANOS_PER_S + LATE_S);
-    boolean room =
-        waitS < LATE_S
-            || inFlight < LEAST_LIMIT + Math.max(Math.max(acceptedPerS, periodWrites), usualWrites);
+    boolean room = waitS < LATE_S || inFlight < LEAST_LIMIT + Math.max(busyWrites, usualWrites);
     turnedAway |= !room;
     return room;
   }
@@ -86,7 +87,7 @@ final class Congestion {
     }
     // A silence of any length lies in one period, and counts for a second.
     behindS = Doubles.constrainToRange(behindS + Math.min(1, waitGrewS), 0, Math.max(0, waitS));
-    if (behindS >= FORGETS_BEHIND_S) {
+    if (behindS >= LONGEST_WAIT_S) {
       usualPerS = 0;
     }
   }

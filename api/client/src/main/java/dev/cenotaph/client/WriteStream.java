@@ -424,6 +424,7 @@ final class WriteStream {
         crowded = reply.getCrowded();
         if (reply.getWindowBytes() > 0) {
           queue.window(reply.getWindowBytes());
+          budget.window(reply.getWindowBytes());
         }
         if (reply.getAcceptedCount() == 0 && reply.getRejectionsCount() == 0) {
           // It answers the greeting. A new primary's first commit is slow, and is not waited for.

@@ -14,6 +14,7 @@ class CongestionTest {
 
   private final Congestion congestion = new Congestion();
   private final Queue<Long> sentAt = new ArrayDeque<>();
+  private int windowWrites = 30_000;
   private long leastWaitMs;
   private long now;
   private long accepted;
@@ -81,6 +82,27 @@ class CongestionTest {
   }
 
   @Test
+  void aShardWhoseEveryAnswerIsSlowIsKeptBusy() {
+    leastWaitMs = 1500;
+    windowWrites = 100_000;
+    run(40_000, 100, 50);
+    accepted = 0;
+    run(10_000, 100, 50);
+
+    assertThat(accepted).isEqualTo(10_000 * 50);
+    assertThat(lastWaitMs).isLessThanOrEqualTo(2010);
+  }
+
+  @Test
+  void aLargeWindowDoesNotLetWaitsPassFiveSeconds() {
+    windowWrites = Integer.MAX_VALUE;
+    run(5000, 10, 50);
+    run(30_000, 150, 50);
+
+    assertThat(lastWaitMs).isLessThanOrEqualTo(5010);
+  }
+
+  @Test
   void theLimitEndsWithTheOverload() {
     run(20_000, 150, 50);
     run(15_000, 10, 50);
@@ -100,7 +122,7 @@ class CongestionTest {
         accepted++;
       }
       for (int i = 0; i < sentPerMs; i++) {
-        if (congestion.hasRoom(sentAt.size(), now)) {
+        if (congestion.hasRoom(sentAt.size(), sentAt.size() >= windowWrites, now)) {
           sentAt.add(now);
         } else {
           turnedAway++;

@@ -64,6 +64,14 @@ public interface Writes<W extends Claim> {
    */
   CompletionStage<?> admit(List<W> admitted, long fencePosition);
 
+  /**
+   * The same, for a store that answers writes before its engine has them. It runs {@code answered}
+   * then, before the stage ends, so that the gate can tell a slow engine from a slow log.
+   */
+  default CompletionStage<?> admit(List<W> admitted, long fencePosition, Runnable answered) {
+    return admit(admitted, fencePosition);
+  }
+
   /** Answers a refused write. Its audit event is already durable. */
   void refuse(W write, Refused refused);
 

@@ -29,6 +29,8 @@ class OverloadedGateTest extends Scenario {
   private final List<Sent> unjudged = new ArrayList<>();
   private final Queue<Batch> backlog = new ArrayDeque<>();
   private final List<Integer> shedAfterMs = new ArrayList<>();
+  private final Queue<Sent> committing = new ArrayDeque<>();
+  private int commitMs;
   private int nowMs;
   private int settled;
 
@@ -63,6 +65,17 @@ class OverloadedGateTest extends Scenario {
     run(9000, CAPACITY - 1, CAPACITY);
 
     assertThat(shedAfterMs).isEmpty();
+    assertThat(unjudged).isEmpty();
+  }
+
+  @Test
+  void slowCommitsDoNotLeaveTheEngineIdle() {
+    commitMs = 1000;
+    run(8000, 10, 20);
+    settled = 0;
+    run(3000, 10, 20);
+
+    assertThat(settled).isGreaterThanOrEqualTo(10 * 3000 / STEP_MS);
     assertThat(unjudged).isEmpty();
   }
 
@@ -126,6 +139,7 @@ class OverloadedGateTest extends Scenario {
     for (int until = nowMs + ms; nowMs < until; ) {
       for (int i = 0; i < offeredEachStep; i++) {
         Batch batch = new Batch(ROWS);
+        batch.logged = new CompletableFuture<>();
         batch.mayLand = new CompletableFuture<>();
         unjudged.add(new Sent(batch, nowMs));
         node.gate().write(batch);
@@ -133,6 +147,11 @@ class OverloadedGateTest extends Scenario {
       pass(STEP_MS);
       nowMs += STEP_MS;
       unjudged.removeIf(this::noteVerdict);
+      while (!committing.isEmpty() && nowMs - committing.element().atMs >= commitMs) {
+        Batch committed = committing.remove().batch;
+        committed.logged.complete(null);
+        backlog.add(committed);
+      }
       for (int i = 0; i < settledEachStep && !backlog.isEmpty(); i++) {
         backlog.remove().mayLand.complete(null);
         settled++;
@@ -141,7 +160,7 @@ class OverloadedGateTest extends Scenario {
   }
 
   private boolean noteVerdict(Sent sent) {
-    return (!sent.batch.admitted.isEmpty() && backlog.add(sent.batch))
+    return (!sent.batch.admitted.isEmpty() && committing.add(new Sent(sent.batch, nowMs)))
         || (!sent.batch.turnedAway.isEmpty() && shedAfterMs.add(nowMs - sent.atMs));
   }
 }

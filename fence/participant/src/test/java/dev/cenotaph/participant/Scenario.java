@@ -31,6 +31,7 @@ abstract class Scenario {
     final List<Row> admitted = new ArrayList<>();
     final List<Refused> refused = new ArrayList<>();
     final List<Row> turnedAway = new ArrayList<>();
+    CompletableFuture<Void> logged = CompletableFuture.completedFuture(null);
     CompletableFuture<Void> mayLand = CompletableFuture.completedFuture(null);
     CompletableFuture<Void> inCharge = CompletableFuture.completedFuture(null);
 
@@ -59,6 +60,12 @@ abstract class Scenario {
     public CompletionStage<?> admit(List<Row> passed, long fencePosition) {
       admitted.addAll(passed);
       return mayLand.thenRun(() -> rows.addAll(passed));
+    }
+
+    @Override
+    public CompletionStage<?> admit(List<Row> passed, long fencePosition, Runnable answered) {
+      logged.thenRun(answered);
+      return admit(passed, fencePosition);
     }
 
     @Override

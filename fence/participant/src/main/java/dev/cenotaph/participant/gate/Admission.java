@@ -97,7 +97,7 @@ public final class Admission {
     List.copyOf(unrecorded.values()).forEach(Runnable::run);
   }
 
-  <W extends Claim> Judged write(Writes<W> batch) {
+  <W extends Claim> Judged write(Writes<W> batch, Runnable answered) {
     loop.checkOnLoop();
     List<W> writes = batch.writes();
     BitSet stopped = new BitSet(0);
@@ -128,7 +128,7 @@ public final class Admission {
       return new Judged(NOTHING, allOf(open));
     }
     long admittedAt = loop.nanos();
-    CompletableFuture<?> stored = batch.admit(passed, position()).toCompletableFuture();
+    CompletableFuture<?> stored = batch.admit(passed, position(), answered).toCompletableFuture();
     drain.track(position(), stored);
     admittedWrites.increment(passed.size());
     return new Judged(stored.thenRun(() -> sweepBudget.wrote(admittedAt)), allOf(open));

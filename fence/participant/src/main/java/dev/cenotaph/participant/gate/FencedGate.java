@@ -324,6 +324,7 @@ public final class FencedGate implements Gate {
     private final Writes<W> batch;
     private final Admission by;
     private final Runnable judged;
+    private volatile boolean isAnswered;
 
     WriteRequest(Writes<W> batch, long bytes, Admission by, Runnable judged) {
       super(bytes);
@@ -347,13 +348,14 @@ public final class FencedGate implements Gate {
         turnAway(TOO_LATE);
         return;
       }
-      Admission.Judged verdicts = by.write(batch);
-      judged.run();
       backlog.admitted(bytes);
+      Admission.Judged verdicts = by.write(batch, this::answered);
+      judged.run();
       verdicts
           .stored()
           .whenComplete(
               (ignored, error) -> {
+                answered();
                 backlog.settled(bytes);
                 releaseAfter(verdicts.refused(), bytes);
               });
@@ -372,6 +374,13 @@ public final class FencedGate implements Gate {
     @Override
     void drop() {
       turnAway(STOPPED);
+    }
+
+    private void answered() {
+      if (!isAnswered) {
+        isAnswered = true;
+        backlog.answered(bytes);
+      }
     }
 
     private boolean isGivenUp() {

@@ -66,14 +66,21 @@ public record ClientBatch(
 
   @Override
   public CompletionStage<?> admit(List<Write> admitted, long fencePosition) {
+    return admit(admitted, fencePosition, () -> {});
+  }
+
+  @Override
+  public CompletionStage<?> admit(List<Write> admitted, long fencePosition, Runnable answered) {
     if (!answers.outcomes().permitted()) {
       answers.turnAway(admitted, TurnedAway.Cause.INVALID, "The token was revoked");
       return CompletableFuture.completedFuture(null);
     }
-    return repeats.ownership().appending(portion -> append(repeats.sort(admitted), fencePosition));
+    return repeats
+        .ownership()
+        .appending(portion -> append(repeats.sort(admitted), fencePosition, answered));
   }
 
-  private CompletionStage<?> append(Repeats.Sorted sorted, long fencePosition) {
+  private CompletionStage<?> append(Repeats.Sorted sorted, long fencePosition, Runnable answered) {
     sorted.turnedAway().forEach((why, those) -> answers.turnAway(those, why));
     if (sorted.writes().isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -83,7 +90,8 @@ public record ClientBatch(
       answers.discard(sorted.writes().object(i));
     }
     var append =
-        new Admitted(sorted, fencePosition, answers, new SenderNames(), new CompletableFuture<>());
+        new Admitted(
+            sorted, fencePosition, answers, new SenderNames(), answered, new CompletableFuture<>());
     log.append(append);
     return append.stored();
   }
@@ -136,6 +144,7 @@ public record ClientBatch(
       long fencePosition,
       Answers answers,
       SenderNames names,
+      Runnable answered,
       CompletableFuture<Void> stored)
       implements Append {
     @Override
@@ -173,6 +182,7 @@ public record ClientBatch(
     @Override
     public void synced(CompletableFuture<Void> applied) {
       answers.outcomes().accepted(sorted.writes());
+      answered.run();
       applied.thenRun(() -> stored.complete(null));
     }
 
