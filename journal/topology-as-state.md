@@ -46,4 +46,4 @@ A change that registers no copy must add a stamp of its own, as [moves](moving-c
 - A store node's own shards and their number (`Layout.shardsOf`, `Identity.owns`). The authority refuses a node whose number differs from its own.
 - A recovery, which runs when the replicated state is in doubt.
 
-Nothing makes a table with mixed moduli yet, and the client does not yet follow a change in the number of shards.
+A [split](splitting.md) makes a table with mixed moduli.

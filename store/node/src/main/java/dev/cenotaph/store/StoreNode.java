@@ -60,7 +60,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
   private final Peers peers;
   private final WritableCopies primaries = new WritableCopies();
   private final Map<Integer, ShardCopy> byShard = new ConcurrentHashMap<>();
-  private final Semaphore cleaning = new Semaphore(1);
+  private final Semaphore cleaning = new Semaphore(CLEANING_AT_ONCE);
 
   /** The children that their parents are opening, which they do side by side. */
   private final Set<Integer> newborn = new HashSet<>();

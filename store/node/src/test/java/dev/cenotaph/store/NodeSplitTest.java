@@ -20,6 +20,7 @@ import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.StoreShards;
+import dev.cenotaph.store.split.SplitHost;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -190,7 +191,7 @@ class NodeSplitTest {
     node.count(STAYS);
     Runnable release = node.hangEngine();
     hear(NOT_SPLITTING);
-    until(() -> node.host().cleaning().availablePermits() == 0);
+    until(() -> node.host().cleaning().availablePermits() < SplitHost.CLEANING_AT_ONCE);
 
     childsNode = node.name();
     hear(NOT_SPLITTING);

@@ -20,8 +20,8 @@ import java.util.concurrent.Executor;
 
 /** Purges one incarnation's engine, and the files that feed it. */
 final class IncarnationPurger implements Purger {
-  /** Writes wait for the engine loop while it removes half of these. */
-  private static final int STRETCH_ROWS = 512;
+  /** Reads wait for the engine loop while it removes half of these. */
+  private static final int STRETCH_ROWS = 2048;
 
   private final StoreIncarnation incarnation;
   private final JournaledEngine engine;

@@ -8,6 +8,8 @@ import java.util.concurrent.Semaphore;
 
 /** The node around a copy that takes part in a split. The calls may block. */
 public interface SplitHost {
+  int CLEANING_AT_ONCE = 2;
+
   /** Answers at the commit. Throws {@link io.grpc.StatusRuntimeException} if it cannot. */
   PlaceRuling report(PlaceReport report);
 
@@ -17,6 +19,6 @@ public interface SplitHost {
    */
   boolean makeIfMissing(int shard, Io.Action fill) throws IOException;
 
-  /** Has one permit, so that the node's copies do not all rewrite their files at once. */
+  /** Keeps the node's copies from all rewriting their files at once. */
   Semaphore cleaning();
 }
