@@ -30,7 +30,6 @@ final class ShardWorker {
   private final int shard;
   private final WorkerOptions options;
   private final Workers.Handler handler;
-  private final int slots;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Deque<Job> toAck = new ArrayDeque<>();
   private final CallPacer takes = new CallPacer(Duration.ofMillis(15));
@@ -47,7 +46,11 @@ final class ShardWorker {
     this.options = options;
     this.handler = handler;
     failures = new FailureLog(queue.name());
-    slots = Math.max(1, (options.concurrency() + shard) / queue.knownShards());
+  }
+
+  /** This shard's part of the concurrency, which a split halves. */
+  private int slots() {
+    return Math.max(1, (options.concurrency() + shard) / queue.knownShards());
   }
 
   CompletableFuture<Void> stop() {
@@ -64,8 +67,8 @@ final class ShardWorker {
     List<Job> acks = new ArrayList<>();
     boolean idle;
     synchronized (this) {
-      if (!taking && !stopping && toAck.size() <= slots) {
-        room = Math.min(slots - running, Limits.PAGE_ROWS);
+      if (!taking && !stopping && toAck.size() <= slots()) {
+        room = Math.min(slots() - running, Limits.PAGE_ROWS);
         taking = room > 0;
       }
       while (!acking && !toAck.isEmpty() && acks.size() < Limits.PAGE_ROWS) {
@@ -105,7 +108,7 @@ final class ShardWorker {
           .whenComplete((done, thrown) -> finished(job, thrown));
     }
     // A large take that got all it asked for has left jobs waiting, and was worth its cost.
-    if (rows.size() >= asked && asked * 16 >= Math.min(slots, Limits.PAGE_ROWS)) {
+    if (rows.size() >= asked && asked * 16 >= Math.min(slots(), Limits.PAGE_ROWS)) {
       mayTake();
     } else {
       takes.next(this::mayTake);
@@ -174,7 +177,7 @@ final class ShardWorker {
   }
 
   private void paceAcks(int sent) {
-    if (sent * 2 >= Math.min(slots, Limits.PAGE_ROWS)) {
+    if (sent * 2 >= Math.min(slots(), Limits.PAGE_ROWS)) {
       mayAck();
     } else {
       acknowledgements.next(this::mayAck);

@@ -372,7 +372,7 @@ public final class StoreClient {
 
   /** Unlike {@link #shards}, this never waits. */
   int knownShards() {
-    return routes.owners().shards();
+    return shards.count();
   }
 
   /** Whether a write replaces its row, so that writes to different rows may go in any order. */

@@ -34,6 +34,10 @@ final class StoreShardList {
     return shards.get(shard);
   }
 
+  int count() {
+    return shards.size();
+  }
+
   ShardReads reads(int shard) {
     return reads.get(shard);
   }

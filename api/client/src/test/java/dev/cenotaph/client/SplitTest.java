@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -162,6 +163,26 @@ class SplitTest {
     assertThatThrownBy(() -> ScanCursor.parse(cursor, new ShardMap(3)))
         .hasMessageContaining("cursor");
     assertThatThrownBy(() -> store.scan("5000", 1)).hasMessageContaining("cursor");
+  }
+
+  @Test
+  void theHalvesShareTheWorkersConcurrency() {
+    CompletableFuture<Void> finish = new CompletableFuture<>();
+    try (Workers ignored = Workers.start(store, WorkerOptions.of(8), job -> finish)) {
+      publish(2, 2);
+      await().until(() -> store.shards() == 2);
+      int reads = parent.reads.get();
+      await().until(() -> parent.reads.get() > reads + 2 && child.reads.get() > 2);
+      for (FakeRows half : List.of(parent, child)) {
+        half.jobs.addAll(Collections.nCopies(8, job(1)));
+        await().until(() -> half.takes.get() > 0);
+      }
+      try {
+        assertThat(List.of(parent.jobs.size(), child.jobs.size())).containsOnly(4);
+      } finally {
+        finish.complete(null);
+      }
+    }
   }
 
   private void publish(int parentModulus, int childModulus) {
