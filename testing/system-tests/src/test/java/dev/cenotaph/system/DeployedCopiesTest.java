@@ -22,6 +22,7 @@ class DeployedCopiesTest {
   @Test
   void aNewStoreAndARaisedOneBothOutliveAHost(@TempDir Path root) throws IOException {
     try (Hosts hosts = new Hosts(root)) {
+      hosts.zoned = true;
       Map<String, Integer> shards = Map.of("notes", 2);
       assertThat(hosts.initUnplaced(STORES, Map.of("shards", shards, "copies", Map.of("notes", 1))))
           .contains("ledger has three copies", "notes has one copy");
@@ -58,7 +59,7 @@ class DeployedCopiesTest {
     }
   }
 
-  /** Each other host has a copy already, so the new node must be on the old one's. */
+  /** Each other zone has a copy already, so the new node must be in the old one's. */
   private static void replaceANode(Hosts hosts, Path topology) throws IOException {
     String address = URI.create(hosts.cluster().map().node("ledger-0").http()).getHost();
     int host = Hosts.ADDRESSES.indexOf(address);
@@ -78,6 +79,8 @@ class DeployedCopiesTest {
         .until(
             () ->
                 hosts.run(0, hosts.office(), "nodes").matches("(?s).*ledger-3 +ledger +serving.*"));
+    assertThat(hosts.run(4, hosts.office(), "node", "drain", "ledger-1", "--yes"))
+        .contains("zones");
     hosts.run(0, hosts.office(), "node", "drain", "ledger-0", "--yes", "--wait");
     hosts.run(0, hosts.home(host), "stop", "ledger-0");
     assertThat(hosts.initAgain(0)).contains("ledger-3").doesNotContain("ledger-0");

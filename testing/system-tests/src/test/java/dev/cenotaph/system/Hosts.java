@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 final class Hosts implements AutoCloseable {
   static final List<String> ADDRESSES = List.of("localhost", "127.0.0.2", "127.0.0.3");
 
+  /** Whether each host is a zone. */
+  boolean zoned;
+
   private final Path root;
   private final int basePort = PortLane.findFree(Topology.standard());
   private final ExitGuard guard = new ExitGuard(this::killAll);
@@ -93,6 +96,7 @@ final class Hosts implements AutoCloseable {
                   "dir",
                   home(i).toString())));
       hosts.get(i).put("relay", relay);
+      hosts.get(i).put("zone", zoned ? "zone-" + i : null);
     }
     return hosts;
   }
