@@ -28,7 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
  * Measures three hubs with many services. It is no test, so it runs only by name:
  *
  * <pre>mvn -Dquick -pl testing/system-tests -am package -Dtest=HubBenchmark \
- *   -Dsurefire.failIfNoSpecifiedTests=false -Dservices=400 -Dtombstones=10000000</pre>
+ *   -Dsurefire.failIfNoSpecifiedTests=false -Dservices=400 -Dtombstones=20000</pre>
+ *
+ * <p>The figures are in {@code target/surefire-reports/*HubBenchmark-output.txt}.
  */
 class HubBenchmark {
   private static final int SERVICES = Integer.getInteger("services", 400);
@@ -57,25 +59,37 @@ class HubBenchmark {
             .operate("POST", "/v1/erasures/batch", Map.of("subjects", subjects))
             .expect(202);
       }
+      Stopwatch joining = Stopwatch.createStarted();
       for (int i = 0; i < SERVICES; i++) {
         stage.join("s" + i);
       }
-      phase("warm-up", () -> erase("warm"));
+      phase("erasures while joining", () -> erase("early"));
+      phase("one write a call while joining", this::askGateSingly);
+      phase("joins", () -> awaitJoins(joining));
       phase("erasures", () -> erase("customer"));
       phase(
           "idle",
           () -> {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(10));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
             return "";
           });
+      Run.of(dir, List.of("taskset", "-a", "-p", "-c", "0-3", Long.toString(pid("hub-0"))))
+          .expect(0);
       phase("gate warm-up", this::askGate);
-      phase("gate", this::askGate);
+      phase("gate on 4 cores", this::askGate);
       phase("gate, one write a call", this::askGateSingly);
       stage.cluster.node("hub-2").kill();
       phase("hub-2 killed", () -> erase("later"));
     } finally {
       threads.shutdownNow();
     }
+  }
+
+  private String awaitJoins(Stopwatch joining) {
+    while (stage.cluster.look("/v1/erasures/counts").json().get("partial").asLong() > 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+    }
+    return "ended after " + joining.elapsed().toSeconds() + " s";
   }
 
   private String erase(String stem) {
