@@ -142,6 +142,12 @@ public final class FenceLog implements AutoCloseable {
         .toArray();
   }
 
+  /** The {@link #history} of a subject that is known to have a fence. One fence needs no read. */
+  public long[] historyOfErased(String subject) {
+    long[] candidates = index.candidates(FenceIndex.hash(subject));
+    return candidates.length == 1 ? candidates : history(subject);
+  }
+
   public Fence get(long position) {
     return segment(position).read(slot(position), 1).get(0);
   }

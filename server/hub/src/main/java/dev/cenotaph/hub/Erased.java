@@ -14,7 +14,10 @@ import java.util.Arrays;
 record Erased(String subject, long tombstone, long position, long reopenedAt) {
   /** By the fences up to a position, which must include one of the subject's. */
   static Erased of(String subject, FenceLog fences, long through) {
-    long[] history = Arrays.stream(fences.history(subject)).filter(at -> at <= through).toArray();
+    long[] history = fences.historyOfErased(subject);
+    if (history[history.length - 1] > through) {
+      history = Arrays.stream(history).filter(at -> at <= through).toArray();
+    }
     // Erasures and reopenings alternate, and the first fence has generation 2.
     int last = (history.length - 1) / 2 * 2;
     return new Erased(

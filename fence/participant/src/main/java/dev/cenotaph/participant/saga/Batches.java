@@ -14,6 +14,9 @@ interface Batches {
   /** {@code size} gives the size that a batch may have now, from the most that is wanted. */
   Positions forBacklog(Positions todo, IntUnaryOperator size);
 
+  /** Says that the backlog's lane has ended a pass. */
+  default void backlogIdle() {}
+
   /** For a saga that has a node to itself. Its two lanes work from both ends. */
   final class Free implements Batches {
     @Override
@@ -44,6 +47,7 @@ interface Batches {
     private final BacklogPace pace;
     private final Runnable given;
     private Turn turn = Turn.NONE;
+    private Runnable endTurn = () -> {};
 
     /** {@code given} is run when a turn comes. */
     InTurn(BacklogPace pace, Runnable given) {
@@ -64,18 +68,27 @@ interface Batches {
           todo.size() > NEWEST ? todo.highest(size.applyAsInt(BacklogPace.BATCH)) : Positions.NONE;
       if (turn == Turn.GIVEN) {
         turn = Turn.NONE;
+        if (next.isEmpty()) {
+          endTurn.run();
+        }
         return next;
       }
       if (turn == Turn.NONE && !next.isEmpty()) {
         turn = Turn.AWAITED;
         pace.awaitTurn(
             next.size(),
-            () -> {
+            end -> {
+              endTurn = end;
               turn = Turn.GIVEN;
               given.run();
             });
       }
       return Positions.NONE;
+    }
+
+    @Override
+    public void backlogIdle() {
+      endTurn.run();
     }
   }
 }

@@ -407,6 +407,9 @@ public final class Saga {
     Runnable idle =
         () -> {
           lane.busy = false;
+          if (lane.equals(backlog)) {
+            batches.backlogIdle();
+          }
           changed.run();
         };
     Consumer<Inspections.Result> settle =
