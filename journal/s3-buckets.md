@@ -33,6 +33,7 @@ delete a live subject's file. The object goes only if the verdict shows that its
 - After `ann/a` and `ann/a/b` were stored, a listing of versions showed only the second.
 - An object under `ann/.uploads/` was left out of its folder's listing.
 - In a versioned bucket, `start-after` gave its own key again, so pages use the server's continuation token.
+- With 1,010 objects named `a-N`, no page of versions had `a`. Paging to the end did not help, so a deletion asks for the object itself until it is gone. A sweep always takes the first page, and is not affected.
 
 What a listing hides cannot be swept or counted. So a new name has no slash, and the few ids that such a server treats specially are escaped.
 

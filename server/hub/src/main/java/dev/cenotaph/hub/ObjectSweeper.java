@@ -81,17 +81,8 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
     }
   }
 
-  /** The check comes first, since the store's file may now name a server that has not passed it. */
   @Override
   public long[] count(List<Target> targets) throws StoreFailure {
-    setting
-        .counts()
-        .call(
-            List.of(),
-            () -> {
-              check();
-              return true;
-            });
     Map<String, Long> found = look(setting.standing(targets.stream().map(Target::subject)));
     return targets.stream().mapToLong(one -> requireNonNull(found.get(one.subject()))).toArray();
   }
@@ -131,8 +122,16 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
     List<Long> about(List<Folder> folders) throws StoreFailure;
   }
 
+  /** The check comes first, since the store's file may now name a server that has not passed it. */
   private Map<String, Long> look(List<Erased> subjects) throws StoreFailure {
-    return ask(subjects, setting.counts(), folders -> store().countThrough(folders));
+    return ask(
+        subjects,
+        setting.counts(),
+        folders -> {
+          ObjectStore store = store();
+          store.check();
+          return store.countThrough(folders);
+        });
   }
 
   private Map<String, Long> ask(List<Erased> subjects, Breaker breaker, Question question)

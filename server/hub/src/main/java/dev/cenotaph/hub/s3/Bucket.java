@@ -147,14 +147,21 @@ final class Bucket implements ObjectStore, UnfencedStore {
   @Override
   public void delete(Folder folder, String name) throws StoreFailure {
     String key = keys.of(folder, name);
-    List<ObjectIdentifier> versions;
-    do {
-      versions =
-          calls.first(key, S3Calls.PAGE).stream().filter(one -> one.key().equals(key)).toList();
-      if (!versions.isEmpty()) {
-        calls.delete(Lists.reverse(versions));
+    List<ObjectIdentifier> listed =
+        calls.first(key, S3Calls.PAGE).stream().filter(one -> one.key().equals(key)).toList();
+    if (!listed.isEmpty()) {
+      // The oldest go first, so that none of them becomes the newest.
+      calls.delete(Lists.reverse(listed));
+    }
+    // One page may not have them all, and some servers list longer names first.
+    for (int left = S3Calls.PAGE; left > 0; left--) {
+      Optional<S3Calls.Head> newest = calls.head(key);
+      if (newest.isEmpty()) {
+        return;
       }
-    } while (versions.size() == S3Calls.PAGE);
+      calls.delete(List.of(newest.get().version()));
+    }
+    throw new StoreFailure("the object still has versions; ask again");
   }
 
   /**

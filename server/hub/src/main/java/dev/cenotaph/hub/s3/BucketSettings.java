@@ -7,7 +7,8 @@ import dev.cenotaph.hub.service.ServiceAddress;
 import java.net.URI;
 
 /**
- * A bucket's {@code NAME.json}. Nothing comes from the environment, or from a metadata service.
+ * A bucket's {@code NAME.json}. The keys and the region come from here alone, and never from a
+ * metadata service.
  *
  * @param prefix the folder that holds the subjects' folders. It is empty, or ends with a slash.
  */

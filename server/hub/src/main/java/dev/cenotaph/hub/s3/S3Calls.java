@@ -63,7 +63,7 @@ final class S3Calls {
   record Versions(List<ObjectIdentifier> all, String next) {}
 
   /** The newest version of an object. */
-  record Head(String tag, boolean placeholder) {}
+  record Head(ObjectIdentifier version, String tag, boolean placeholder) {}
 
   private final String bucket;
   private final S3Client s3;
@@ -224,6 +224,7 @@ final class S3Calls {
         .map(
             found ->
                 new Head(
+                    version(key, found.versionId()),
                     found.eTag(),
                     found.metadata().keySet().stream()
                         .anyMatch(name -> Ascii.equalsIgnoreCase(name, PLACEHOLDER))));

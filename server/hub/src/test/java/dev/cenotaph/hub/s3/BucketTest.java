@@ -205,6 +205,18 @@ class BucketTest {
   }
 
   @Test
+  void aNameThatBeginsAThousandOthersIsStillDeleted() throws Exception {
+    Bucket bucket = create(true);
+    IntStream.range(0, 1010).parallel().forEach(i -> server.plant(name, "people/ann/a-" + i, ""));
+    server.plant(name, "people/ann/a", "");
+
+    bucket.delete(first("ann"), "a");
+
+    assertThat(bucket.download(first("ann"), "a")).isEmpty();
+    assertThat(bucket.download(first("ann"), "a-7")).isPresent();
+  }
+
+  @Test
   void anObjectUnderLockFailsTheSweepAndIsStillCounted() throws Exception {
     server.raw.createBucket(ask -> ask.bucket(name).objectLockEnabledForBucket(true));
     server.raw.putObject(
