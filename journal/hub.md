@@ -124,6 +124,19 @@ is a rate, of 100,000 fences a second. That figure is a judgement, and was not t
 **Receipts travel together** (`ReceiptBatches`). A hub has one batch in flight. The authority still commits one change for each store, so no stored format changed, and each store keeps its own incarnation and sequence.
 In `HostTest`, one erasure in 50 stores takes at most 3 calls, where it took 50. `HubBenchmark` has not been run since, so neither change has a measured gain in time or CPU.
 
+## Backlogs on a busy hub
+
+The pace of 100,000 a second did not protect new erasures. Five runs had 400 services join after 500,000 erasures, on a machine that other work kept at a load of 40 to 180.
+New erasures took from 0.1 to 6.4 s at the median, and the gate's single call had a p99 of 6 to 368 ms. The worst figures came with the highest load.
+
+I first suspected a full heap, since a hub had grown to 1.7 GB. Its live objects came to 38 MB. A profile of 15 s showed 114 young collections, with 2.2 s of pauses, and two things to change.
+
+- **The rate did not fall when the hub was short of time.** Now at most four turns are under way at once. That is the idea that I had dropped above, with its flaw mended: a turn stops counting after 400 ms.
+  The price is that a hub whose services are all slow gives only about 20,000 fences a second.
+- **Most of the sampled allocations were in `Erased.of`.** It read a block of the fence log for each subject, in the sweep and again in the count, only to compare the id. A subject that is known to be erased, and has one entry in the index, needs no read.
+
+Neither change has been timed, alone or together.
+
 ## Not done
 
 - A hub that can reach the authority but not one service keeps that service.
