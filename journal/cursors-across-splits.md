@@ -47,3 +47,10 @@ That can name a disk as written off on a node where the child never was. A repli
   A resent write would then count as overtaken. Renumbering in the client could not keep a subject's writes in order, so the node files senders under a name for each half.
 - The Python library divided by a child's modulus of 0. Both it and the TypeScript one would have taken jobs from the old shards for ever, since nothing failed to make them read the table again.
 - A recovery rebuilt each shard's state field by field, and would have dropped the modulus and the cut.
+- `Workers` gave each shard its part of the concurrency once. After a split both halves kept the whole shard's part, so twice as many jobs ran at once.
+
+## What was run
+
+`SplitFromOutsideTest` holds cursors, job ids and a backup of the authority across splits of four kinds of store. Three runs by hand also lost the authority in the middle of a split under writes, and restored a backup from before it.
+Two were while cutting, before the child of the store with three copies had a primary, and one was while cleaning. In two of them every store node was killed too. Each split then ended by itself, and no confirmed row was missing.
+None of the three struck between the doubling and the cut.

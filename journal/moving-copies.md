@@ -88,7 +88,16 @@ No write failed, and its 2,441,664 events broke no promise.
 Those shards were small. A second run drained an only copy of 1.6 GB, whose log had been trimmed, so the new copy needed a backup. The machine's load average was about 160, and there were 50 writes/s for the first 13 s.
 The drain took 64 s, with no failed write and no broken promise. The longest wait was 986 ms. All 25 erasures that began during it stayed partial until the new copy had caught up, for up to 60 s.
 
-Nothing was measured at 200,000 writes/s, on a quiet machine, or for the capacity that doubling the nodes gives.
+For doubling the nodes we have only CPU counts from a busy machine, with a load average above 100. A key-value store had six shards with three copies. Three nodes were compared with the same store after `node add` three times
+and a rebalance, both made before the load began. The six nodes got 1.8 times the writes. The runs alternated, and each counted 15 s, about 35 s into the load. No write failed.
+
+| Nodes | Writes/s | Cores of the busiest node, in two runs | Cores of all the nodes |
+|--:|--:|--:|--:|
+| 3 | 15,000 | 0.79 and 0.78 | 2.15 and 2.30 |
+| 6 | 27,000 | 0.72 and 0.73 | 3.99 and 4.03 |
+
+So the work spreads evenly. This is no measure of capacity, since both rates are far below it, where batches are small. `testing/bench/pinned` measures the highest rate with each node on two cores of its own.
+It has not been run on a quiet machine, and neither has a drain at 200,000 writes/s.
 
 ## What it leaves out
 
