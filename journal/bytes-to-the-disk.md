@@ -137,3 +137,17 @@ write log's segments, but only with three copies. That was not built.
 
 A large blob still holds up its shard's small writes. Its bytes go to the followers only once its record is in the log, and nothing behind it commits until they have arrived.
 To end that, the followers would have to stage an upload while it arrives.
+
+## Small soaks
+
+The whole of `soak.json` with three copies needs about 86 GB of disk, by arithmetic. So three smaller ones ran on a busy machine, each with 11 nodes and three copies.
+Their builds had segments of 512 KiB, a backup after 16 MiB, 64 MiB of kept log and a checkpoint every 100,000 records. Each also purged every store three times.
+
+| Stores | Load | When |
+|---|---|---|
+| `ledger`, `warehouse` and a replica of each | 12,000 writes/s for 620 s | Before the changes to received frames and blobs |
+| `ledger`, `documents` and a replica of each | 5,000 for 300 s, with blobs of up to 3 MB, four kills and a restore | After |
+| `search`, `warehouse` and its replica | 7,000 for 620 s | After |
+
+None had a violation or a failed write. Threads, open files and mappings did not keep growing. The logs grew with their stores, as the rule for backups intends.
+No queue was in them.
