@@ -52,7 +52,7 @@ Waiting for the beat costs a read up to 4 ms more on a crowded primary, and a wr
 ### The first three seconds
 
 Nearly every run began with two or three seconds whose p99 was 100 to 350 ms. In a run of 60 s that alone misses the gate. Erasures begin then, so we blamed the nodes' cold code.
-The compilers' logs said otherwise. In those seconds each node threw away at most a dozen optimised methods, and none on the write path. The generator threw away 57, among them its
+The compilers' logs of a small cluster said otherwise. In those seconds each node threw away at most a dozen optimised methods. The generator threw away 57, among them its
 sending loop and its handling of replies. The first measured write had taken branches that the compiler had left out. The bench also fetched every node's metrics in that second.
 
 The generator is now compiled with all its branches, and throws away 6. It also polled each replica about twenty times for one sample of its lag, and each poll needs a barrier.
@@ -86,12 +86,12 @@ It could be made safe where nodes have that right. Each would lower its threads 
 | A beat of 10 or 12 ms | At 10 ms, a sixth fewer batches and syncs, and 0.7 cores less in loops and logs. The p99 was 22 ms against 21, and the p50 11 against 9.5. |
 | Two or four lanes in place of eight | No difference in cores. |
 | Clients send their reads on the beat, and the second follower is fed every 32 ms | Together, 4,000 syncs a second against 4,500. The run was too noisy to show more. The first needs more code in the client, and the second doubles a stall when a follower dies. |
-| Zeros ahead of every log, so that no sync extends a file | As many requests at the disk, and the same 0.9 ms a sync. |
+| Zeros ahead of every log, so that no sync extends a file | At 300,000/s a sync took 0.9 ms, as it had at 200,000/s without them. |
 | Five network threads in the generator, in place of eight | 0.4 cores less. It would limit runs at higher rates. |
 
 ## Wrong guesses
 
 - That a lower rate would meet the gate.
 - That `nice` had failed earlier because each node is a session of its own. The bench's nodes already share its session.
-- That the tail was all CPU. With folders in memory and nothing else changed but the tidying pauses, the p99 was 20 ms where the disk gave 80.
+- That the tail was all CPU. With folders in memory and nothing else changed but the tidying pauses, the p99 was 20 ms, where a run on the disk and a slightly busier host gave 80.
   The disk has one queue, and takes 17,000 requests a second. A sync sleeps about four times, and its p99 is 6 to 10 ms.
