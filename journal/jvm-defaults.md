@@ -5,6 +5,8 @@
 With three copies, `main.json` runs 40 processes. They took 48.5 GB under load, and an idle node took 1 GB. A start took 7 to 8 CPU-s.
 In the first minute of traffic the compilers took 3.6 cores, which was more than any thread of the product.
 
+The young generation, the collector's threads and the compilers' thresholds have [changed since](three-copies-tail.md#what-was-kept).
+
 All figures are for JDK 17 on a 32-vCPU EPYC virtual machine. It was shared unless a table says otherwise.
 
 ## Starting

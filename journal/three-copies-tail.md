@@ -5,6 +5,8 @@
 After [the rounds](rounds.md), three copies still had no capacity. At 200,000 writes a second the worst store's p99 was 90 to 246 ms, against a gate of 25.
 Nobody knew at which lower rate the gate held, or which part of the cost was fixed.
 
+**The changes below did not give it one.** The whole workload still [misses the gate](#the-result) at every rate that was tried.
+
 ## Method
 
 A throw-away build read its settings from a file, so that one run could try three or four of them in turn, for 3 to 5 s each, several times. Every process
@@ -42,7 +44,7 @@ Most of that is user time. We take it to be cold caches, since 40 JVMs each have
 | A young generation of 176 MiB and four collector threads, in place of 64 MiB and two. | In three runs of 40 to 48 s, 15 to 20 pauses took over 10 ms. Before, 60 and 74 did in two runs, on a busier host. |
 | One round for each of the clients' beats. The gate waits 1 ms for the rest of a burst, and reads wait for the next beat. | In one run, barriers fell from 4,000 to 3,300 a second, and syncs from 5,400 to 4,400. Loops and logs took 0.7 cores less. That trial also spaced barriers 4 ms apart, which was not kept. |
 | Timed checkpoints and backups come at random times. | Most runs had a bad second or two about a minute after the nodes started, which is when all took their second checkpoint. The cause is inferred, and the change has no run of its own. |
-| The bench no longer disturbs its own first seconds. | See below. |
+| The bench disturbs its own first seconds less. | See below. |
 
 Only the optimising compiler's thresholds were lowered in the end, so a start does no more quick compiling than before.
 
@@ -52,11 +54,34 @@ Waiting for the beat costs a read up to 4 ms more on a crowded primary, and a wr
 ### The first three seconds
 
 Nearly every run began with two or three seconds whose p99 was 100 to 350 ms. In a run of 60 s that alone misses the gate. Erasures begin then, so we blamed the nodes' cold code.
-The compilers' logs of a small cluster said otherwise. In those seconds each node threw away at most a dozen optimised methods. The generator threw away 57, among them its
+The compilers' logs of a small cluster pointed to the generator. In those seconds each node threw away at most a dozen optimised methods. The generator threw away 57, among them its
 sending loop and its handling of replies. The first measured write had taken branches that the compiler had left out. The bench also fetched every node's metrics in that second.
 
 The generator is now compiled with all its branches, and throws away 6. It also polled each replica about twenty times for one sample of its lag, and each poll needs a barrier.
 It now waits 20 ms between polls, which can only overstate the lag. These changes mend the measurement, and users gain nothing from them.
+They were not enough either, as the next section shows.
+
+## The result
+
+These are `testing/bench/capacity --copies 3` at `52086a06`, which runs the whole of `main.json` for 60 s and checks its history. There is one run at each rate, in this order.
+The plan was to lower the rate until three runs passed, and none did.
+
+| Writes/s | Waited | p50, ms | Worst store's p99 | Longest wait in the first 10 s, and in the last 10 | Servers' cores | GiB |
+|--:|--:|--:|--:|---|--:|--:|
+| 150,000 | 191 | 14.2 | 176 | 508, 80 | 16.3 | 26.7 |
+| 100,000 | 94 | 11.2 | 139 | 251, 44 | 14.8 | 25.9 |
+| 50,000 | 13 | 7.8 | 77 | 146, 68 | 14.1 | 25.3 |
+| 25,000 | 31 | 6.8 | 27 | 103, 32 | 13.2 | 25.0 |
+
+Every other gate held, with no violation, failed write or takeover. No run of the older code stands beside these, so they show no gain.
+The host was busy in the first two. The syncs' p99 was also over 10 ms in the first three, where the quiet trials had 6 to 10.
+
+Three quiet trials at 200,000 writes a second had looked much better, with a p99 of 17 to 30 ms in most seconds. They also had some of the settings that were not kept.
+But one bad second in sixty decides a p99, and these remain:
+
+- **The first seconds, when erasures begin.** The generator was only a part of that. In a small cluster each authority node loaded 130 to 210 classes then, and compiled over 200 methods a second for ten seconds.
+- **The second in which the large subject is erased.** Its longest wait was 71 to 136 ms in all four runs, about three times that of the second before. The cause was not traced.
+- **The fixed cost.** At 25,000 writes a second the servers still take 13 cores. Clients halve their beat when a node answers quickly, so the logs' threads wake more often there than at 150,000.
 
 ## Thread priorities, which were not kept
 
@@ -92,6 +117,7 @@ It could be made safe where nodes have that right. Each would lower its threads 
 ## Wrong guesses
 
 - That a lower rate would meet the gate.
+- That mending the generator would end the bad first seconds.
 - That `nice` had failed earlier because each node is a session of its own. The bench's nodes already share its session.
 - That the tail was all CPU. With folders in memory and nothing else changed but the tidying pauses, the p99 was 20 ms, where a run on the disk and a slightly busier host gave 80.
   The disk has one queue, and takes 17,000 requests a second. A sync sleeps about four times, and its p99 is 6 to 10 ms.
