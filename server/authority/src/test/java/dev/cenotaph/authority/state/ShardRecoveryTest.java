@@ -6,6 +6,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Relocation;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.CopyProcess;
@@ -114,6 +115,24 @@ class ShardRecoveryTest {
     apply(Change.newBuilder().setRecover(recover.setRevision(2 * LEAP)));
     assertThat(book().state("notes", 0).getInSyncList()).hasSize(2);
     assertThat(book().state("notes", 0).getAnyPair()).isTrue();
+  }
+
+  @Test
+  void aRaisesFirstCopyDoesNotStayAloneIfBothOthersMayHaveForgottenLeading() {
+    ShardState raising =
+        known(5, process("bank-0", 1)).toBuilder()
+            .addAllCopies(book().state("bank", 0).getCopiesList())
+            .build();
+    Recover.Builder recover = Recover.newBuilder().setRevision(LEAP).addKnownShards(raising);
+    for (int node = 0; node < 3; node++) {
+      // With the incarnation 0, each has restarted since the authority was lost.
+      recover.addRunningBuilder().getFromBuilder().setNode("bank-" + node).setShard(0);
+    }
+    recover.getRunningBuilder(0).getKnownBuilder().addStates(raising);
+    apply(Change.newBuilder().setRecover(recover));
+
+    KnownBug.expectedToFail(
+        "raise-1", () -> assertThat(book().state("bank", 0).getInSyncList()).hasSize(3));
   }
 
   @Test
