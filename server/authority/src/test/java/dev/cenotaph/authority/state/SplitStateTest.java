@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.SplitStep;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.shards.Cuts;
@@ -170,6 +171,25 @@ class SplitStateTest extends CopiesFixture {
     long later = eraseFor(1, 2);
     confirmAll(1);
     assertThat(waitsFor(later)).isEmpty();
+  }
+
+  @Test
+  void dataFromBeforeTheSplitLeavesTheDateOfAFirstCompletionAlone() {
+    splitWholly(1);
+    long childs = eraseFor(1, 2);
+    confirmAll(1);
+    long completedAtMs = erasure(childs).getFirstCompletedAtMs();
+    assertThat(completedAtMs).isPositive();
+
+    now += 1000;
+    start(onDisk(0, 100).setShards(1));
+    confirmAll(0);
+    finish(CLEANING);
+
+    assertThat(waitsFor(childs)).isEmpty();
+    KnownBug.expectedToFail(
+        "split-2",
+        () -> assertThat(erasure(childs).getFirstCompletedAtMs()).isEqualTo(completedAtMs));
   }
 
   @Test
