@@ -135,7 +135,23 @@ I first suspected a full heap, since a hub had grown to 1.7 GB. Its live objects
   The price is that a hub whose services are all slow gives only about 20,000 fences a second.
 - **Most of the sampled allocations were in `Erased.of`.** It read a block of the fence log for each subject, in the sweep and again in the count, only to compare the id. A subject that is known to be erased, and has one entry in the index, needs no read.
 
-Neither change has been timed, alone or together.
+The two changes were measured only together, in three alternating runs of `HubBenchmark -Dtombstones=20000 -Derasures=40`. The 32 cores were shared with other work. The load was 39 to 53, except in the last run after the change,
+where it was 88 to 100. With 40 erasures, a p99 is the slowest one.
+
+| 400 services on three hubs | Goal | Before | After |
+|---|--:|--:|--:|
+| Joining: one hub's CPU in 8 s of erasures | | 21.4, 22.9, 20.6 s | 15.0, 16.0, 12.4 s |
+| Joining: complete p99 | | 463, 1,176, 364 ms | 626, 592, 1,025 ms |
+| Joining: a single call's p99 | | 18.4, 13.7, 14.8 ms | 10.7, 8.9, 19.2 ms |
+| Until all have caught up | | 29, 36, 29 s | 31, 30, 45 s |
+| Afterwards: complete p99 | 2 s | 147, 113, 109 ms | 117, 100, 194 ms |
+| The same, from the moment that a hub is killed | | 1,452, 1,524, 1,810 ms | 1,349, 1,556, 1,805 ms |
+| A gate on 4 cores, millions of writes a second | 0.2 | 1.50, 1.59, 1.51 | 1.66, 1.87, 1.16 |
+| A single call's p99 | 10 ms | 4.6, 2.8, 4.2 ms | 3.7, 2.7, 5.5 ms |
+| One hub's peak memory | | 686, 674, 739 MB | 424, 464, 444 MB |
+
+CPU while joining fell by about a third, and so did memory. These runs show no gain in the time of an erasure, and none of them was as overloaded as the runs that showed the problem.
+The goal of 2 GB is for 10 million tombstones, which was not run again.
 
 ## Not done
 
