@@ -68,6 +68,20 @@ Models show each collapse and its cure: `slowCommitsDoNotLeaveTheEngineIdle` and
 
 The price is the wait of the writes that are let in during an overload. It is a second or more, and up to 5 s in a slow store. The old rule aimed at 100 ms.
 
+### What the client's rule gains by itself
+
+Two builds differed only in the client's `Congestion`. Three authority nodes, three ledger nodes and the generator were pinned to four cores, at 50,000 writes a second. One primary was killed for 5 s.
+The builds ran in turn. **The machine had other work**, with a load of 40 to 100, so the counts mean more than the times. An earlier pair, at a load of up to 400, did not finish in either build.
+
+| In the order of the runs | The old rule | The final rule |
+|---|---|---|
+| Writes turned away and retried | 811,379; 2,294,046; 2,994,004 | 223; 0; 0 |
+| Longest wait, s | 9.6; 13.8; 14.6 | 5.9; 3.3; 6.5 |
+| Write p99, s | 7.4; 5.6; 10.5 | 4.4; 2.0; 5.1 |
+| Writes a second | 49,600; 49,100; 45,900 | 49,000; 49,300; 47,200 |
+
+No write failed. In each run of the old rule, long waits began again after the takeover was over, and lasted until the traffic ended.
+
 ## The rest of a takeover's second
 
 On a quiet host the new primary served 0.3 to 0.8 s after the kill, but writes waited 1.2 to 1.5 s. Two causes were found by reading, and neither fix has been timed.

@@ -23,4 +23,4 @@ Only the client sheds, and only what is above its usual rate. [The journal](../p
 
 ## Still open
 
-The fix has not met a busy host in a fair comparison. A machine that stays well below the offered rate still fails writes, as it must.
+On four busy cores the longest wait fell from 10 to 15 s to 3 to 7 s. The whole cluster has not been compared on a busy host. A machine that stays well below the offered rate still fails writes, as it must.
