@@ -64,6 +64,8 @@ A copy names it at each start. An old one reopens the cleaning, and both halves 
 - **A child was quarantined until it had swept every earlier erasure**, as a new store is. A huge subject or a bulk erasure would have kept it out for as long. The first bench run's logs showed that. It now sweeps first only what had completed without it.
 - **One write got two audit events.** It was waiting at the parent's gate during the cut, was refused there, and was refused again by the child. That broke 32 of the simulation's first 80 runs. The simulation has no check before the gate, so it met the race far more often than a node would.
 - **A drain after a split hung**, since a child that moved in waited for a parent that had nothing to give it. A child now waits for its parent only while the store is cutting.
+- **An only copy's child stayed out if it lost its data folder before its first backup.** We had thought that gap too short to matter, and a random fault run hit it. Taking the backup first would pause writes for as long as it takes to copy the shard to another disk.
+  No copy cleans until that backup exists, so the child is now filled again from its parent, and replays its own log.
 - A repair took a replica's shard from the number in its node's name. A split puts two shards on that node, so a donation now names its shard.
 
 The simulation's other failures were in its stand-ins. For example, its engine did not make a sweep durable that had found nothing, and its repairs did not skip offsets.

@@ -185,6 +185,19 @@ class NodeSplitTest {
   }
 
   @Test
+  void aChildThatLosesItsDataBeforeItsFirstBackupIsFilledAgainAndKeepsItsWrites() throws Exception {
+    fillAndCut();
+    assertThat(TestNode.write(awaitChild(), sent(7, LEAVES))).isEqualTo(ACCEPTED);
+    node.close();
+    TestNode.delete(node.layout().data());
+    TestNode.delete(node.layout().backups().resolve("shard-1"));
+
+    restart();
+    assertThat(node.host().copy(1)).as("it waits for its parent").isNull();
+    assertThat(rowsOf(awaitChild())).hasSize(4);
+  }
+
+  @Test
   void aChildThatMovesInWhileItsParentIsCleaningIsOpenedAfterwards() throws Exception {
     childsNode = "main-1";
     fillAndCut();

@@ -107,7 +107,7 @@ public final class Backups implements BackupCatalog {
     List<Backup> found = new ArrayList<>();
     for (Path folder : MoreFiles.listFiles(root).stream().sorted().toList()) {
       String name = folder.getFileName().toString();
-      if (name.matches("\\p{Nd}{10}")) {
+      if (isBackup(name)) {
         found.add(readAndTidy(folder));
         lastNumber = Math.max(lastNumber, Long.parseLong(name));
       }
@@ -117,6 +117,10 @@ public final class Backups implements BackupCatalog {
       found.sort(Comparator.comparingLong(backup -> backup.entry().takenAtMs()));
     }
     found.forEach(this::add);
+  }
+
+  static boolean isBackup(String folderName) {
+    return folderName.matches("\\p{Nd}{10}");
   }
 
   /** A scrub that a crash cut short leaves its copy, or the snapshot that it had replaced. */

@@ -51,14 +51,31 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
                     || ((shard < store.shards() && shard != config.self().shard())
                         ? of(config, shard).exists()
                         : FolderOwner.isClaimed(of(config, shard))))
+        .filter(shard -> shard < store.shards() || hasChild(config, shard))
         .filter(shard -> !new LeftShard(config, shard).isMarked())
         .boxed()
         .toList();
   }
 
-  /** Whether the node has a copy of a shard that a split made. Half-filled folders are none. */
+  /**
+   * Whether the node has a copy of a shard that a split made. Half-filled folders are none. Nor is
+   * a log that lost its data before its first backup, since the parent may still have those rows.
+   */
   public static boolean hasChild(NodeConfig config, int shard) {
-    return FolderOwner.isClaimed(of(config, shard));
+    Layout child = of(config, shard);
+    return child.wasOpened() && !child.hasOnlyItsLog();
+  }
+
+  /** Whether a copy has ever run in these folders. */
+  public boolean wasOpened() {
+    return FolderOwner.isClaimed(this);
+  }
+
+  private boolean hasOnlyItsLog() {
+    return Files.exists(writes())
+        && !Files.exists(new DataFolder(data).current())
+        && (!Files.isDirectory(backups)
+            || new FolderDisk(backups).list().stream().noneMatch(Backups::isBackup));
   }
 
   /** No folder or mark on the node is for a higher shard. */

@@ -26,10 +26,14 @@ final class ChildFolders {
   private final Layout layout;
   private final DataFolder data;
 
+  /** Whether the child has run, and lost only its data. Its log and fences then stay. */
+  private final boolean refill;
+
   ChildFolders(CopyContext parent, int shard) throws IOException {
     this.parent = parent;
     layout = Layout.of(parent.config(), shard);
     data = new DataFolder(layout.data());
+    refill = layout.wasOpened();
     discard();
   }
 
@@ -42,18 +46,24 @@ final class ChildFolders {
     copyFences();
   }
 
-  /** Takes a snapshot of the parent's rows, under this marker, and leaves the child with no log. */
+  /** Takes a snapshot of the parent's rows, under this marker. */
   void takeRows(StoreIncarnation from, LogMarker marker) throws IOException {
     discardRows();
+    if (refill) {
+      from.snapshot(data.prepare(), marker);
+      return;
+    }
     from.snapshot(data.current(), marker);
     // The fences come second, so that they include all that the rows were judged by.
     copyFences();
   }
 
   /** Lets the rows serve, as the child's at its start. */
-  void begin(ChildStart start) {
+  void begin(ChildStart start) throws IOException {
     Lineage lineage = parent.data().lineage();
-    if (parent.identity().store().primary() == null) {
+    if (refill) {
+      data.swapIn();
+    } else if (parent.identity().store().primary() == null) {
       start.createLog(layout.writeLog(), lineage, new SecureRandom());
     } else {
       data.keep(start.inherit(lineage).thenEmptyAt(start.marker()));
@@ -61,13 +71,19 @@ final class ChildFolders {
   }
 
   void discardRows() throws IOException {
-    FileTrees.delete(layout.writes());
-    FileTrees.delete(data.current());
+    if (layout.wasOpened()) {
+      data.tidy();
+    } else {
+      FileTrees.delete(layout.writes());
+      FileTrees.delete(data.current());
+    }
   }
 
   void discard() throws IOException {
     discardRows();
-    FileTrees.delete(layout.fences());
+    if (!layout.wasOpened()) {
+      FileTrees.delete(layout.fences());
+    }
   }
 
   /** The files only grow, and a fence log opens up to its first torn entry. */
