@@ -68,14 +68,13 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
   /**
    * Whether a raise had yet to bring a second copy in, given that no known set names one. A
    * takeover needs both of the others, so every copy must have answered, and the first must
-   * remember the raise. A move's target takes over by itself, and may not have saved that. So it
-   * must be a process that has heard from the lost authority.
+   * remember the raise. The new copies may have taken over and not saved that. So each must be a
+   * process that has heard from the lost authority.
    */
   private boolean stillAlone(String first, ShardState held) {
     List<FenceCopyReply> answers =
         running.stream().filter(answer -> answer.getFrom().getShard() == held.getShard()).toList();
-    Predicate<Incarnation> remembers =
-        copy -> !held.getMoved() || copy.getNode().equals(first) || copy.getNumber() > 0;
+    Predicate<Incarnation> remembers = copy -> copy.getNode().equals(first) || copy.getNumber() > 0;
     return answers.stream().map(FenceCopyReply::getFrom).allMatch(remembers)
         && held.getCopiesList().stream()
             .allMatch(

@@ -6,7 +6,6 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Relocation;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.CopyProcess;
@@ -83,7 +82,7 @@ class ShardRecoveryTest {
             .build();
     Recover.Builder recover = Recover.newBuilder().setRevision(LEAP).addKnownShards(raising);
     for (int node = 0; node < 3; node++) {
-      recover.addRunningBuilder().getFromBuilder().setNode("bank-" + node).setShard(0);
+      recover.addRunningBuilder().getFromBuilder().setNode("bank-" + node).setShard(0).setNumber(1);
     }
     recover.getRunningBuilder(0).getKnownBuilder().addStates(raising);
 
@@ -131,8 +130,7 @@ class ShardRecoveryTest {
     recover.getRunningBuilder(0).getKnownBuilder().addStates(raising);
     apply(Change.newBuilder().setRecover(recover));
 
-    KnownBug.expectedToFail(
-        "raise-1", () -> assertThat(book().state("bank", 0).getInSyncList()).hasSize(3));
+    assertThat(book().state("bank", 0).getInSyncList()).hasSize(3);
   }
 
   @Test
