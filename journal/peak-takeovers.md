@@ -112,7 +112,9 @@ and the catching up. So more frequent checkpoints alone cannot reach 3 s. They w
 A destroyed node is rebuilt from the log alone while that still reaches back to the start. The log is sent at 16 MiB/s above the new writes. By arithmetic, that is 30 s for a shard of `machine-loss.json`.
 [A patch](alternatives/faster-rebuilds.patch) triples that pace. With it, a shortened run took 40 s on a host that was short of CPU, so it showed no gain and was left out.
 
-## A restored replica, with three copies
+## The named failures, with three copies
 
 `restored-replica.json` filled a disk of 101 GB after about four minutes, so it has still not passed as written. It passed on 11 nodes at 10,000 writes a second with no workers, with all 108,000 erasures and both faults.
 That run had no violation and no failed write. Its longest wait was 2.2 s on a machine with a load of over 100. An earlier run of that kind had one wait of 16 s. That was not traced, so shedding is only the likely cause.
+
+`store-down.json` passed in the same small form, cut to 80 s. All 9,175 erasures finished, the older ones within 3.5 s of the ledger's start. `queue-backlog.json` was not run.
