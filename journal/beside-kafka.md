@@ -7,13 +7,13 @@ The goal was twice Kafka's rate on `log-only.json`, with a p99 within 50 ms. Bot
 
 ## On the disk
 
-All runs here were on one quiet 32-core virtual machine, with 10 s of warm-up and 6 s measured. Each row is **one run**.
+All runs were on quiet 32-core virtual machines. These had 10 s of warm-up and 6 s measured. Each row is **one run**.
 
 | | Offered | Stored a second | p99, ms | CPU-s a million | Disk bytes a write | MB/s |
 |---|--:|--:|--:|--:|--:|--:|
-| Kafka | 1,000,000 | 740,858 | 4,506 | 5.5 | 669 | 496 |
+| Kafka, one request in flight | 1,000,000 | 740,858 | 4,506 | 5.5 | 669 | 496 |
 | Kafka, five requests in flight and a 10 ms linger | 1,000,000 | 794,020 | 2,214 | 3.4 | 683 | 542 |
-| Kafka, eight producers | 2,000,000 | 599,080 | 23,265 | 2.3 | 671 | 402 |
+| Kafka, eight producers with one request in flight | 2,000,000 | 599,080 | 23,265 | 2.3 | 671 | 402 |
 | Cenotaph, before [records stayed bytes](records-as-bytes.md) | 700,000 | 359,402 | 8,049 | 19.0 | 1,433 | 515 |
 | Cenotaph, after | 700,000 | 278,601 | 9,568 | 15.1 | 1,668 | 465 |
 
@@ -25,21 +25,25 @@ Twice Kafka would need 340 bytes a write, and three copies of 200 random bytes t
 
 ## With folders in memory
 
-| | Offered | Stored a second | p99, ms | CPU-s a million |
-|---|--:|--:|--:|--:|
-| Kafka, eight producers | 2,000,000 | 1,070,101 | 5,005 | 5.1 |
-| The same | 3,500,000 | 1,722,507 | 12,829 | 3.4 |
-| Cenotaph | 700,000 | 699,662 | 40 | 10.3 |
-| Cenotaph, with 1.7 million failed writes | 1,200,000 | 911,442 | 5,370 | 8.7 |
+The two took turns three times, with 12 s of warm-up and 6 s measured. Kafka had five requests in flight. The machine's memory had been touched once beforehand.
 
-The machine was new, and a page's first touch is slow there. Kafka ran first, so its figures may be too low.
+| | Offered | Stored a second | Failed writes | p99, ms | CPU-s a million |
+|---|--:|---|---|---|---|
+| Kafka | 1,000,000 | 1,006,564; 1,000,023; 1,000,014 | None | 48; 13; 13 | 6.8; 3.7; 3.8 |
+| Cenotaph | 1,000,000 | 1,037,876; 849,376; 977,400 | 0; 712,548; 144,056 | 3,762; 5,702; 4,301 | 7.4; 9.3; 8.1 |
+| Kafka, eight producers, one run | 3,000,000 | 3,114,236 | None | 475 | 2.4 |
 
-In the last run Cenotaph's cores went to the authority (2.3), the engines (1.7), the nodes' loops (1.4), the logs (1.1) and the store nodes' compilers (0.6).
-We had not expected the authority. It only answers barriers, and commits 1,000 refusals and 5 erasures a second. Its profile is flat: a third is its
-compiler, and most of the rest is Ratis and gRPC running code that is not compiled yet. A run of 16 s does not outlast that.
+A rate above the offered one is the warm-up's backlog. The host was busy during Kafka's first run.
+**Cenotaph's ceiling is about a million a second, which is at most a third of Kafka's.** In one earlier run it held 700,000 with a p99 of 40 ms.
 
-Without those fixed costs, a write takes about 5 µs over the three copies. Kafka takes 2.3 to 5.5 in all, and has no fence or index.
-Twice its rate on 8 cores would allow 2.3 µs, and the engines alone take 1.9.
+A first attempt had Kafka at only 1.07 and 1.72 million. That was unfair to it. It had one request in flight, and ran first on a new virtual machine, where a page's first touch is slow.
+
+Cenotaph's cores went to the authority (1.9 to 2.2), the engines (1.8), the nodes' loops (1.3), the logs (1.0) and the store nodes' compilers (0.8).
+We had not expected the authority. It only answers barriers, and commits 1,000 refusals and 5 erasures a second. Its profile on a busy machine is flat: a third is its
+compiler, and most of the rest is Ratis and gRPC. Cenotaph also needs about 10 s to reach its rate, so the waits above include that backlog.
+
+Without those fixed costs, a write takes about 5 µs over the three copies. Kafka takes 2.4 in all, and has no fence or index.
+Twice its rate on 8 cores would allow 1.3 µs, and the engines alone take 1.8.
 
 ## What would come next
 

@@ -135,6 +135,15 @@ The engine now links to the side file, which leaves four writes. The objection i
 With three copies, a node whose log and data are both damaged is rebuilt from another. The same reasoning would let the append log share the
 write log's segments, but only with three copies. That was not built.
 
+Both goals for large values were missed. These are single runs with three copies on a quiet machine, after the change, with 15 s of warm-up and 12 s measured. There was no run before it.
+
+| `large-blobs.json`, 20,000 writes/s | Write p99, ms | Goal | The blob store's p99 | To the device, MB/s |
+|---|--:|--:|--:|--:|
+| 200 clients, no skew, blobs of up to 4 MiB | 53 | 15 | 61 | 606 |
+| 8 clients, a skew of 1.5, small values, and blobs of up to 16 MiB | 202 | 50 | 5,411 | 458 |
+
+Both are near what this disk sustains. In the second, one subject gets over a third of the uploads, and each client sends a subject's uploads one at a time.
+
 A large blob still holds up its shard's small writes. Its bytes go to the followers only once its record is in the log, and nothing behind it commits until they have arrived.
 To end that, the followers would have to stage an upload while it arrives.
 
