@@ -112,7 +112,7 @@ traffic went through tunnels. The servers were about 70 to 90% busy when looked 
 
 `ledger` has two shards. `search-0` is A's [relay](sizing.md#relays), and `queue-payments-0` is D's and E's. `ledger`,
 `warehouse` and `documents` are patrolled every 10 s. Each authority node has a webhook receiver beside it.
-Runs 8, 15 and 17 had [leases](../../docs/deploying.md#leases): `always` for `ledger` (4 s) and `queue-statements` (2 s), and `outage` for
+Runs 8, 15 and 17 had [leases](../../docs/leases.md): `always` for `ledger` (4 s) and `queue-statements` (2 s), and `outage` for
 `warehouse` (3 s) and `documents-replica` (5 s).
 
 ### The commands

@@ -74,7 +74,7 @@ On `baseline-bench`, on the same machine, the soak's worst store had a p99 of 12
 2,658 MiB. Tests ran on two of the cores, and another cluster started during its first 20 measured seconds.
 
 [The named failures](fault-tests.md#the-named-failures), [purging](features.md#purging),
-[other interfaces](interfaces.md), [other databases](peers.md), [leases](../../docs/deploying.md#leases), [40M tombstones](tombstones.md) and
+[other interfaces](interfaces.md), [other databases](peers.md), [leases](../../docs/leases.md), [40M tombstones](tombstones.md) and
 [many machines](sizing.md) have pages of their own, each with its misses.
 
 ## Goals missed

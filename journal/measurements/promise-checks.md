@@ -64,7 +64,7 @@ The [simulation](../../docs/testing.md#the-simulation) also checks the five prom
 | | A wrong clock costs a client only the sharing of batches | Every violation, and `bystander_failures`, with 64 clients' clock stepped | None; 0 |
 | | One thread's writes apply in order; a delayed call cannot erase a reopened subject | `WritesTest`, `AuthorityClientTest` | Test only |
 | [Relays](sizing.md#relays) | A relay's death costs no write and no promise | Kill one, and pause it; `bystander_failures` | 0 |
-| [Leases](../../docs/deploying.md#leases) | A lease keeps the promises through a cut, a pause and a stepped clock | The five promises' violations | None |
+| [Leases](../../docs/leases.md) | A lease keeps the promises through a cut, a pause and a stepped clock | The five promises' violations | None |
 | [Replication](../../docs/architecture.md#the-authoritys-own-disks) | Five nodes serve with two gone, and once all are back after all restart | Partitions and power losses | Held |
 | | The rules for three nodes | Every violation, in run 5; `StartupGateTest`, `AuthorityFaultsTest` | None |
 | | A transfer of a snapshot that is cut short costs only time | Every violation, with the sender killed, and with the receiver's power cut | None |
@@ -79,7 +79,7 @@ The [simulation](../../docs/testing.md#the-simulation) also checks the five prom
 | | Expiry and cancellation | Let one hold expire, and cancel a held request; `HoldsTest` | Held |
 | [Controls](../../docs/runbook.md#slowing-a-stores-sweeps) | A paused store hides rows, stays pending, and stays paused | Erase while it is paused, with that power loss between | Held |
 | | Adding, limiting and retiring a store; alerts | `StoreControlsTest` | Test only |
-| [Access](../../docs/deploying.md#tokens) | Roles, and a writer limited to some stores | Calls with no token and the wrong ones | Held |
+| [Access](../../docs/tokens.md) | Roles, and a writer limited to some stores | Calls with no token and the wrong ones | Held |
 | | A revoked token is refused by every node, for good | Ask all nodes, before and after that power loss | Held |
 | [Deployment](../../docs/deploying.md) | All traffic is TLS, and Raft demands a certificate | Plain HTTP, and TLS with no CA or no certificate | Held |
 | | A node confirms only as itself | `DeploymentTest` | Test only |

@@ -146,7 +146,7 @@ them all. In a cluster of over 64 store nodes, `init` makes each host's first st
 - A node whose relay is silent for 25 ms asks the authority, and tries the relay again every 100 ms.
 - A node still asks the authority itself twice a second, and once after any node starts or retires.
 - A node trusts its relay as it does the authority. Name only a node that is as well guarded as those that use it.
-- A node with a [lease](../../docs/deploying.md#leases) uses none.
+- A node with a [lease](../../docs/leases.md) uses none.
 
 | 1,000 nodes, 200,000 writes/s | Write p99 | Acknowledged, p99 | Complete, p99 | Busiest authority node |
 |---|--:|--:|--:|--:|
