@@ -108,6 +108,8 @@ describes the product as it is.
 - [PostgreSQL: fitting an ordinary app](postgres-ordinary-apps.md)
 - [PostgreSQL: read replicas that serve](postgres-standbys.md)
 - [Counted and attested stores](weaker-levels.md)
+- [Fencing an S3 bucket](s3-buckets.md)
+- [Hosted Redis](hosted-redis.md)
 
 ## Growing a cluster
 
@@ -117,7 +119,8 @@ describes the product as it is.
 - [Renewing certificates with no restart](renewing-certificates.md)
 - [Changing the authority's members](changing-members.md)
 - [Moving copies between nodes](moving-copies.md)
-- [Splitting a store: the parts that are built, and are off](splitting.md)
+- [Splitting a store](splitting.md)
+- [What apps hold across a split](cursors-across-splits.md)
 
 ## Operators' tools
 
@@ -129,6 +132,8 @@ describes the product as it is.
 - [Starting 17 JVMs on one machine](node-start-up.md)
 - [Sharing a node among its callers](sharing-a-node.md)
 - [Running a node in a container](foreground-nodes.md)
+- [A grace period and a second approver](brakes.md)
+- [One account of the cluster's health](health.md)
 
 ## Speed
 
@@ -152,6 +157,10 @@ describes the product as it is.
 - [Spacing out the authority's small commits, which gained nothing](paced-commits.md)
 - [Rounds of bytes on one loop](rounds.md)
 - [Reads that share a call](shared-reads.md)
+- [The write tail with three copies](three-copies-tail.md)
+- [Keeping records as bytes until they are in the engine](records-as-bytes.md)
+- [Beside Kafka](beside-kafka.md)
+- [Takeovers and overload on a full machine](peak-takeovers.md)
 
 ## Testing
 
