@@ -3,9 +3,11 @@ package dev.cenotaph.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,5 +38,12 @@ class JsonTest {
 
   private static StoreSpec parse(String json) {
     return Json.parse(json.getBytes(UTF_8), StoreSpec.class);
+  }
+
+  @Test
+  void anErrorDoesNotQuoteASecretThatLacksItsQuotes() {
+    assertThatThrownBy(() -> Json.parse("{\"secret\": swordfish}".getBytes(UTF_8), Map.class))
+        .hasMessageContaining("line 1")
+        .hasMessageNotContaining("sword");
   }
 }
