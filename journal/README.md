@@ -173,6 +173,7 @@ describes the product as it is.
 - [Running the real write log in the simulation](log-in-the-simulation.md)
 - [Checking the API against the release, and one failover](api-compatibility.md)
 - [The time that CI takes](ci-time.md)
+- [Trying to break moves, splits and recoveries](breaking-the-cluster.md)
 
 ## The code's shape
 
@@ -198,3 +199,4 @@ These are the runs behind the [performance page](../docs/performance.md), with t
 - [Three copies on one machine](measurements/three-copies.md)
 - [Fault tests, third round: three copies](measurements/fault-tests-3.md)
 - [The rebuilt write path under faults](measurements/rounds-under-faults.md)
+- [After splits, write windows and records as bytes](measurements/splits-and-windows.md)

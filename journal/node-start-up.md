@@ -44,3 +44,14 @@ and a lock inside it would go too.
 Maven rewrites a jar in place, and a JVM loads classes from it lazily. `bin/build-if-needed` copies
 each build to a folder named by a hash of the sources' paths, sizes and times, with third-party jars
 hard-linked. A hash rather than "newer than the build" also notices a deleted file.
+
+## An authority node's parts start side by side
+
+No store takes a write while the whole authority starts. Samples of the main thread showed no one slow step: Jackson, gRPC, Jetty, the fence log, RocksDB and Ratis each took a
+few tenths of a second, in turn. The two Raft groups now start on threads of their own while the HTTP server starts.
+
+Five killed nodes with a million tombstones were started on an idle machine, with the class-data archive. All were ready after 2.5, 2.6 and 2.4 s, against 3.2, 2.8 and 2.8 before, in turn.
+The two builds also differed in unrelated work. A first comparison showed 2.2 s against 5.0, but the older build's archive had been made without its jars.
+
+That is a small part of the 7 s that writes wait in `authority-restart.json`, of which 2 s are the outage itself. More frequent snapshots would shorten the replay. They were not tried,
+since a snapshot holds up the thread that applies commands.

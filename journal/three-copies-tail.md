@@ -114,6 +114,18 @@ It could be made safe where nodes have that right. Each would lower its threads 
 | Zeros ahead of every log, so that no sync extends a file | At 300,000/s a sync took 0.9 ms, as it had at 200,000/s without them. |
 | Five network threads in the generator, in place of eight | 0.4 cores less. It would limit runs at higher rates. |
 
+## Two more tries at the bad seconds
+
+These ran a shortened `main.json` at 100,000 writes a second, on another idle 32-core machine whose host was at times busy. Neither change was kept.
+
+**Longer rests while a large subject is swept.** All 34 copies and replicas sweep it at once, each for a third of the time. With a tenth (`HUGE_MAX_REST_FACTOR` 9, and an even split at 2 ms), the subject
+took 3.0 and 2.9 s, against 1.4 s in one run without. The longest wait in its first second was 113 and 108 ms, against 74. The next two seconds were ordinary, though the sweep went on.
+So the cause lies in how that erasure begins, and not in the sweep's pace. The bench's own checks of that subject were not ruled out.
+
+**A larger first size for class metadata.** In one run, a bad second came with remark pauses of 14 to 27 ms on four nodes at once. We took those for collections that loading classes had set off.
+With `MetaspaceSize=192m` the worst store's p99 was 39, 188 and 88 ms, against 47, 50 and 106 without, in turn. The logs showed no such collection in either.
+About three quarters of the marking cycles were begun by humongous allocations, which are arrays of 2 MiB or more. Their source is the next thing to find.
+
 ## Wrong guesses
 
 - That a lower rate would meet the gate.
