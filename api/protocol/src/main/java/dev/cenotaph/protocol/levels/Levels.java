@@ -12,7 +12,7 @@ public final class Levels {
   public static final int OLDEST = 4;
 
   /** The first change after a release that its nodes would misread raises this by one. */
-  public static final int NEWEST = 4;
+  public static final int NEWEST = 5;
 
   public static final NodeRelease THIS_RELEASE =
       NodeRelease.newBuilder()

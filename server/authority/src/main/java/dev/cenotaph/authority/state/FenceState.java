@@ -130,7 +130,9 @@ public final class FenceState {
     for (Change change : changesOf(command)) {
       long atMs = change.getAgreedAtMs() == 0 ? command.getAtMs() : change.getAgreedAtMs();
       Intent intent = Intent.newBuilder().setBy(change.getBy()).setAtMs(atMs).build();
-      outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent, format)));
+      // A proposer may not have heard of a raise yet, and its command gets the new rules too.
+      int level = format < Levels.FIRST ? format : controls.levels().saved().getLevel();
+      outcomes.add(calls.admit(change, epoch.number(), () -> apply(change, intent, level)));
       stores.placeShards();
       nodes.followLeaseOrders(stores.registry(), orders.byStore());
     }
