@@ -35,7 +35,7 @@ SELECT m.oid::regclass::text, 'has a trigger or rule on DELETE, which a sweep ru
   'the erasure stays partial if it keeps the row'
 FROM member m WHERE EXISTS (SELECT FROM pg_rewrite WHERE ev_class = m.oid AND ev_type = '4')
   OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = m.oid AND tgtype & 8 <> 0
-    AND tgname !~ '^(aaa|zzz)_cen' AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))
+    AND tgname !~ '^((aaa|zzz)_cen|(!|PK_|RI_|Unique_)[cC]enotaph)' AND NOT tgisinternal AND tgparentid = 0 AND tgenabled IN ('O', 'A'))
 UNION ALL
 -- Only a leakproof condition may be tested before a policy, and an index comes first. The functions that change case
 -- raise no error that depends on the text, so an administrator can safely mark them.

@@ -18,7 +18,7 @@ derived (oid) AS (
 -- A disabled trigger counts, because what it copied earlier is still there.
 team_trigger AS (
   SELECT tgfoid, tgargs, min(format('the trigger %I on %s', tgname, tgrelid::regclass)) AS origin FROM pg_trigger
-  WHERE NOT tgisinternal AND tgparentid = 0 AND tgname !~ '^(aaa|zzz)_cen' AND tgrelid IN (SELECT oid FROM member)
+  WHERE NOT tgisinternal AND tgparentid = 0 AND tgname !~ '^((aaa|zzz)_cen|(!|PK_|RI_|Unique_)[cC]enotaph)' AND tgrelid IN (SELECT oid FROM member)
   GROUP BY 1, 2),
 -- PostgreSQL records nothing about what most functions call or write, so this goes by their text.
 fired (oid, code, origin) AS (

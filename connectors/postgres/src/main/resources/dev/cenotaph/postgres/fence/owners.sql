@@ -136,7 +136,7 @@ DECLARE
   silent boolean := pg_trigger_depth() > 0 AND EXISTS (
     SELECT FROM pg_class c WHERE c.oid = only_table AND NOT (relhassubclass OR relispartition OR relhasrules)
       AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = only_table AND NOT tgisinternal
-        AND NOT (starts_with(tgname, 'zzz_cen') OR starts_with(tgname, 'aaa_cen'))));
+        AND tgname !~ '^((aaa|zzz)_cen|(!|PK_|RI_|Unique_)[cC]enotaph)'));
 BEGIN
   PERFORM cenotaph_private.speak(ARRAY[CASE WHEN silent THEN was[1] ELSE 'replica' END, pg_trigger_depth()::text]);
   RETURN was;

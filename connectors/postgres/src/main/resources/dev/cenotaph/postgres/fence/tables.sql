@@ -173,7 +173,7 @@ BEGIN
   END LOOP;
   FOR item IN SELECT tgname, tgrelid::regclass AS relation FROM pg_trigger
       WHERE tgparentid = 0 AND tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = 'cenotaph_private'::regnamespace)
-        AND tgname ~ '^(aaa|zzz)_cen' LOOP
+        AND tgname ~ '^((aaa|zzz)_cen|(!|PK_|RI_|Unique_)[cC]enotaph)' LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', item.tgname, item.relation);
   END LOOP;
   FOR item IN SELECT oid::regclass AS index FROM pg_class
@@ -192,7 +192,7 @@ $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.sweep_runs_triggers() RETURNS boolean STABLE LANGUAGE sql AS $$
   SELECT cenotaph_private.has_rules()
     OR EXISTS (SELECT FROM cenotaph.member JOIN pg_trigger ON tgrelid = relation
-      WHERE NOT tgisinternal AND tgtype & 24 <> 0 AND tgname !~ '^(aaa|zzz)_cen')
+      WHERE NOT tgisinternal AND tgtype & 24 <> 0 AND tgname !~ '^((aaa|zzz)_cen|(!|PK_|RI_|Unique_)[cC]enotaph)')
     OR EXISTS (SELECT FROM cenotaph.member m JOIN cenotaph.attached a USING (id)
       JOIN pg_constraint ON confrelid = m.relation AND confupdtype IN ('c', 'n', 'd')
       JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)

@@ -4,7 +4,7 @@ DECLARE
   item record;
 BEGIN
   FOR item IN SELECT tgname, relation FROM cenotaph.member JOIN pg_trigger ON tgrelid = relation
-      WHERE id = ${id} AND tgparentid = 0 AND tgname ~ '^(aaa|zzz)_cen' AND tgname <> 'zzz_cen_sweep' LOOP
+      WHERE id = ${id} AND tgparentid = 0 AND tgname ~ '^((aaa|zzz)_cen|(!|PK_|RI_|Unique_)[cC]enotaph)' AND tgname <> 'zzz_cen_sweep' LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', item.tgname, item.relation);
   END LOOP;
 END $$;
