@@ -60,12 +60,15 @@ final class Planner {
     checkArgument(
         goal != Goal.TRIAL || !(older || Format.isUpToDate(sql)),
         "A trial is for a database that is not attached");
-    return older ? upgrade() : attach();
+    return older && format < Format.STAMPED ? upgrade() : attach();
   }
 
   private Plan attach() throws SQLException, IOException {
     List<Schema.Entry> earlier = format == 0 ? List.of() : new Renames(sql).in(Schema.entries(sql));
     Change change = Change.of(sql, config, format, earlier, Declarations.withThoseOf(sql, config));
+    if (format == Format.STAMPED) {
+      return Refit.plan(sql, change);
+    }
     if (Preparing.isForOtherRules(sql, change.schema())
         || (goal != Goal.TRIAL && Trial.isOn(sql))) {
       return undo(change, Switch.again(sql, Preparing.UNDO + Trial.END));

@@ -39,7 +39,7 @@ final class Switch {
             WHERE relation <> root AND relkind <> 'f' AND relation NOT IN (SELECT j.relation FROM cenotaph.judged j);
           """;
 
-  private static final String TAKE_OFF =
+  static final String TAKE_OFF =
       "SELECT cenotaph_private.unguard_all();\nDELETE FROM cenotaph.attached;\n";
 
   private static final String FINISH =
@@ -52,7 +52,7 @@ final class Switch {
 
   /** Nothing says which generation the rows of such a table are of. */
   private static final String GAINED_COLUMNS =
-      "EXISTS (SELECT FROM cenotaph.preparing, unnest(added) name WHERE relation = %s::regclass AND name <> 'cenotaph_anonymized')";
+      "EXISTS (SELECT FROM cenotaph.preparing, unnest(added) name WHERE relation = %s::regclass AND name ~ '^cenotaph_(generation|owner)')";
 
   /** A table has lost part of its fence, or has one and is not attached. */
   private static final String NEEDS_REPAIR =
@@ -79,8 +79,8 @@ final class Switch {
   static String fromFormat(int format) {
     return (format < 2 ? Sql.resource("attach/format-2.sql") : "")
         + (format < 3 ? Sql.resource("attach/format-3.sql") : "")
-        + SharedScripts.FORMAT_4
-        + Preparing.TABLE
+        + (format < 4 ? SharedScripts.FORMAT_4 + Preparing.TABLE : "")
+        + Sql.resource("fence/format-5.sql")
         + SharedScripts.functions();
   }
 
@@ -203,7 +203,7 @@ final class Switch {
   /** Deals with the rows that were written while this rule's fence did not stand. */
   private static String takeInRows(Change change, PersonalTable table) {
     Schema.Entry was = change.was(table);
-    boolean upgrading = change.format() > 0 && change.format() < Format.CURRENT;
+    boolean upgrading = change.format() > 0 && change.format() < Format.STAMPED;
     String gained = GAINED_COLUMNS.formatted(Quote.text(table.name));
     boolean changed =
         was == null

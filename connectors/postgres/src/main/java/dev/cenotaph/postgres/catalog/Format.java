@@ -5,7 +5,10 @@ import java.sql.SQLException;
 
 /** The version of what Cenotaph keeps in a database. */
 public final class Format {
-  public static final int CURRENT = 4;
+  public static final int CURRENT = 5;
+
+  /** The first that has each row's owners on the row. */
+  public static final int STAMPED = 4;
 
   private static final int OLDEST_SERVER = 150_000;
   private static final String BYPASSES =

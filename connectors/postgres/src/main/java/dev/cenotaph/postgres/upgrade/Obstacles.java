@@ -38,10 +38,16 @@ final class Obstacles {
       "SELECT DISTINCT root::text FROM cenotaph.member JOIN pg_subscription_rel ON srrelid = relation";
 
   /** Policies and triggers follow a renamed column, and the text of a function does not. */
-  private static final String RENAMED_IN_FORMAT_3 =
+  private static final String RENAMED_FROM_FORMAT_3 =
       """
       SELECT relation::text FROM cenotaph.attached JOIN cenotaph_private.fenced_columns USING (id)
       WHERE names <> fenced_by""";
+
+  private static final String MISNAMED =
+      """
+      SELECT rule #>> '{listed,name}' FROM cenotaph.attached
+      WHERE to_regclass(rule #>> '{listed,name}') IS DISTINCT FROM relation
+        OR NOT columns::text[] <@ ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = relation)""";
 
   private static final String RENAMED_IN_FORMAT_2 =
       "SELECT attrelid::regclass::text FROM (%s) c JOIN pg_attribute ON (attrelid, attnum) = (relation::oid, number) WHERE attname <> was";
@@ -73,7 +79,7 @@ final class Obstacles {
           sql,
           format == 2
               ? RENAMED_IN_FORMAT_2.formatted(Sql.resource("upgrade/format-2-columns.sql"))
-              : RENAMED_IN_FORMAT_3,
+              : RENAMED_FROM_FORMAT_3,
           DAMAGED);
       refuseAny(sql, "SELECT relation::text FROM cenotaph.undated", UNDATED);
       refuseAny(
@@ -82,6 +88,11 @@ final class Obstacles {
           "%s has rows that the older release's agent has yet to look at. Let it run, and then upgrade");
     }
     refuseAny(sql, SUBSCRIBED, REPLICATED);
+  }
+
+  static void requireSameNames(Sql sql) throws SQLException {
+    refuseAny(sql, MISNAMED, DAMAGED);
+    refuseAny(sql, RENAMED_FROM_FORMAT_3, DAMAGED);
   }
 
   /** The new format has no such faults, so they would end with nothing mended. */

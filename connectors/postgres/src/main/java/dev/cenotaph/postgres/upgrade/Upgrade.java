@@ -89,6 +89,11 @@ public final class Upgrade {
     Obstacles.requireNone(sql, format, OldTable.all(sql, format));
   }
 
+  /** The same for format 4, whose rules are put back in force by the names that they have. */
+  public static void requireSameNames(Sql sql) throws SQLException {
+    Obstacles.requireSameNames(sql);
+  }
+
   /** The attached tables, with those of their columns that the new format takes over. */
   public static List<Schema.Entry> entries(Sql sql, int format) throws SQLException {
     return OldTable.all(sql, format).stream().map(OldTable::entry).toList();

@@ -1,5 +1,6 @@
 /**
  * Upgrades a database that a release up to 0.3.0 attached. No other package reads those formats.
+ * For 0.4.0, see {@code Refit}.
  *
  * <p>Formats 2 and 3 stored no owner on a joined row. They worked out its <em>claims</em> from the
  * rows that it joined, and from a history of keys. The upgrade turns those claims into stamps,

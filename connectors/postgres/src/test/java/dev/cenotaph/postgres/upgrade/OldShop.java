@@ -14,7 +14,6 @@ import dev.cenotaph.protocol.Json;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -23,25 +22,18 @@ import java.util.stream.Stream;
  * in it.
  */
 abstract class OldShop extends AttachedBank {
-  private static final Map<String, String> CHOICES =
-      Map.of(
-          "\"on\": {\"id\": \"address\"}}", "\"on\": {\"id\": \"address\"}}, \"owned\": {}",
-          "\"on\": {\"id\": \"account\"}}", "\"on\": {\"id\": \"account\"}}, \"owned\": {}",
-          "[\"sender\", \"receiver\"]", "[\"sender\", \"receiver\"], \"owned\": {}",
-          "{\"sent_to\": \"email\"}", "{\"sent_to\": \"email\"}, \"reused\": \"trust\"",
-          ", \"generation_column\": false", "");
 
   /** Its file is the older release's, with the choices that this one asks for. */
   final void load(int format) throws Exception {
-    String entries = oldEntries();
-    for (Map.Entry<String, String> choice : CHOICES.entrySet()) {
-      entries = entries.replace(choice.getKey(), choice.getValue());
-    }
-    load("format-" + format, entries);
+    load("format-" + format, entries("shop-with-choices.json"));
   }
 
   static String oldEntries() throws IOException {
-    return Resources.toString(Resources.getResource(OldShop.class, "shop.json"), UTF_8);
+    return entries("shop.json");
+  }
+
+  private static String entries(String file) throws IOException {
+    return Resources.toString(Resources.getResource(OldShop.class, file), UTF_8);
   }
 
   /** It lists those of the tables that the dump has. */

@@ -17,13 +17,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpgradeTest extends OldShop {
   private static final String OWN_OBJECTS =
       """
-      SELECT oid::regprocedure::text FROM pg_proc WHERE pronamespace::regnamespace::text IN ('cenotaph', 'cenotaph_private')
+      SELECT oid::regprocedure || md5(pg_get_functiondef(oid)) FROM pg_proc WHERE pronamespace::regnamespace::text IN ('cenotaph', 'cenotaph_private')
       UNION ALL SELECT attrelid::regclass || '.' || attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
         WHERE relnamespace::regnamespace::text IN ('cenotaph', 'cenotaph_private') AND attnum > 0 AND NOT attisdropped
       UNION ALL SELECT evtname FROM pg_event_trigger""";
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void appsSeeWhatTheOlderReleaseShowedThem(int format) throws Exception {
     List<String> ofANewDatabase = server.sql(OWN_OBJECTS);
     load(format);
@@ -94,7 +94,7 @@ class UpgradeTest extends OldShop {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void itGoesOnAfterACrashAtEachKindOfStep(int format) throws Exception {
     load(format);
     upgrade();
