@@ -1,6 +1,6 @@
 # split-2: data from before a split moves the date of a first completion
 
-This bug is open.
+This bug is fixed.
 
 ## What was seen
 
@@ -13,8 +13,8 @@ When a copy starts on data from before a split, `SplitLedger.started` forgets wh
 But `ResponsibleCopies.firstAsked` works out the first completion from the same set of copies. The other half's confirmation now counts, though the erasure had not waited for it.
 The date moves to that confirmation, so it moves further if that half was down.
 
-A fix has to keep each parting, so that the first completion goes by the copies that answered at the time.
+The state now keeps each parting that old data undoes, so that the first completion goes by the copies that answered at the time.
 
 ## Test
 
-`SplitStateTest.dataFromBeforeTheSplitLeavesTheDateOfAFirstCompletionAlone` is expected to fail.
+`SplitStateTest.dataFromBeforeTheSplitLeavesTheDateOfAFirstCompletionAlone` fails without the fix.

@@ -5,7 +5,9 @@ import { card, code, column, notice, numeric, table } from "./widgets.js";
 export const faultName = ({ kind, name }) => `${kind.replaceAll("_", " ")} ${name}`;
 
 const stopsErasures = ({ kind }) =>
-  !["unnameable_owner", "undated_rows", "not_following", "writes_lost"].includes(kind);
+  !["unnameable_owner", "undated_rows", "not_following", "writes_lost", "damaged_rows"].includes(
+    kind,
+  );
 
 function effect(fault) {
   if (!stopsErasures(fault)) return "Not held up";

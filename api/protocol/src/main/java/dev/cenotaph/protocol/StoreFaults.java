@@ -40,7 +40,8 @@ public final class StoreFaults {
     return kind != StoreFault.Kind.UNNAMEABLE_OWNER
         && kind != StoreFault.Kind.UNDATED_ROWS
         && kind != StoreFault.Kind.NOT_FOLLOWING
-        && kind != StoreFault.Kind.WRITES_LOST;
+        && kind != StoreFault.Kind.WRITES_LOST
+        && kind != StoreFault.Kind.DAMAGED_ROWS;
   }
 
   /** Names the first few. */

@@ -14,6 +14,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class Bootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
   private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration SPLIT_POLL = Duration.ofSeconds(1);
   private static final String REQUESTER = "configuration";
 
   private final Loop loop;
@@ -90,10 +92,13 @@ final class Bootstrap {
     }
     Map<String, Integer> shards = registered.get();
     List<CompletableFuture<?>> missing = new ArrayList<>();
+    List<StoreSpec> deferred = new ArrayList<>();
 
     for (StoreSpec store : configured) {
       Integer known = shards.get(store.name());
-      if (known == null) {
+      if (known == null && awaitsSplit(store)) {
+        deferred.add(store);
+      } else if (known == null) {
         missing.add(proposer.propose(registration(store).setBy(REQUESTER).build()));
       } else if (known != store.shards()) {
         // A node with another shard map would skip some of its own subjects as belonging to other
@@ -134,12 +139,51 @@ final class Bootstrap {
     if (missing.isEmpty()) {
       obstacle = null;
       LOG.info("Ready, with {} stores in the registry", shards.size());
+      for (StoreSpec store : deferred) {
+        LOG.warn(
+            "The replica {} is registered once the split of {} has ended",
+            store.name(),
+            store.primary());
+        registerLater(store);
+      }
       replica.watch(loop, this::closeIfLeaving);
       then.run();
     } else {
       CompletableFuture.allOf(missing.toArray(CompletableFuture<?>[]::new))
           .whenComplete((done, failure) -> run(then));
     }
+  }
+
+  /**
+   * A store gains no replica during a split, which needs the authority in order to end. Such a
+   * replica joins as a late store, so it then answers for every earlier erasure.
+   */
+  private boolean awaitsSplit(StoreSpec store) {
+    String primary = store.primary();
+    return primary != null
+        && replica
+            .read(
+                view ->
+                    laidOutShards(view).containsKey(primary)
+                        && view.table(primary).getSplit() != SplitPhase.NOT_SPLITTING)
+            .orElse(false);
+  }
+
+  private void registerLater(StoreSpec store) {
+    loop.schedule(
+        SPLIT_POLL,
+        () -> {
+          if (awaitsSplit(store)) {
+            registerLater(store);
+          } else if (!replica
+              .read(view -> laidOutShards(view).containsKey(store.name()))
+              .orElse(false)) {
+            var unused =
+                proposer
+                    .propose(registration(store).setBy(REQUESTER).build())
+                    .whenComplete((outcome, failure) -> registerLater(store));
+          }
+        });
   }
 
   private static Map<String, Integer> laidOutShards(View view) {

@@ -32,6 +32,9 @@ final class Completion {
 
   private final Supplier<Positions> weakened = Suppliers.memoize(this::findWeakened);
 
+  /** Old data makes a split's other half answer again, but not for a completion that came first. */
+  private final Supplier<List<Stamp>> undoings = Suppliers.memoize(this::findUndoings);
+
   Completion(Registry registry, List<NodeState> nodes, ProgressTable records) {
     this.registry = registry;
     this.nodes = nodes;
@@ -132,8 +135,36 @@ final class Completion {
 
   /** One duty for every store, whenever it was registered or retired. */
   List<Duty> duties(long position, String subject) {
+    for (Stamp undoing : undoings.get()) {
+      if (position <= undoing.getPosition()) {
+        List<Duty> then = duties(position, subject, undoing.getRevision());
+        if (completedBefore(then, undoing)) {
+          return then;
+        }
+      }
+    }
+    return duties(position, subject, NEVER);
+  }
+
+  private boolean completedBefore(List<Duty> duties, Stamp stamp) {
+    List<Duty> asked = withoutLateStores(duties);
+    if (!asked.stream().allMatch(duty -> endedBefore(duty, stamp.getRevision()))) {
+      return false;
+    }
+    long endedAtMs = asked.stream().mapToLong(this::endedAtMs).max().orElse(NEVER);
+    return afterLapses(asked, endedAtMs) <= Math.max(endedAtMs, stamp.getIntent().getAtMs());
+  }
+
+  private List<Stamp> findUndoings() {
+    return registry.copies().stream()
+        .flatMap(StoreCopies::undoings)
+        .sorted(Comparator.comparingLong(Stamp::getRevision))
+        .toList();
+  }
+
+  private List<Duty> duties(long position, String subject, long completeBefore) {
     return IntStream.range(0, registry.copies().size())
-        .mapToObj(store -> duty(store, position, subject))
+        .mapToObj(store -> duty(store, position, subject, completeBefore))
         .toList();
   }
 
@@ -235,10 +266,11 @@ final class Completion {
     return duty.store().hasRetired() ? duty.store().getRetired().getIntent().getAtMs() : NEVER;
   }
 
-  private Duty duty(int store, long position, String subject) {
+  private Duty duty(int store, long position, String subject, long completeBefore) {
     StoreCopies copies = registry.copies().get(store);
     ResponsibleCopies responsible =
-        new ResponsibleCopies(copies, copies.shardOf(subject), position, nodes, records);
+        new ResponsibleCopies(
+            copies, copies.shardOf(subject), position, nodes, records, completeBefore);
     return new Duty(
         responsible,
         stands(store, responsible.shard(), position)

@@ -4,6 +4,7 @@ import dev.cenotaph.authority.state.Ledgers.Revision;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Incarnation;
@@ -20,6 +21,8 @@ import java.util.function.Supplier;
 
 /** Applies the copies' own commands: their starts, their receipts and their changes to a shard. */
 final class CopyCalls {
+  private static final int FIRST_LEVEL_TO_NOTE_WHO_LED = 5;
+
   private final FenceLog log;
   private final NodeLedger nodes;
   private final CopyLedger copies;
@@ -94,7 +97,12 @@ final class CopyCalls {
           Objects.requireNonNull(stores.registry().member(CopyId.of(receipt.getFrom())));
       List<Member> shard = stores.registry().copiesOf(member.store()).counted(member.shard());
       reply.addAllSpared(stores.hostedCalls().judge(member, receipt));
-      nodes.confirm(member, shard, receipt, atMs, revision.now());
+      Verification.Builder heard =
+          Verification.newBuilder().setReceivedAtMs(atMs).setRevision(revision.now());
+      if (controls.levels().saved().getLevel() >= FIRST_LEVEL_TO_NOTE_WHO_LED) {
+        shards.ledSinceMs(member).ifPresent(heard::setLedSinceMs);
+      }
+      nodes.confirm(member, shard, receipt, heard);
       orders.endDeletions(member.store().getStore(), position -> isConfirmed(member, position));
     }
     return reply;

@@ -38,6 +38,7 @@ record CopyLedger(
     Function<Intent, Stamp> stamps) {
   private static final String REPLACED = "The node started on another disk";
   private static final String RETURNED = "The disk came back after it was written off";
+  private static final String PUT_BACK = "The disk was put back to before its shard moved away";
   private static final String FORGOTTEN = "The disk joined in records that a recovery lacked";
 
   /** Older commands must replay to the directives that they first gave. */
@@ -276,6 +277,33 @@ record CopyLedger(
         controls.events().add(event("disk_wiped", member, intent));
       }
     }
+    return store.build();
+  }
+
+  /** Names a disk again that has files of a shard which has left its node. */
+  Registration cameBack(StoreCopies copies, Member place, long diskId, Intent intent) {
+    List<Member> onDisk =
+        copies.all(place.shard()).stream()
+            .filter(
+                member -> member.id().equals(place.id()) && nodes.get(member).disk().id() == diskId)
+            .toList();
+    if (onDisk.isEmpty()) {
+      return writeOffIfUnknown(copies, place.id(), diskId, intent.getAtMs());
+    }
+    if (onDisk.stream().anyMatch(member -> isUnwiped(member, place, diskId))) {
+      return copies.store();
+    }
+    Member last = onDisk.get(onDisk.size() - 1);
+    NodeState node = nodes.get(last);
+    // The files may be from before any of its purges.
+    nodes.set(last, node.keeping(node.kept().record().toBuilder().clearPurged()));
+    Registration.Builder store = copies.store().toBuilder();
+    entry(copies, last, store)
+        .getWrittenOffBuilder()
+        .clearDeleted()
+        .clearWipedAtMs()
+        .setReason(PUT_BACK);
+    controls.events().add(event("disk_written_off", last, intent).putDetails("reason", PUT_BACK));
     return store.build();
   }
 

@@ -99,11 +99,16 @@ final class MoveLedger {
         shards.appoint(member.id());
         advance();
       }
-      return PlaceRuling.newBuilder().setKind(PlaceRuling.Kind.HOLD).build();
+      return PlaceRuling.newBuilder()
+          .setKind(PlaceRuling.Kind.HOLD)
+          .setUnstarted(ledger.nodes().get(member).incarnation() == 0)
+          .build();
     }
     if (report.hasDeleted() && report.getDeleted().getCopy() == member.number()) {
       deleted(member, report.getDeleted().getDiskId());
       advance();
+    } else if (report.hasKeptOnDisk() && member.copy().getLeft()) {
+      set(ledger.cameBack(copies, member, report.getKeptOnDisk(), intent));
     }
     return PlaceRuling.newBuilder()
         .setKind(PlaceRuling.Kind.DELETE)
@@ -214,7 +219,7 @@ final class MoveLedger {
     return true;
   }
 
-  /** No byte is sent to a copy before its start is committed. */
+  /** A copy asks for no byte before its first start is committed. */
   private static boolean neverRan(NodeState node) {
     return node.incarnation() == 0 && !node.disk().record().getMayHaveRun();
   }

@@ -142,8 +142,10 @@ final class NodeLedger {
     return Positions.from(request.getProgress());
   }
 
-  /** For a receipt from the copy's current incarnation. */
-  void confirm(Member member, List<Member> shard, Receipt receipt, long atMs, long revision) {
+  /** For a receipt from the copy's current incarnation. The verification says when it came. */
+  void confirm(
+      Member member, List<Member> shard, Receipt receipt, Verification.Builder verification) {
+    long atMs = verification.getReceivedAtMs();
     NodeState node = nodes.get(member.number());
     if (member.writtenOff()) {
       nodes.set(member.number(), CustodyLedger.afterWriteOff(node, receipt.getObservationsList()));
@@ -161,13 +163,10 @@ final class NodeLedger {
                       report,
                       countedFrom != 0 && countedFrom <= report.getPosition()));
       Positions verified = Positions.from(receipt.getVerified()).intersect(logged);
-      Verification.Builder verification =
-          Verification.newBuilder()
-              .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
-              .setIncarnation(node.incarnation())
-              .setCountedFrom(countedFrom)
-              .setReceivedAtMs(atMs)
-              .setRevision(revision);
+      verification
+          .setAtMs(receipt.getVerifiedAtMs() > 0 ? receipt.getVerifiedAtMs() : atMs)
+          .setIncarnation(node.incarnation())
+          .setCountedFrom(countedFrom);
       node = verify(member, verified, verification, receipt.getSequence());
       for (Observation seen : receipt.getObservationsList()) {
         node = inspections.observed(member, custody.observed(member, shard, node, seen), seen);

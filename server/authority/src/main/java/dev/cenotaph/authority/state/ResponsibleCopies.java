@@ -10,9 +10,17 @@ import java.util.stream.Stream;
 /**
  * The copies of one store that answer for an erasure: those of the shards that hold the subject,
  * and any other on which a row of it has been found.
+ *
+ * @param completeBefore a revision before which the erasure had first completed, if that is known,
+ *     or else {@link Long#MAX_VALUE}
  */
 record ResponsibleCopies(
-    StoreCopies copies, int shard, long position, List<NodeState> nodes, ProgressTable records) {
+    StoreCopies copies,
+    int shard,
+    long position,
+    List<NodeState> nodes,
+    ProgressTable records,
+    long completeBefore) {
   NodeState state(Member member) {
     return nodes.get(member.number());
   }
@@ -60,7 +68,7 @@ record ResponsibleCopies(
 
   /** The copies that the store's first confirmation had to wait for, or still does. */
   Stream<Member> firstAsked() {
-    return copies.all(shards()).stream()
+    return copies.all(copies.holders(shard, position, completeBefore)).stream()
         .filter(member -> !deletedBefore(member))
         .filter(member -> !state(member).disk().inherited().contains(position));
   }

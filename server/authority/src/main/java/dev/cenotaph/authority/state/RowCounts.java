@@ -4,17 +4,59 @@ import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.SweepTotals;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.NodeCustody;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * What one store's sweeps say of a subject's rows. The copies of a shard hold the same rows, so the
- * largest of their counts stands, and none is added to another.
+ * What one store's sweeps say of a subject's rows. The copies of a shard hold the same rows, so no
+ * count is added to another. The count of the copy that led stands, since a follower may have
+ * missed the last writes and deletes. If that is not known, the largest does.
  */
 record RowCounts(ResponsibleCopies responsible) {
   long removed() {
-    return responsible.copies().all(responsible.shards()).stream()
-        .mapToLong(this::removed)
-        .max()
-        .orElse(0);
+    return counters().mapToLong(this::removed).max().orElse(0);
+  }
+
+  /** The copies whose counts stand. A split's other half still has rows that were since deleted. */
+  private Stream<Member> counters() {
+    return responsible.shards().stream()
+        .filter(
+            shard ->
+                !responsible.copies().wasCutOff(shard, responsible.shard(), responsible.position()))
+        .flatMap(shard -> countersOf(shard).stream());
+  }
+
+  private List<Member> countersOf(int shard) {
+    List<Member> all = responsible.copies().all(shard);
+    return all.size() == 1
+        ? all
+        : all.stream()
+            .filter(member -> exact(member) && led(member))
+            .findFirst()
+            .map(List::of)
+            .orElse(all);
+  }
+
+  private boolean led(Member member) {
+    long sinceMs = responsible.verification(member).getLedSinceMs();
+    return sinceMs != 0
+        && sinceMs <= responsible.records().intent(responsible.position()).getAtMs();
+  }
+
+  /** Without the count of the copy that led, nothing says which of two others is right. */
+  private boolean agree(int shard) {
+    return countersOf(shard).stream()
+            .filter(
+                member ->
+                    responsible.everConfirmed(member)
+                        && responsible.verification(member).hasLedSinceMs())
+            .filter(
+                member ->
+                    !responsible.state(member).disk().inherited().contains(responsible.position()))
+            .mapToLong(this::removed)
+            .distinct()
+            .count()
+        <= 1;
   }
 
   long removed(Member member) {
@@ -31,11 +73,15 @@ record RowCounts(ResponsibleCopies responsible) {
    */
   boolean exact() {
     return responsible.lapses().isEmpty()
-        && responsible.firstAsked().filter(this::wasInService).allMatch(this::exact);
+        && responsible.firstAsked().filter(this::wasInService).allMatch(this::exact)
+        && responsible.shards().stream().allMatch(this::agree);
   }
 
   /** Whether it is certain that no copy held a row. A store that never confirmed says nothing. */
   boolean foundNothing(boolean confirmed) {
+    if (ancestorLostRows()) {
+      return false;
+    }
     for (Member member : responsible.copies().all(responsible.shards())) {
       SweepTotals totals = totals(member);
       if (totals.getRowsRemoved() > 0
@@ -51,6 +97,18 @@ record RowCounts(ResponsibleCopies responsible) {
       }
     }
     return responsible.firstAsked().noneMatch(responsible::everConfirmed) || (confirmed && exact());
+  }
+
+  /** What was lost before a split had rows of both halves. */
+  private boolean ancestorLostRows() {
+    StoreCopies copies = responsible.copies();
+    int owner = responsible.shard();
+    return copies.store().getSplitsCount() > 0
+        && copies.all().stream()
+            .anyMatch(
+                member ->
+                    (copies.leftHolding(member, owner) && wasWrittenOffUnchecked(member))
+                        || (copies.onceOwned(member.shard(), owner) && mayHaveLostRows(member)));
   }
 
   /** Even if the other copies have no row, such a disk may have had the only ones. */

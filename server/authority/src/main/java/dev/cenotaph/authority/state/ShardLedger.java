@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,24 @@ final class ShardLedger {
               countTakeover(caller.store().getStore(), old, now, atMs);
             });
     return book.state(caller.id());
+  }
+
+  /** See {@code Verification.led_since_ms}. */
+  OptionalLong ledSinceMs(Member member) {
+    SavedShards store = book.entry(member.store().getStore());
+    if (member.shard() >= store.getStatesCount()) {
+      return OptionalLong.empty();
+    }
+    ShardState state = store.getStates(member.shard());
+    if (state.getCopiesCount() < 2 || state.getInSyncCount() == 0) {
+      return OptionalLong.empty();
+    }
+    long tookOverAtMs =
+        store.getRecentTakeoversList().stream()
+            .filter(each -> each.getShard() == member.shard())
+            .mapToLong(SavedTakeover::getAtMs)
+            .reduce(1, Math::max);
+    return OptionalLong.of(state.getPrimary().equals(member.name()) ? tookOverAtMs : 0);
   }
 
   /** Asks the primary of an epoch to hand over to a copy that is in sync. */

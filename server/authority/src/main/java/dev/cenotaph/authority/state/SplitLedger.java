@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  * after any crash. The package {@code store.split} describes the phases.
  */
 final class SplitLedger {
+  private static final int FIRST_LEVEL_WITH_HISTORY = 5;
 
   private final CopyLedger ledger;
   private final Consumer<Registry> save;
@@ -156,6 +157,9 @@ final class SplitLedger {
       }
       Registration.Builder next = store.toBuilder();
       next.getSplitsBuilder(latest).putCuts(parent, cut);
+      if (keepsHistory()) {
+        next.getSplitsBuilder(latest).putCutAt(parent, stamp().getPosition());
+      }
       publish(next);
       if (store.getStore().equals(names.get(0))) {
         for (Member child : registry.copiesOf(store).present(parent + shards / 2)) {
@@ -244,13 +248,34 @@ final class SplitLedger {
     Registration.Builder next = store.toBuilder();
     next.getSplitsBuilderList().stream()
         .filter(split -> split.getFromShards() >= heldModulus)
-        .forEach(Split.Builder::clearParted);
+        .filter(split -> split.hasParted() || spreadsAnew(store, split))
+        .forEach(this::undoParting);
     if (store.hasSplitting()) {
       next.getSplittingBuilder().clearServing();
       put(next);
     } else if (!next.build().equals(store)) {
       enter(next, CLEANING, List.of(store.getStore()));
     }
+  }
+
+  /** Whether data from before a split has first come back since a later one began. */
+  private static boolean spreadsAnew(Registration store, Split.Builder split) {
+    return 2 * split.getFromShards() < store.getShards() && split.getUndoneCount() == 0;
+  }
+
+  /** The parting stays on record, since it says who answered for the erasures of its time. */
+  private void undoParting(Split.Builder split) {
+    if (keepsHistory()) {
+      Split.Parting.Builder undone = split.addUndoneBuilder().setUntil(stamp());
+      if (split.hasParted()) {
+        undone.setParted(split.getParted());
+      }
+    }
+    split.clearParted();
+  }
+
+  private boolean keepsHistory() {
+    return ledger.controls().levels().saved().getLevel() >= FIRST_LEVEL_WITH_HISTORY;
   }
 
   private void enter(Registration.Builder store, SplitPhase phase, List<String> names) {

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Move.Phase;
 import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Split;
+import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.ShardTable;
@@ -84,20 +85,60 @@ final class StoreCopies {
 
   /**
    * The shards that answer for the erasure at a position, given the one that owns its subject now.
-   * Both halves of a split do, for every erasure up to their parting.
+   * Both halves of a split do, for every erasure up to their parting. Data from before a split can
+   * be put into any shard that descends from either half, so once some has come back, all of those
+   * do.
    */
   List<Integer> holders(int owner, long position) {
+    return holders(owner, position, Long.MAX_VALUE);
+  }
+
+  /** The same, without what old data has undone from a revision on. */
+  List<Integer> holders(int owner, long position, long before) {
     if (store.getSplitsCount() == 0) {
       return List.of(owner);
     }
     Set<Integer> shards = new TreeSet<>(List.of(owner));
     for (Split split : store.getSplitsList()) {
       int parent = owner % split.getFromShards();
-      if (!split.hasParted() || position <= split.getParted().getPosition()) {
-        shards.addAll(List.of(parent, parent + split.getFromShards()));
+      if (position <= partedAt(split, before)) {
+        for (int shard = parent; shard < reach(split, before); shard += split.getFromShards()) {
+          shards.add(shard);
+        }
       }
     }
     return List.copyOf(shards);
+  }
+
+  /** The shards below this number may have rows from before the split. */
+  private int reach(Split split, long before) {
+    boolean cameBack =
+        split.getUndoneCount() > 0 && split.getUndone(0).getUntil().getRevision() < before;
+    return cameBack ? store.getShards() : 2 * split.getFromShards();
+  }
+
+  /** Whether a shard had stopped taking the writes of the owner's subjects before an erasure. */
+  boolean wasCutOff(int shard, int owner, long position) {
+    return store.getSplitsList().stream()
+        .filter(split -> (shard - owner) % (2 * split.getFromShards()) != 0)
+        .anyMatch(
+            split -> split.getCutAtOrDefault(owner % split.getFromShards(), position) < position);
+  }
+
+  private static long partedAt(Split split, long before) {
+    for (Split.Parting undone : split.getUndoneList()) {
+      if (undone.getUntil().getRevision() >= before) {
+        return undone.hasParted() ? undone.getParted().getPosition() : Long.MAX_VALUE;
+      }
+    }
+    return split.hasParted() ? split.getParted().getPosition() : Long.MAX_VALUE;
+  }
+
+  /** Each time that data from before a split came back after its halves had parted. */
+  Stream<Stamp> undoings() {
+    return store.getSplitsList().stream()
+        .flatMap(split -> split.getUndoneList().stream())
+        .map(Split.Parting::getUntil);
   }
 
   /** The shard, and its other half if they have not parted. */
@@ -115,12 +156,20 @@ final class StoreCopies {
     long leftIn = member.copy().getWrittenOff().getStamp().getRevision();
     for (Split split : store.getSplitsList()) {
       int parent = owner % split.getFromShards();
-      boolean half = member.shard() == parent || member.shard() == parent + split.getFromShards();
-      if (half && leftIn < split.getParted().getRevision()) {
+      boolean kin =
+          member.shard() % split.getFromShards() == parent
+              && member.shard() < reach(split, Long.MAX_VALUE);
+      if (kin && leftIn < split.getParted().getRevision()) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether a shard is the owner, or served the owner's subjects before a split. */
+  boolean onceOwned(int shard, int owner) {
+    return shard == owner
+        || store.getSplitsList().stream().anyMatch(split -> owner % split.getFromShards() == shard);
   }
 
   boolean splitting() {

@@ -139,6 +139,42 @@ class MoveLedgerTest extends CopiesFixture {
   }
 
   @Test
+  void aDeletedCopyWhoseFilesComeBackIsNamedUntilTheyAreGone() {
+    begin(plan -> plan);
+    lead(0, 1, 3);
+    deleted(2, ask(2).getCopy(), 102);
+
+    apply(
+        Change.newBuilder()
+            .setReportPlace(PlaceReport.newBuilder().setNode("kv-2").setKeptOnDisk(102)));
+    long id = erase();
+    assertThat(namedDisks(id)).containsExactly(102L);
+    assertThat(erasure(id).getWrittenOffDisks(0).getWipedAtMs()).isZero();
+
+    deleted(2, ask(2).getCopy(), 102);
+    assertThat(erasure(id).getWrittenOffDisks(0).getWipedAtMs()).isPositive();
+  }
+
+  @Test
+  void theCountOfTheCopyThatLedStandsAndFollowersAloneMustAgree() {
+    register(1, 3);
+    lead(0, 1, 2);
+    long steady = erase();
+    swept(0, 2);
+    swept(1, 50);
+    swept(2, 2);
+    long acrossTakeover = erase();
+    lead(1, 0, 2);
+    swept(0, 2);
+    swept(1, 50);
+    swept(2, 2);
+
+    assertThat(progress(steady).getRowsRemoved()).isEqualTo(2);
+    assertThat(progress(steady).getCountExact()).isTrue();
+    assertThat(progress(acrossTakeover).getCountExact()).isFalse();
+  }
+
+  @Test
   void aNodeOnAnotherDiskCannotClearTheOldOnesName() {
     begin(plan -> plan);
     lead(0, 1, 3);

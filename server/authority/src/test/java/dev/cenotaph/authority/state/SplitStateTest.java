@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.SplitStep;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.shards.Cuts;
@@ -187,9 +186,22 @@ class SplitStateTest extends CopiesFixture {
     finish(CLEANING);
 
     assertThat(waitsFor(childs)).isEmpty();
-    KnownBug.expectedToFail(
-        "split-2",
-        () -> assertThat(erasure(childs).getFirstCompletedAtMs()).isEqualTo(completedAtMs));
+    assertThat(erasure(childs).getFirstCompletedAtMs()).isEqualTo(completedAtMs);
+  }
+
+  @Test
+  void anErasureThatIsOpenWhenOldDataComesBackFirstCompletesWithBothHalves() {
+    splitWholly(1);
+    long childs = eraseFor(1, 2);
+    start(onDisk(0, 100).setShards(1));
+
+    confirmAll(1);
+    assertThat(erasure(childs).getFirstCompletedAtMs()).isZero();
+
+    now += 1000;
+    long bothFromMs = now;
+    confirmAll(0);
+    assertThat(erasure(childs).getFirstCompletedAtMs()).isGreaterThanOrEqualTo(bothFromMs);
   }
 
   @Test
@@ -200,6 +212,44 @@ class SplitStateTest extends CopiesFixture {
 
     assertThat(namedDisks(eraseFor(1, 2))).containsExactly(102L);
     assertThat(namedDisks(eraseFor(0, 2))).containsExactlyInAnyOrder(101L, 102L);
+  }
+
+  @Test
+  void aGrandchildOnDataFromBeforeBothSplitsAnswersForEverySubject() {
+    splitWholly(1);
+    splitWholly(2);
+    apply(Change.newBuilder().setStart(onDisk(0, 1003).setShard(3).setReplaces(1).setShards(1)));
+
+    long id = eraseFor(0, 4);
+    IntStream.range(0, 3).forEach(this::confirmAll);
+
+    assertThat(waitsFor(id)).contains("kv-0");
+  }
+
+  @Test
+  void nothingFoundIsNotClaimedForAChildsSubjectAfterALossBeforeTheSplit() {
+    start(onDisk(2, 500));
+    splitWholly(1);
+
+    long id = eraseFor(1, 2);
+    confirmAll(1);
+
+    assertThat(waitsFor(id)).isEmpty();
+    assertThat(erasure(id).getNothingFound()).isFalse();
+  }
+
+  @Test
+  void rowsThatTheOtherHalfHasYetToDropAreNotCounted() {
+    doubleShards(1);
+    long beforeTheCut = eraseFor(1, 2);
+    NODES.forEach(node -> swept(node, 7));
+    cut(1, 0);
+    long deletedInTheChild = eraseFor(1, 2);
+    NODES.forEach(node -> swept(node, 7));
+    confirmAll(1);
+
+    assertThat(progress(beforeTheCut).getRowsRemoved()).isEqualTo(7);
+    assertThat(progress(deletedInTheChild).getRowsRemoved()).isZero();
   }
 
   @Test
