@@ -5,7 +5,10 @@ import dev.cenotaph.protocol.capacity.ConnectionTable;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SocketChannel;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.EofException;
@@ -14,6 +17,9 @@ import org.eclipse.jetty.server.Request;
 
 /** Enters each socket that the HTTP port accepts in the node's {@link ConnectionTable}. */
 final class AcceptedSockets implements SelectorManager.AcceptListener, Connection.Listener {
+  private static final Executor SHORTLY =
+      CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
+
   private final ConnectionTable table;
   private final Map<Object, ClientConnection> bySocket = new ConcurrentHashMap<>();
 
@@ -50,8 +56,17 @@ final class AcceptedSockets implements SelectorManager.AcceptListener, Connectio
     onClosed(socket);
   }
 
+  /** Java keeps a closed socket's file until the selector's next pass, and it counts until then. */
   @Override
   public void onClosed(SelectableChannel socket) {
+    if (socket.isRegistered() && bySocket.containsKey(socket)) {
+      SHORTLY.execute(() -> onClosed(socket));
+    } else {
+      release(socket);
+    }
+  }
+
+  private void release(Object socket) {
     ClientConnection connection = bySocket.remove(socket);
     if (connection != null) {
       connection.closed();
@@ -60,7 +75,7 @@ final class AcceptedSockets implements SelectorManager.AcceptListener, Connectio
 
   /** Takes every socket out of the table, once the server has stopped. */
   void releaseAll() {
-    bySocket.keySet().forEach(socket -> onClosed((SelectableChannel) socket));
+    bySocket.keySet().forEach(this::release);
   }
 
   /** The end point beneath TLS. */

@@ -79,6 +79,7 @@ final class TestCluster implements AutoCloseable {
     processes = LocalCluster.of(layout);
     tokens = layout.cluster().tokens();
     guard = new ExitGuard(processes::killAll);
+    DeadNodes.WATCHED.add(processes);
   }
 
   static TestCluster up(Path dir, Topology topology) throws IOException {
@@ -227,6 +228,7 @@ final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    DeadNodes.WATCHED.remove(processes);
     guard.close();
   }
 }
