@@ -1,6 +1,7 @@
 """Sends a request to one node after another until one gives a final answer."""
 
 import http.client
+import io
 import json
 import os
 import random
@@ -8,6 +9,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import quote, urlsplit
@@ -25,12 +27,13 @@ _PATIENCE_S = 20.0
 
 @dataclass(frozen=True)
 class Request:
-    """Only for a call that is safe to send twice."""
+    """Only for a call that is safe to send twice. A `slow` one may be silent until the timeout."""
 
     method: str
     path: str
     body: bytes | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
+    slow: bool = False
 
     @staticmethod
     def post(path: str, body: object, headers: Mapping[str, str] | None = None) -> "Request":
@@ -66,46 +69,18 @@ class Transport:
         self.timeout_s = timeout_s
         self._token = token
         self._tls = ssl.create_default_context(cadata=ca_pem)
+        # The cluster's CA may be a company's intermediate one.
+        self._tls.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         self._lock = threading.Lock()
         self._idle: dict[tuple[int, str], list[http.client.HTTPConnection]] = {}
         self._failed_at: dict[str, float] = {}
 
     def call(self, nodes: Callable[[bool], Sequence[str]], request: Request) -> Response:
         """`nodes` gives the URLs to try, and is told whether a whole round has failed."""
-        deadline = time.monotonic() + self.timeout_s
-        trouble = "there is no such node"
-        rounds = 0
-        while True:
-            for url in sorted(nodes(rounds > 0), key=self._last_failure):
-                left_s = deadline - time.monotonic()
-                if left_s <= 0:
-                    break
-                try:
-                    patience_s = _PATIENCE_S if rounds else _FIRST_PATIENCE_S
-                    response = self._send(url, request, min(left_s, patience_s))
-                    if response.status not in _TRY_AGAIN:
-                        return response
-                    trouble = f"{url} answered {Problem(response.status, response.details())}"
-                    if response.status == 421:
-                        continue
-                except (OSError, http.client.HTTPException) as error:
-                    trouble = f"{url} failed with {error!r}"
-                self._failed_at[url] = time.monotonic()
-            rest_s = min(1.0, 0.02 * 2 ** min(rounds, 6)) * random.uniform(0.5, 1)
-            if time.monotonic() + rest_s >= deadline:
-                raise Unavailable(f"No answer within {self.timeout_s} s. Last, {trouble}")
-            time.sleep(rest_s)
-            rounds += 1
-
-    def items(self, nodes: Callable[[bool], Sequence[str]], path: str) -> Iterator[Any]:
-        """Every item of a listing, page after page."""
-        query = ""
-        while True:
-            page = self.call(nodes, Request("GET", path + query)).json()
-            yield from page["items"]
-            if page["next"] is None:
-                return
-            query = ("&" if "?" in path else "?") + "cursor=" + quote(page["next"], safe="")
+        rounds = Rounds(self)
+        while (response := rounds.ask(nodes(rounds.failed), request)) is None:
+            rounds.rest()
+        return response
 
     def close(self) -> None:
         with self._lock:
@@ -129,8 +104,16 @@ class Transport:
             connection.timeout = timeout_s
             if reused:
                 connection.sock.settimeout(timeout_s)
-            headers = {"Authorization": f"Bearer {self._token}", **request.headers}
-            connection.request(request.method, request.path, request.body, headers)
+            else:
+                connection.connect()
+            body = request.body or b""
+            own = {"Authorization": f"Bearer {self._token}", "Content-Length": str(len(body))}
+            # A node may answer and close before it has read a body that it will not take.
+            with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                # From a stream, the timeout is for each block and not for the whole body.
+                connection.request(
+                    request.method, request.path, io.BytesIO(body), {**own, **request.headers}
+                )
             answer = connection.getresponse()
             response = Response(answer.status, answer.read())
         except BaseException as error:
@@ -151,3 +134,59 @@ class Transport:
         if address.scheme == "https":
             return http.client.HTTPSConnection(address.netloc, context=self._tls)
         return http.client.HTTPConnection(address.netloc)
+
+
+class Rounds:
+    """One call's attempts, which share its timeout."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._deadline = time.monotonic() + transport.timeout_s
+        self._trouble = "there is no such node"
+        self._ended = 0
+
+    @property
+    def failed(self) -> bool:
+        """Whether a whole round has failed."""
+        return self._ended > 0
+
+    def ask(self, urls: Sequence[str], request: Request) -> Response | None:
+        """Tries each node once, until one gives a final answer."""
+        transport = self._transport
+        for url in sorted(urls, key=transport._last_failure):
+            left_s = self._deadline - time.monotonic()
+            if left_s <= 0:
+                break
+            if not request.slow:
+                left_s = min(left_s, _PATIENCE_S if self.failed else _FIRST_PATIENCE_S)
+            try:
+                response = transport._send(url, request, left_s)
+                if response.status not in _TRY_AGAIN:
+                    return response
+                self._trouble = f"{url} answered {Problem(response.status, response.details())}"
+                if response.status == 421:
+                    continue
+            except (OSError, http.client.HTTPException) as error:
+                self._trouble = f"{url} failed with {error!r}"
+            transport._failed_at[url] = time.monotonic()
+        return None
+
+    def rest(self) -> None:
+        """Ends a round that has failed. It raises Unavailable if no time is left for another."""
+        rest_s = min(1.0, 0.02 * 2 ** min(self._ended, 6)) * random.uniform(0.5, 1)
+        if time.monotonic() + rest_s >= self._deadline:
+            timeout_s = self._transport.timeout_s
+            raise Unavailable(f"No answer within {timeout_s} s. Last, {self._trouble}")
+        time.sleep(rest_s)
+        self._ended += 1
+
+
+def items(call: Callable[[Request], Response], path: str) -> Iterator[Any]:
+    """Every item of a listing, page after page."""
+    query = ""
+    while True:
+        page = call(Request("GET", path + query)).json()
+        yield from page["items"]
+        if page["next"] is None:
+            return
+        query = ("&" if "?" in path else "?") + "cursor=" + quote(page["next"], safe="")

@@ -92,6 +92,8 @@ class Authority:
 
         `generations` has the generation to end, for each subject where that is not 1.
         """
+        if isinstance(subjects, str):
+            raise TypeError("erase_many takes a list of ids. For one id, call erase")
         ids = [checked(subject) for subject in subjects]
         results: list[Mapping[str, Any]] = []
         for start in range(0, len(ids), _BATCH):
@@ -128,7 +130,10 @@ class Authority:
 
     def export(self, subject: str) -> list[ExportedRow]:
         """Every store's rows of the subject. An export that is cut short is begun again."""
-        lines = self._get(f"/v1/subjects/{segment(subject)}/export").ok().splitlines()
+        # A node may be silent while it reads slow stores, so a quick call finds those that hang.
+        self.subject(subject)
+        request = Request("GET", f"/v1/subjects/{segment(subject)}/export", slow=True)
+        lines = self._transport.call(lambda failed: self._urls, request).ok().splitlines()
         rows = [json.loads(line) for line in lines]
         return [ExportedRow(r["store"], r["key"], base64.b64decode(r["value"])) for r in rows]
 

@@ -8,12 +8,13 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
-from ._http import Request, Response, Transport
+from ._http import Request, Response, Rounds, Transport, items
 from ._ids import checked, segment
-from .errors import CenotaphError, Refused
+from .errors import CenotaphError, Refused, Unavailable
 
 _CALLS_AT_ONCE = 16
 
@@ -60,10 +61,6 @@ class _Shard:
     urls: Sequence[str]
 
 
-class _Split(Exception):
-    """The shard has been split since the request was made up."""
-
-
 @dataclass
 class _Pending:
     """`once` is the idempotency key of each of the write's sendings."""
@@ -78,12 +75,40 @@ class _Pending:
         return {**vars(self.write), "value": value, "idempotency_key": self.once}
 
 
+class _Outage:
+    """What has been unavailable in one `put_many`.
+
+    A write in doubt may still land, and would then replace a later one of its subject.
+    """
+
+    def __init__(self, shard_of: Callable[[str], int | None]) -> None:
+        self._shard_of = shard_of
+        self._by_subject: dict[str, Unavailable] = {}
+        self._by_shard: dict[int | None, Unavailable] = {}
+
+    def note(self, sent: list[_Pending]) -> None:
+        for one in sent:
+            if isinstance(one.error, Unavailable):
+                self._by_subject[one.write.subject] = one.error
+                self._by_shard[self._shard_of(one.write.subject)] = one.error
+
+    def spare(self, due: list[_Pending]) -> list[_Pending]:
+        """Ends the writes that must not be sent, and gives the others."""
+        for one in due:
+            subject = one.write.subject
+            if why := self._by_subject.get(subject) or self._by_shard.get(self._shard_of(subject)):
+                one.ended = True
+                one.error = Unavailable(f"Not sent, since an earlier write failed. {why}")
+        return [one for one in due if not one.ended]
+
+
 class Store:
     def __init__(self, name: str, transport: Transport, members: Sequence[str]) -> None:
         self._name = name
         self._transport = transport
         self._members = members
         self._table: list[_Shard] = []
+        self._doubted = False
         self._turns = itertools.count()
 
     def put(self, subject: str, generation: int, key: str, value: bytes) -> None:
@@ -96,7 +121,8 @@ class Store:
     def put_many(self, writes: Sequence[Write]) -> list[CenotaphError | None]:
         """Gives each write's error, or None if it is stored.
 
-        Different subjects share calls, and each subject's writes are made in order.
+        Different subjects share calls, and each subject's writes are made in order. Once a write
+        is Unavailable, those that are still to go to its shard are Unavailable too, unsent.
         """
         # A write that is tried again must not follow a later one of its subject.
         waves: dict[int, list[int]] = {}
@@ -106,11 +132,19 @@ class Store:
             counts[checked(write.subject)] += 1
             waves.setdefault(counts[write.subject], []).append(index)
         pending = [_Pending(write) for write in writes]
+        outage = _Outage(self._known_shard)
+
+        def send(put: Callable[[list[_Pending]], None], group: list[_Pending]) -> None:
+            if group := outage.spare(group):
+                put(group)
+                outage.note(group)
+
         with ThreadPoolExecutor(_CALLS_AT_ONCE) as threads:
             for wave in waves.values():
-                due = [pending[index] for index in wave]
-                list(threads.map(self._put_batch, self._batches(due)))
-                list(threads.map(self._put_alone, [one for one in due if not one.ended]))
+                due = outage.spare([pending[index] for index in wave])
+                list(threads.map(partial(send, self._put_batch), self._batches(due)))
+                left = [[one] for one in due if not one.ended]
+                list(threads.map(partial(send, self._put_singly), left))
         return [one.error for one in pending]
 
     def get(self, subject: str, key: str) -> bytes | None:
@@ -120,7 +154,7 @@ class Store:
 
     def rows(self, subject: str) -> Iterator[Row]:
         path = f"/v1/subjects/{segment(subject)}/rows"
-        for row in self._transport.items(self._owners(subject), path):
+        for row in items(partial(self._call, subject), path):
             # A listing leaves out a large value.
             listed = row.get("value")
             value = self.get(subject, row["key"]) if listed is None else base64.b64decode(listed)
@@ -128,23 +162,30 @@ class Store:
                 yield Row(row["key"], value, row["generation"])
 
     def take(self, most: int = 1, visibility_s: float = 30) -> list[Job]:
-        """Takes jobs from the next shard that has any. One that is not acknowledged comes back."""
-        shards = self._shards()
+        """Takes jobs from the next shard that has any. One that is not acknowledged comes back.
+
+        The list is empty only if every shard has said that it has none.
+        """
         first = next(self._turns)
-        for shard in (shards[(first + step) % len(shards)] for step in range(len(shards))):
-            path = f"/v1/jobs/take?shard={shard.number}&modulus={shard.modulus}"
-            request = Request.post(path, {"max": most, "visibility_s": visibility_s})
-            try:
-                jobs = self._transport.call(self._copies(shard), request).json()["items"]
-            except _Split:
-                return self.take(most, visibility_s)
-            if jobs:
-                return [_job(job) for job in jobs]
-        return []
+        rounds = Rounds(self._transport)
+        while True:
+            shards = self._shards(afresh=rounds.failed or self._doubted)
+            silent = False
+            for shard in (shards[(first + step) % len(shards)] for step in range(len(shards))):
+                path = f"/v1/jobs/take?shard={shard.number}&modulus={shard.modulus}"
+                request = Request.post(path, {"max": most, "visibility_s": visibility_s})
+                response = rounds.ask(shard.urls, self._named(request))
+                if response is None:
+                    silent = self._doubted = True
+                elif jobs := response.json()["items"]:
+                    return [_job(job) for job in jobs]
+            if not silent:
+                return []
+            rounds.rest()
 
     def ack(self, job: Job) -> None:
-        path = f"/v1/jobs/{segment(job.id)}/ack?shard={self._shard_of(job.subject).number}"
-        self._call(job.subject, Request("POST", path)).ok()
+        path = f"/v1/jobs/{segment(job.id)}/ack?shard="
+        self._call_shard(job.subject, lambda shard: Request("POST", f"{path}{shard}")).ok()
 
     def _batches(self, due: list[_Pending]) -> list[list[_Pending]]:
         by_shard: dict[int, list[_Pending]] = {}
@@ -179,12 +220,13 @@ class Store:
             with suppress(CenotaphError):
                 self._shards(afresh=True)
 
-    def _put_alone(self, one: _Pending) -> None:
-        write = one.write
-        try:
-            self._change(write.subject, write.generation, write.key, write.value, one.once)
-        except CenotaphError as error:
-            one.error = error
+    def _put_singly(self, writes: list[_Pending]) -> None:
+        for one in writes:
+            write = one.write
+            try:
+                self._change(write.subject, write.generation, write.key, write.value, one.once)
+            except CenotaphError as error:
+                one.error = error
 
     def _change(
         self, subject: str, generation: int, key: str, value: bytes | None, once: str
@@ -197,19 +239,23 @@ class Store:
         response.ok()
 
     def _call(self, subject: str, request: Request) -> Response:
-        return self._transport.call(self._owners(subject), request)
+        return self._call_shard(subject, lambda shard: request)
 
-    def _owners(self, subject: str) -> Callable[[bool], Sequence[str]]:
-        return lambda failed: self._shard_of(subject, afresh=failed).urls
+    def _call_shard(self, subject: str, request: Callable[[int], Request]) -> Response:
+        """Each round makes the request afresh, for the shard that has the subject by then."""
+        rounds = Rounds(self._transport)
+        while True:
+            shard = self._shard_of(subject, afresh=rounds.failed)
+            if response := rounds.ask(shard.urls, self._named(request(shard.number))):
+                return response
+            rounds.rest()
 
-    def _copies(self, shard: _Shard) -> Callable[[bool], Sequence[str]]:
-        def urls(failed: bool) -> Sequence[str]:
-            for now in self._shards(failed):
-                if (now.number, now.modulus) == (shard.number, shard.modulus):
-                    return now.urls
-            raise _Split
+    def _named(self, request: Request) -> Request:
+        """An address can pass to another store's node, which then turns the call away."""
+        return replace(request, headers={**request.headers, "Cenotaph-Store": self._name})
 
-        return urls
+    def _known_shard(self, subject: str) -> int | None:
+        return self._shard_of(subject).number if self._table else None
 
     def _shard_of(self, subject: str, afresh: bool = False) -> _Shard:
         crc = zlib.crc32(checked(subject).encode("ascii"))
@@ -218,7 +264,9 @@ class Store:
     def _shards(self, afresh: bool = False) -> list[_Shard]:
         if afresh or not self._table:
             path = f"/v1/shards?store={segment(self._name)}"
-            table = [_shard(one) for one in self._transport.items(lambda _: self._members, path)]
+            ask = partial(self._transport.call, lambda failed: self._members)
+            self._doubted = False
+            table = [_shard(one) for one in items(ask, path)]
             if not table:
                 raise ValueError(f"{self._name} is no built-in store")
             # Part-way through a split, a shard may serve no subject yet.

@@ -152,6 +152,11 @@ def test_calls_go_on_without_an_authority_node_and_a_primary(cluster: RunningClu
     assert [ledger.get(subject, "during") for subject in subjects] == [None] + [b"kept"] * 7
 
 
+def test_a_value_that_is_too_large_is_a_problem(cluster: RunningCluster) -> None:
+    with pytest.raises(cenotaph.Problem, match="413"):
+        cluster.app.store("ledger").put("large", 1, "k", bytes(32 << 20))
+
+
 def test_a_cluster_that_is_down_is_unavailable() -> None:
     gate = cenotaph.Gate("shop", [f"http://127.0.0.1:{ports()}"], "any", timeout_s=0.3)
     with pytest.raises(cenotaph.Unavailable, match="ConnectionRefused"):

@@ -84,6 +84,9 @@ export class Authority {
     subjects: Iterable<string>,
     { generations, ticket, literalIds }: Terms & { generations?: ReadonlyMap<string, number> } = {},
   ): Promise<BatchResult[]> {
+    if (typeof subjects === "string") {
+      throw new TypeError("eraseMany takes a list of ids. For one id, call erase");
+    }
     const ids = Array.from(subjects, checked);
     const results: BatchResult[][] = [];
     for (let start = 0; start < ids.length; start += BATCH) {
@@ -133,12 +136,22 @@ export class Authority {
 
   /** Every store's rows of the subject. An export that is cut short is begun again. */
   async export(subject: string): Promise<ExportedRow[]> {
-    const lines = (await this.#get(`/v1/subjects/${segment(subject)}/export`)).ok().toString();
-    return lines
-      .split("\n")
-      .filter((line) => line !== "")
-      .map((line) => JSON.parse(line) as { store: string; key: string; value: string })
-      .map(({ store, key, value }) => ({ store, key, value: Buffer.from(value, "base64") }));
+    // A node may be silent while it reads slow stores, so a quick call finds those that hang.
+    await this.subject(subject);
+    const request = { method: "GET", path: `/v1/subjects/${segment(subject)}/export`, slow: true };
+    // The whole answer may be longer than the longest string.
+    let left = (await this.transport.call(() => this.urls, request)).ok();
+    const rows: ExportedRow[] = [];
+    while (left.length > 0) {
+      const line = left.subarray(0, left.indexOf("\n") + 1 || left.length);
+      const { store, key, value } = JSON.parse(line.toString()) as Record<
+        keyof ExportedRow,
+        string
+      >;
+      rows.push({ store, key, value: Buffer.from(value, "base64") });
+      left = left.subarray(line.length);
+    }
+    return rows;
   }
 
   #get(path: string): Promise<Response> {

@@ -20,6 +20,18 @@ export interface Request {
   path: string;
   body?: Uint8Array;
   headers?: Record<string, string>;
+  /** It may be silent until the timeout. */
+  slow?: boolean;
+}
+
+/** One call's attempts, which share its timeout. */
+export interface Rounds {
+  /** Whether a whole round has failed. */
+  failed(): boolean;
+  /** Tries each node once, until one gives a final answer. */
+  ask(urls: readonly string[], request: Request): Promise<Response | undefined>;
+  /** Ends a round that has failed. It throws Unavailable if no time is left for another. */
+  rest(): Promise<void>;
 }
 
 /** Gives the URLs to try, and is told whether a whole round has failed. */
@@ -56,6 +68,20 @@ export class Response {
   }
 }
 
+/** Every item of a listing, page after page. */
+export async function* items<T>(
+  call: (request: Request) => Promise<Response>,
+  path: string,
+): AsyncGenerator<T> {
+  for (let query = ""; ;) {
+    const response = await call({ method: "GET", path: path + query });
+    const page = response.json<{ items: T[]; next: string | null }>();
+    yield* page.items;
+    if (page.next === null) return;
+    query = `${path.includes("?") ? "&" : "?"}cursor=${encodeURIComponent(page.next)}`;
+  }
+}
+
 /** Sends a request to one node after another, until one gives a final answer. */
 export class Transport {
   readonly #token: string;
@@ -69,44 +95,49 @@ export class Transport {
     readonly timeoutMs: number,
   ) {
     this.#token = token;
-    this.#secure = new https.Agent({ keepAlive: true, timeout: 5000, ca: caPem });
+    // The cluster's CA may be a company's intermediate one.
+    const trust = { ca: caPem, allowPartialTrustChain: true };
+    this.#secure = new https.Agent({ keepAlive: true, timeout: 5000, ...trust });
   }
 
   async call(nodes: Nodes, request: Request): Promise<Response> {
-    const deadline = performance.now() + this.timeoutMs;
-    let trouble = "there is no such node";
-    for (let round = 0; ; round++) {
-      for (const url of this.#inOrder(await nodes(round > 0))) {
-        const leftMs = Math.floor(deadline - performance.now());
-        if (leftMs <= 0) break;
-        try {
-          const patienceMs = Math.min(leftMs, round > 0 ? PATIENCE_MS : FIRST_PATIENCE_MS);
-          const response = await this.#send(url, request, patienceMs);
-          if (!TRY_AGAIN.has(response.status)) return response;
-          trouble = `${url} answered ${response.problem().message}`;
-          if (response.status === 421) continue;
-        } catch (error) {
-          trouble = `${url} failed with ${error}`;
-        }
-        this.#shunnedUntil.set(url, performance.now() + SHUNNED_MS);
-      }
-      const restMs = Math.min(1000, 20 * 2 ** round) * (0.5 + Math.random() / 2);
-      if (performance.now() + restMs >= deadline) {
-        throw new Unavailable(`No answer within ${this.timeoutMs} ms. Last, ${trouble}`);
-      }
-      await sleep(restMs);
+    for (const rounds = this.rounds(); ; await rounds.rest()) {
+      const response = await rounds.ask(await nodes(rounds.failed()), request);
+      if (response) return response;
     }
   }
 
-  /** Every item of a listing, page after page. */
-  async *items<T>(nodes: Nodes, path: string): AsyncGenerator<T> {
-    for (let query = ""; ;) {
-      const response = await this.call(nodes, { method: "GET", path: path + query });
-      const page = response.json<{ items: T[]; next: string | null }>();
-      yield* page.items;
-      if (page.next === null) return;
-      query = `${path.includes("?") ? "&" : "?"}cursor=${encodeURIComponent(page.next)}`;
-    }
+  rounds(): Rounds {
+    const deadline = performance.now() + this.timeoutMs;
+    let trouble = "there is no such node";
+    let ended = 0;
+    return {
+      failed: () => ended > 0,
+      ask: async (urls, request) => {
+        for (const url of this.#inOrder(urls)) {
+          let leftMs = Math.floor(deadline - performance.now());
+          if (leftMs <= 0) break;
+          if (!request.slow) leftMs = Math.min(leftMs, ended > 0 ? PATIENCE_MS : FIRST_PATIENCE_MS);
+          try {
+            const response = await this.#send(url, request, leftMs);
+            if (!TRY_AGAIN.has(response.status)) return response;
+            trouble = `${url} answered ${response.problem().message}`;
+            if (response.status === 421) continue;
+          } catch (error) {
+            trouble = `${url} failed with ${error}`;
+          }
+          this.#shunnedUntil.set(url, performance.now() + SHUNNED_MS);
+        }
+        return undefined;
+      },
+      rest: async () => {
+        const restMs = Math.min(1000, 20 * 2 ** ended++) * (0.5 + Math.random() / 2);
+        if (performance.now() + restMs >= deadline) {
+          throw new Unavailable(`No answer within ${this.timeoutMs} ms. Last, ${trouble}`);
+        }
+        await sleep(restMs);
+      },
+    };
   }
 
   close(): void {

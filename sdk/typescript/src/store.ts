@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { crc32 } from "node:zlib";
-import { CenotaphError, Refused } from "./errors.js";
-import { type Nodes, post, type Request, type Response, type Transport } from "./http.js";
+import { CenotaphError, Refused, Unavailable } from "./errors.js";
+import { items, post, type Request, type Response, type Transport } from "./http.js";
 import { checked, segment } from "./ids.js";
 
 const CALLS_AT_ONCE = 16;
@@ -55,12 +55,41 @@ interface Shard {
   copies: { node: string; http: string | null }[];
 }
 
-/** The shard has been split since the request was made up. */
-class Split extends Error {}
+/**
+ * What has been unavailable in one `putMany`. A write in doubt may still land, and would then
+ * replace a later one of its subject.
+ */
+class Outage {
+  readonly #bySubject = new Map<string, Unavailable>();
+  readonly #byShard = new Map<number | undefined, Unavailable>();
+
+  constructor(private readonly shardOf: (subject: string) => number | undefined) {}
+
+  note(sent: Pending[]): void {
+    for (const { write, outcome } of sent) {
+      if (outcome instanceof Unavailable) {
+        this.#bySubject.set(write.subject, outcome);
+        this.#byShard.set(this.shardOf(write.subject), outcome);
+      }
+    }
+  }
+
+  /** Ends the writes that must not be sent, and gives the others. */
+  spare(due: Pending[]): Pending[] {
+    for (const one of due) {
+      const { subject } = one.write;
+      const why = this.#bySubject.get(subject) ?? this.#byShard.get(this.shardOf(subject));
+      if (why)
+        one.outcome = new Unavailable(`Not sent, since an earlier write failed. ${why.message}`);
+    }
+    return due.filter((one) => one.outcome === undefined);
+  }
+}
 
 /** A built-in store's rows and jobs. The calls need a writer's token. */
 export class Store {
   #table: Shard[] = [];
+  #doubted = false;
   #turns = 0;
 
   constructor(
@@ -80,7 +109,8 @@ export class Store {
 
   /**
    * Gives each write's error, or null if it is stored. Different subjects share calls, and each
-   * subject's writes are made in order.
+   * subject's writes are made in order. Once a write is Unavailable, those that are still to go to
+   * its shard are Unavailable too, unsent.
    */
   async putMany(writes: readonly Write[]): Promise<(CenotaphError | null)[]> {
     // A write that is tried again must not follow a later one of its subject.
@@ -93,14 +123,17 @@ export class Store {
       counts.set(one.write.subject, earlier + 1);
       (waves[earlier] ??= []).push(one);
     }
-    for (const wave of waves) {
-      await sideBySide(await this.#batches(wave), (batch) => this.#putBatch(batch));
-      const left = wave.filter((one) => one.outcome === undefined);
-      await sideBySide(left, async (one) => {
-        const { subject, generation, key, value } = one.write;
-        const sent = this.#change("PUT", subject, generation, key, value, one.once);
-        one.outcome = await sent.then(() => null, ownError);
+    const outage = new Outage((subject) => ownerIn(this.#table, subject)?.shard);
+    const send = (groups: Pending[][], put: (group: Pending[]) => Promise<void>) =>
+      sideBySide(groups, async (group) => {
+        const due = outage.spare(group);
+        if (due.length > 0) await put(due);
+        outage.note(due);
       });
+    for (const wave of waves) {
+      await send(await this.#batches(outage.spare(wave)), (batch) => this.#putBatch(batch));
+      const left = wave.filter((one) => one.outcome === undefined).map((one) => [one]);
+      await send(left, (alone) => this.#putSingly(alone));
     }
     return pending.map((one) => one.outcome ?? null);
   }
@@ -112,39 +145,45 @@ export class Store {
   }
 
   async *rows(subject: string): AsyncGenerator<Row> {
-    const nodes = this.#owners(subject);
+    const call = (request: Request) => this.#call(subject, request);
     const path = `/v1/subjects/${segment(subject)}/rows`;
-    for await (const { key, generation, value } of this.transport.items<Listed<Row>>(nodes, path)) {
+    for await (const { key, generation, value } of items<Listed<Row>>(call, path)) {
       const whole = value == null ? await this.get(subject, key) : Buffer.from(value, "base64");
       if (whole !== null) yield { key, generation, value: whole };
     }
   }
 
-  /** Takes jobs from the next shard that has any. One that is not acknowledged comes back. */
+  /**
+   * Takes jobs from the next shard that has any. One that is not acknowledged comes back. The list
+   * is empty only if every shard has said that it has none.
+   */
   async take(most = 1, visibilityMs = 30_000): Promise<Job[]> {
-    const shards = await this.#shards();
+    const body = { max: most, visibility_s: visibilityMs / 1000 };
     const first = this.#turns++;
-    for (let step = 0; step < shards.length; step++) {
-      const shard = shards[(first + step) % shards.length]!;
-      const body = { max: most, visibility_s: visibilityMs / 1000 };
-      const request = post(`/v1/jobs/take?shard=${shard.shard}&modulus=${shard.modulus}`, body);
-      const response = await this.transport.call(this.#copies(shard), request).catch(splitOnly);
-      if (response instanceof Split) return this.take(most, visibilityMs);
-      const { items } = response.json<{ items: (Omit<Job, "value"> & { value: string })[] }>();
-      if (items.length > 0) {
-        return items.map((job) => ({ ...job, value: Buffer.from(job.value, "base64") }));
+    for (const rounds = this.transport.rounds(); ; await rounds.rest()) {
+      const shards = await this.#shards(rounds.failed() || this.#doubted);
+      let silent = false;
+      for (let step = 0; step < shards.length; step++) {
+        const shard = shards[(first + step) % shards.length]!;
+        const request = post(`/v1/jobs/take?shard=${shard.shard}&modulus=${shard.modulus}`, body);
+        const response = await rounds.ask(urlsOf(shard), this.#named(request));
+        if (!response) silent = this.#doubted = true;
+        const jobs = response?.json<{ items: (Omit<Job, "value"> & { value: string })[] }>().items;
+        if (jobs?.length) {
+          return jobs.map((job) => ({ ...job, value: Buffer.from(job.value, "base64") }));
+        }
       }
+      if (!silent) return [];
     }
-    return [];
   }
 
   async ack(job: Job): Promise<void> {
-    const owner = await this.#shardOf(job.subject);
-    const path = `/v1/jobs/${segment(job.id)}/ack?shard=${owner?.shard}`;
-    (await this.#call(job.subject, { method: "POST", path })).ok();
+    const path = `/v1/jobs/${segment(job.id)}/ack?shard=`;
+    (await this.#callShard(job.subject, (shard) => ({ method: "POST", path: path + shard }))).ok();
   }
 
   async #batches(wave: Pending[]): Promise<Pending[][]> {
+    if (wave.length === 0) return [];
     // Without the table each write goes alone, and gets its own error.
     if ((await this.#shards().catch(ownError)) instanceof CenotaphError) return [];
     const batches: Pending[][] = [];
@@ -185,6 +224,14 @@ export class Store {
     }
   }
 
+  async #putSingly(writes: Pending[]): Promise<void> {
+    for (const one of writes) {
+      const { subject, generation, key, value } = one.write;
+      const sent = this.#change("PUT", subject, generation, key, value, one.once);
+      one.outcome = await sent.then(() => null, ownError);
+    }
+  }
+
   async #change(
     method: string,
     subject: string,
@@ -208,32 +255,36 @@ export class Store {
   }
 
   #call(subject: string, request: Request): Promise<Response> {
-    return this.transport.call(this.#owners(subject), request);
+    return this.#callShard(subject, () => request);
   }
 
-  #owners(subject: string): Nodes {
-    return async (failed) => urlsOf(await this.#shardOf(subject, failed));
+  /** Each round makes the request afresh, for the shard that has the subject by then. */
+  async #callShard(subject: string, request: (shard: number) => Request): Promise<Response> {
+    for (const rounds = this.transport.rounds(); ; await rounds.rest()) {
+      const owner = await this.#shardOf(subject, rounds.failed());
+      const response =
+        owner && (await rounds.ask(urlsOf(owner), this.#named(request(owner.shard))));
+      if (response) return response;
+    }
   }
 
-  #copies({ shard, modulus }: Shard): Nodes {
-    return async (failed) => {
-      const now = (await this.#shards(failed)).find((one) => one.shard === shard);
-      if (now?.modulus !== modulus) throw new Split();
-      return urlsOf(now);
-    };
+  /** An address can pass to another store's node, which then turns the call away. */
+  #named(request: Request): Request {
+    return { ...request, headers: { ...request.headers, "Cenotaph-Store": this.name } };
   }
 
   async #shardOf(subject: string, afresh = false): Promise<Shard | undefined> {
-    const crc = crc32(checked(subject));
-    return (await this.#shards(afresh)).find((one) => crc % one.modulus === one.residue);
+    checked(subject);
+    return ownerIn(await this.#shards(afresh), subject);
   }
 
   async #shards(afresh = false): Promise<Shard[]> {
     if (afresh || this.#table.length === 0) {
       const table: Shard[] = [];
       const path = `/v1/shards?store=${segment(this.name)}`;
-      for await (const one of this.transport.items<Shard>(() => this.members, path))
-        table.push(one);
+      const ask = (request: Request) => this.transport.call(() => this.members, request);
+      this.#doubted = false;
+      for await (const one of items<Shard>(ask, path)) table.push(one);
       if (table.length === 0) throw new RangeError(`${this.name} is no built-in store`);
       // Part-way through a split, a shard may serve no subject yet.
       this.#table = table.filter((one) => one.modulus > 0);
@@ -255,9 +306,9 @@ function ownError(error: unknown): CenotaphError {
   throw error;
 }
 
-function splitOnly(error: unknown): Split {
-  if (error instanceof Split) return error;
-  throw error;
+function ownerIn(table: Shard[], subject: string): Shard | undefined {
+  const crc = crc32(subject);
+  return table.find((one) => crc % one.modulus === one.residue);
 }
 
 /** The primary's comes first. */

@@ -1,0 +1,109 @@
+"""Runs sdk/client-cases.json, as the TypeScript library's tests do, against scripted nodes.
+
+Each reading of the shard table gets the next of `tables`. A call that `answers` lacks gets 503.
+The node "stray" is another store's, and takes any call that does not name its store.
+"""
+
+import json
+import ssl
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import cenotaph
+
+SDK = Path(__file__).parents[2]
+CASES = json.loads((SDK / "client-cases.json").read_bytes())
+
+
+class Nodes(ExitStack):
+    def __init__(self, case: Any) -> None:
+        super().__init__()
+        self.answers, self.tables, self.last = case["answers"], list(case.get("tables", [])), ""
+        self.urls = {name: self.serve(name) for name in ("authority", "a", "b", "stray")}
+
+    def serve(self, name: str) -> str:
+        answer = self.answer
+
+        class Handler(BaseHTTPRequestHandler):
+            def respond(self) -> None:
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                call = f"{name} {self.command} {self.path}"
+                status, body = answer(call, self.headers.get("Cenotaph-Store"))
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+        for method in "GET", "PUT", "POST":
+            setattr(Handler, f"do_{method}", Handler.respond)
+        server = self.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.callback(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def answer(self, call: str, store: str | None) -> tuple[int, Any]:
+        self.last = call
+        if call.startswith("authority GET /v1/shards"):
+            table = self.tables.pop(0) if len(self.tables) > 1 else self.tables[0]
+            return 200, {"items": [self.described(shard) for shard in table], "next": None}
+        if call.startswith("stray"):
+            return (421 if store == "jobs" else 200), {}
+        if call not in self.answers:
+            return 503, {}
+        time.sleep(self.answers[call].get("after_s", 0))
+        return 200, self.answers[call].get("body", {})
+
+    def described(self, shard: Any) -> Any:
+        copy = {"node": shard["node"], "http": self.urls[shard["node"]]}
+        return {**shard, "residue": shard["shard"], "primary": shard["node"], "copies": [copy]}
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case["name"])
+def test_case(case: Any, tmp_path: Path) -> None:
+    with Nodes(case) as nodes:
+        member = {"store": None, "http": nodes.urls["authority"]}
+        file = tmp_path / "app.json"
+        file.write_text(json.dumps({"format": 1, "nodes": [member]}))
+        cluster = nodes.enter_context(cenotaph.Cluster(file, "any", case.get("timeout_s", 20)))
+        store = cluster.store("jobs")
+        calls: dict[str, Callable[[Any], object]] = {
+            "put": lambda size: store.put("ann", 1, "k", bytes(size)),
+            "put_many": lambda sizes: [
+                error and type(error).__name__
+                for error in store.put_many(
+                    [cenotaph.Write("ann", 1, "k", bytes(n)) for n in sizes]
+                )
+            ],
+            "take": lambda most: [job.id for job in store.take(most)],
+            "ack": lambda job: store.ack(cenotaph.Job(job, "ann", 1, "k", b"")),
+            "erase_many": cluster.authority.erase_many,
+            "export": lambda subject: [row.key for row in cluster.authority.export(subject)],
+        }
+        name, argument = case["call"]
+        try:
+            outcome = calls[name](argument)
+        except (cenotaph.CenotaphError, TypeError) as error:
+            outcome = type(error).__name__
+        assert outcome == case["gives"]
+        assert nodes.last == case.get("last", nodes.last)
+
+
+def test_a_companys_intermediate_ca_is_trusted(tmp_path: Path) -> None:
+    subprocess.run([SDK / "intermediate-ca", tmp_path], check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "node.pem", tmp_path / "node.key")
+    with ThreadingHTTPServer(("127.0.0.1", 0), BaseHTTPRequestHandler) as server:
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        member = {"store": None, "http": f"https://127.0.0.1:{server.server_port}"}
+        described = {"format": 1, "nodes": [member], "ca_pem": (tmp_path / "ca.pem").read_text()}
+        (tmp_path / "app.json").write_text(json.dumps(described))
+        with pytest.raises(cenotaph.Problem, match="501"):
+            cenotaph.Cluster(tmp_path / "app.json", "any").authority.subject("ann")
