@@ -67,7 +67,9 @@ final class Download {
           retryUntil = Deadline.after(deadline.toNanos(), TimeUnit.NANOSECONDS);
         }
         boolean resumable = passed != null || passedBytes == 0;
-        if (!resumable || !PrimaryCall.repeats(route, status) || retryUntil.isExpired()) {
+        if (!resumable
+            || !PrimaryCall.repeats(route, search.node(), status)
+            || retryUntil.isExpired()) {
           throw PrimaryCall.lastFailure(route, status);
         }
         TimeUnit.NANOSECONDS.sleep(search.failed(status).toNanos());

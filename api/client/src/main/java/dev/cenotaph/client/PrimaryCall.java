@@ -38,11 +38,15 @@ final class PrimaryCall<Q, R> {
     search = new PrimarySearch(route);
   }
 
-  /** Whether to try again after a read has failed. With one copy, no other can take over. */
-  static boolean repeats(Route route, Status status) {
+  /**
+   * Whether to try again after a read has failed. An only copy has no heir, unless it has moved.
+   */
+  static boolean repeats(Route route, Connection tried, Status status) {
     return !route.closed()
         && PrimarySearch.mayPass(status)
-        && (route.copies().size() > 1 || status.getCode() == Status.Code.ABORTED);
+        && (route.awaitsMap()
+            || !route.copies().equals(List.of(tried))
+            || status.getCode() == Status.Code.ABORTED);
   }
 
   /** What the caller is told of the last attempt. A shard with no primary is unavailable. */
@@ -125,7 +129,7 @@ final class PrimaryCall<Q, R> {
   }
 
   private boolean repeatAfter(Status status) {
-    if (!repeats(route, status)) {
+    if (!repeats(route, search.node(), status)) {
       return false;
     }
     Duration pause = search.failed(status);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -36,12 +37,14 @@ final class Route {
 
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
   private final Scope scope;
+  private final BooleanSupplier awaitsMap;
   private volatile List<Connection> copies;
   private volatile Choice choice;
   private volatile ShardState state = ShardState.getDefaultInstance();
   private volatile boolean closed;
 
-  Route(List<Connection> copies, Scope scope) {
+  Route(List<Connection> copies, Scope scope, BooleanSupplier awaitsMap) {
+    this.awaitsMap = awaitsMap;
     this.scope = scope;
     this.copies = copies;
     choice = new Choice(copies.get(0), Ground.GUESS);
@@ -49,6 +52,11 @@ final class Route {
 
   Scope scope() {
     return scope;
+  }
+
+  /** Whether the copies are still a cluster file's, which knows of no move. */
+  boolean awaitsMap() {
+    return awaitsMap.getAsBoolean();
   }
 
   Choice choice() {

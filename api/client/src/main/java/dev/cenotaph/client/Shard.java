@@ -36,7 +36,9 @@ record Shard(
 
   /** Of two agents, a route to the one that answered last. */
   Route readRoute() {
-    return agents == null ? route : new Route(List.of(agents.answeredLast()), route.scope());
+    return agents == null
+        ? route
+        : new Route(List.of(agents.answeredLast()), route.scope(), () -> false);
   }
 
   <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request, Duration deadline) {

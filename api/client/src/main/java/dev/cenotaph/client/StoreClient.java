@@ -40,7 +40,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -59,7 +58,6 @@ public final class StoreClient {
   private final StoreKind kind;
   private final StoreRoutes routes;
   private final StoreShardList shards;
-  private final ToIntFunction<String> owner;
   private final Duration deadline;
   private final Scans rows;
   private final Scans deadLetters;
@@ -76,7 +74,6 @@ public final class StoreClient {
     this.kind = kind;
     this.routes = routes;
     shards = new StoreShardList(name, kind, routes, options);
-    owner = routes::shardOf;
     deadline = options.deadline();
     rows = new Scans(routes, shards, RowsGrpc.getScanMethod(), deadline);
     deadLetters = new Scans(routes, shards, RowsGrpc.getDeadLettersMethod(), deadline);
@@ -94,8 +91,9 @@ public final class StoreClient {
     return shards;
   }
 
+  /** A split changes it. A new client first waits to hear the shard map. */
   public int shardOf(String subject) {
-    return owner.applyAsInt(subject);
+    return routes.awaitOwners().shardOf(subject);
   }
 
   /** The names of the nodes that hold a copy of the shard. */
@@ -151,7 +149,7 @@ public final class StoreClient {
   /** One row with its whole value. */
   public CompletableFuture<Optional<Row>> get(String subject, String key) {
     GetRequest request = getRequest(subject, key);
-    return Scope.acrossSplits(() -> shards.reads(shardOf(subject)).get(request));
+    return Scope.acrossSplits(() -> shards.reads(routes.shardOf(subject)).get(request));
   }
 
   /**
@@ -181,7 +179,7 @@ public final class StoreClient {
             .setCursor(cursor)
             .setLimit(limit)
             .build();
-    return Scope.acrossSplits(() -> shards.reads(shardOf(subject)).list(request));
+    return Scope.acrossSplits(() -> shards.reads(routes.shardOf(subject)).list(request));
   }
 
   /**
@@ -403,7 +401,7 @@ public final class StoreClient {
   }
 
   private Shard owner(String subject) {
-    return shards.get(owner.applyAsInt(subject));
+    return shards.get(routes.shardOf(subject));
   }
 
   private static GetRequest getRequest(String subject, String key) {

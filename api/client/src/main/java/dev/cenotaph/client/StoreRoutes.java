@@ -52,7 +52,8 @@ final class StoreRoutes {
   private void addRoute(ShardState shard) {
     List<Connection> copies =
         List.copyOf(Lists.transform(shard.getCopiesList(), copy -> node(copy.getNode())));
-    Route route = new Route(copies, new Scope(routes.size(), this::owners));
+    Route route =
+        new Route(copies, new Scope(routes.size(), this::owners), () -> !firstMap.isDone());
     route.update(shard, this::node);
     routes.add(route);
   }

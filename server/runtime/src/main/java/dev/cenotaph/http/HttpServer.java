@@ -1,15 +1,15 @@
 package dev.cenotaph.http;
 
-import com.google.common.base.Throwables;
 import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Addressee;
+import dev.cenotaph.protocol.rpc.ListenFailure;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.util.JavalinException;
 import java.io.IOException;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -59,7 +59,8 @@ public final class HttpServer implements AutoCloseable {
             config -> {
               tune(config, node, sockets);
               config.jetty.modifyServer(server -> server.insertHandler(admission));
-              Routes routes = new Routes(config.routes, node.grants());
+              Routes routes =
+                  new Routes(config.routes, node.grants(), new Addressee(node.config().self()));
               Problems.install(config, routes);
               routes.open(READY_PATH, context -> readiness(context, node, serving));
               routes.get(
@@ -73,14 +74,7 @@ public final class HttpServer implements AutoCloseable {
     try {
       return new HttpServer(javalin.start(), admission);
     } catch (JavalinException e) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "Cannot listen on %s:%d: %s",
-              node.config().bind(),
-              Connectors.port(node.config()),
-              Throwables.getRootCause(e).getMessage()),
-          e);
+      throw ListenFailure.of(node.config().bind(), Connectors.port(node.config()), e);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.cenotaph.http;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.rpc.Addressee;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -38,11 +40,14 @@ public final class Routes {
 
   private final RoutesConfig routes;
   private final Grants grants;
+  private final Addressee addressee;
   private final List<String> guarded = new CopyOnWriteArrayList<>();
 
-  Routes(RoutesConfig routes, Grants grants) {
+  Routes(RoutesConfig routes, Grants grants, Addressee addressee) {
+    this.addressee = addressee;
     this.routes = routes;
     this.grants = grants;
+    routes.before(this::checkAddressee);
   }
 
   public void get(String path, Handler handler, Role... roles) {
@@ -130,6 +135,15 @@ public final class Routes {
     routes.addHttpHandler(method, path, handler);
     if (method.equals(HandlerType.GET)) {
       routes.head(path, handler);
+    }
+  }
+
+  /** It comes before routing, since a 404 from the wrong kind of node would mean "no such row". */
+  private void checkAddressee(Context context) {
+    Optional<String> mismatch = addressee.against(context.header(Addressee.HEADER));
+    if (mismatch.isPresent()) {
+      authenticate(context);
+      throw new Problem(421, mismatch.get());
     }
   }
 

@@ -290,6 +290,17 @@ class HttpServerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"/me, a, 200", "/me, b, 421", "/none, a, 404", "/none, b, 421"})
+  void aCallForAnotherStoreIsMisdirected(String path, String store, int status) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path))
+            .headers("Authorization", "Bearer op", "Cenotaph-Store", store)
+            .build();
+
+    assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(status);
+  }
+
+  @ParameterizedTest
   @CsvSource({"POST, X-HTTP-Method-Override, PUT", "PUT, Content-Range, bytes 0-1/4"})
   void aHeaderThatWouldChangeWhatACallMeansIsRefused(String method, String header, String value)
       throws Exception {

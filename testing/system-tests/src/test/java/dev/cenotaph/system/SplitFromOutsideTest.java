@@ -121,6 +121,7 @@ class SplitFromOutsideTest {
     assertThat(rest(queue, "")).hasSameSizeAs(ids);
     queue.ack(0, ids.subList(0, 20)).join();
     for (long id : ids.subList(20, ids.size())) {
+      String query = ids.indexOf(id) % 2 == 0 ? "" : "?shard=0&modulus=" + queue.shards();
       soon()
           .until(
               () ->
@@ -129,7 +130,7 @@ class SplitFromOutsideTest {
                               queue.primary(0),
                               cluster.tokens.writer(),
                               "POST",
-                              "/v1/jobs/" + id + "/ack",
+                              "/v1/jobs/" + id + "/ack" + query,
                               "")
                           .status()
                       == 200);

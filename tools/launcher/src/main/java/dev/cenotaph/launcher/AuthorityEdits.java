@@ -196,18 +196,20 @@ public final class AuthorityEdits {
   }
 
   private NodeSpec placeHere(PlannedNode node, ClusterMap map) {
-    int port = portAfter(map.nodes().stream(), Ports.DEFAULT_BASE);
-    while (Ports.firstTaken(port, node.ports()).isPresent()) {
-      checkArgument(++port + node.ports() <= Ports.HIGHEST, "No port is free above the cluster's");
-    }
+    int lowest = portAfter(map.nodes().stream(), Ports.DEFAULT_BASE);
+    int port = Ports.nextFor(node, lowest, GivenPorts.in(dir));
     return node.at("http", Ports.LOOPBACK, Ports.LOOPBACK, port, dir);
   }
 
-  private static NodeSpec placeOn(Host host, PlannedNode node, ClusterMap map) {
+  private NodeSpec placeOn(Host host, PlannedNode node, ClusterMap map) {
     int port =
         Math.max(
             requireNonNullElse(host.basePort(), 0),
             portAfter(nodesOn(host.address(), map), host.firstPort()));
+    GivenPorts given = GivenPorts.in(dir);
+    while (given.bars(node, host.address(), port)) {
+      port++;
+    }
     checkArgument(
         port + node.ports() - 1 <= Ports.HIGHEST, "Host %s has run out of ports", host.address());
     return node.at("https", host.address(), host.address(), port, host.home());

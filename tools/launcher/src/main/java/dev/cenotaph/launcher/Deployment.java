@@ -96,7 +96,7 @@ public final class Deployment {
             : edit.apply(earlier.map());
     placement = TopologyFile.read(topologyFile, file -> file.placement(before));
     relays = new Relays(placement.topology(), placement.hosts());
-    map = placement.after(before);
+    map = placement.after(before, GivenPorts.in(dir));
     checkLeases();
     tokens = earlier == null ? Secrets.tokens() : earlier.tokens();
     keys =

@@ -57,9 +57,7 @@ public final class Growth {
         nodes.add(draft.self());
         tokens.putIfAbsent(draft.self().identity(), draft.token());
       } else if (!layout.nodes().contains(node.name())) {
-        while (Ports.firstTaken(port, node.ports()).isPresent()) {
-          checkArgument(++port < Ports.HIGHEST, "No port is free above the cluster's");
-        }
+        port = Ports.nextFor(node, port, GivenPorts.in(layout.dir()));
         NodeSpec added = node.at("http", Ports.LOOPBACK, Ports.LOOPBACK, port, layout.dir());
         nodes.add(added);
         tokens.putIfAbsent(added.identity(), Grant.newToken());

@@ -39,9 +39,9 @@ record Placement(Topology topology, List<Host> hosts) {
   }
 
   /** Places the nodes of a cluster that was {@code earlier}; those that stay keep their ports. */
-  ClusterMap after(ClusterMap earlier) {
+  ClusterMap after(ClusterMap earlier, GivenPorts given) {
     Map<String, NodeSpec> placed = new HashMap<>();
-    hosts.forEach(host -> placeOn(host, earlier, placed));
+    hosts.forEach(host -> placeOn(host, earlier, given, placed));
     ClusterMap map =
         new ClusterMap(
             earlier.id(),
@@ -53,7 +53,8 @@ record Placement(Topology topology, List<Host> hosts) {
     return map;
   }
 
-  private void placeOn(Host host, ClusterMap earlier, Map<String, NodeSpec> placed) {
+  private void placeOn(
+      Host host, ClusterMap earlier, GivenPorts given, Map<String, NodeSpec> placed) {
     Map<String, Integer> kept = new HashMap<>();
     RangeSet<Integer> taken = TreeRangeSet.create();
     for (NodeSpec node : earlier.nodes()) {
@@ -67,7 +68,8 @@ record Placement(Topology topology, List<Host> hosts) {
     for (PlannedNode node : nodesOn(host)) {
       int port = kept.getOrDefault(node.name(), host.firstPort());
       while (!kept.containsKey(node.name())
-          && taken.intersects(Range.closedOpen(port, port + node.ports()))) {
+          && (taken.intersects(Range.closedOpen(port, port + node.ports()))
+              || given.bars(node, host.address(), port))) {
         port++;
       }
       checkArgument(

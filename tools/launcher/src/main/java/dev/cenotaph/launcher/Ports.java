@@ -47,6 +47,15 @@ public final class Ports {
             () -> new IOException("Found no " + needed(topology) + " free ports in a row"));
   }
 
+  /** The first port of a new node on this machine, from {@code lowest} up. */
+  static int nextFor(PlannedNode node, int lowest, GivenPorts given) {
+    return IntStream.rangeClosed(lowest, HIGHEST + 1 - node.ports())
+        .filter(port -> !given.bars(node, LOOPBACK, port))
+        .filter(port -> firstTaken(port, node.ports()).isEmpty())
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("No port is free above the cluster's"));
+  }
+
   static OptionalInt firstTaken(int base, int count) {
     return IntStream.range(base, base + count).filter(port -> !isFree(port)).findFirst();
   }

@@ -47,8 +47,11 @@ final class Secrets {
     PrivateFiles.restrict(folder);
   }
 
-  /** Writes the apps' file, which has only the writer's token, and then cluster.json. */
+  /**
+   * Writes ports.json, the apps' file, which has only the writer's token, and then cluster.json.
+   */
   static void writeCluster(Path dir, ClusterFile all) throws IOException {
+    GivenPorts.in(dir).with(all.nodes()).write(dir);
     ClusterFile.Tokens writer = new ClusterFile.Tokens("", "", all.tokens().writer());
     write(
         dir.resolve("app.json"),

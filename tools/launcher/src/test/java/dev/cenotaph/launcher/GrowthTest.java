@@ -71,6 +71,33 @@ class GrowthTest {
   }
 
   @Test
+  void aDrainedNodesPortsNeverGoToAnotherStore() throws IOException {
+    String drained = layout.spec("ledger-1").http();
+    Rosters.remove(dir, "ledger-1");
+    Files.deleteIfExists(layout.folder("ledger-1").config());
+
+    ClusterEdits.addStore(Layout.open(dir), new StoreSpec("notes", StoreKind.KEY_VALUE, 1, null));
+    assertThat(Layout.open(dir).spec("notes-0").http()).isNotEqualTo(drained);
+  }
+
+  @Test
+  void norDoTheyInADeployment(@TempDir Path root) throws IOException {
+    Path office = root.resolve("office");
+    Path topology =
+        Files.writeString(
+            root.resolve("topology.json"),
+            """
+            {"stores": [{"name": "ledger", "kind": "key-value"}, {"name": "notes", "kind": "blob"}],
+             "shards": {"ledger": 2}, "hosts": [{"address": "127.0.0.1"}]}""");
+    new Deployment(office, topology, false).write();
+    String drained = Layout.readClusterFile(office).map().node("ledger-0").http();
+    Rosters.remove(office, "ledger-0");
+
+    Deployment.withNode(office, topology, "notes", "127.0.0.1").write();
+    assertThat(Layout.readClusterFile(office).map().node("notes-1").http()).isNotEqualTo(drained);
+  }
+
+  @Test
   void aNodeWithMoreCopiesGetsMoreHeap() throws IOException {
     ClusterEdits.prepareCopies(layout, RAISED).commit();
     Layout after = Layout.open(dir);

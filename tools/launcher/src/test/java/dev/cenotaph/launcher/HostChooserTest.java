@@ -121,7 +121,7 @@ class HostChooserTest {
     assertThat(Topology.read(examples.resolve("one-machine.json")).places()).hasSize(7);
     ClusterMap map =
         TopologyFile.read(examples.resolve("three-zones.json"), file -> file.placement(NEW))
-            .after(NEW);
+            .after(NEW, GivenPorts.NONE);
     assertThat(map.nodesOf("ledger")).map(this::host).hasSize(6).doesNotHaveDuplicates();
   }
 
@@ -209,7 +209,7 @@ class HostChooserTest {
 
   private static ClusterMap init(String fields, ClusterMap earlier) {
     byte[] json = ("{" + fields + "}").replace('`', '"').getBytes(StandardCharsets.UTF_8);
-    return Json.parse(json, TopologyFile.class).placement(earlier).after(earlier);
+    return Json.parse(json, TopologyFile.class).placement(earlier).after(earlier, GivenPorts.NONE);
   }
 
   private static String ledger(int shards) {

@@ -1,6 +1,8 @@
 package dev.cenotaph.protocol.rpc;
 
+import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.StringValue;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
 import io.grpc.netty.shaded.io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -47,7 +49,11 @@ final class CallerLink extends FrameLink {
    * @param resendMs how long TCP may go on resending before the link closes, or 0 for its default
    */
   record Target(
-      HostAndPort address, String authorization, @Nullable SslContext tls, int resendMs) {}
+      HostAndPort address,
+      String authorization,
+      @Nullable String store,
+      @Nullable SslContext tls,
+      int resendMs) {}
 
   private final Target target;
   private final Map<Integer, CallerCall<?, ?>> calls = new ConcurrentHashMap<>();
@@ -64,7 +70,8 @@ final class CallerLink extends FrameLink {
   }
 
   void connect() {
-    send(Frame.encode(0, Frame.Kind.HELLO, Frame.VERSION, target.authorization, null));
+    StringValue store = StringValue.of(Strings.nullToEmpty(target.store));
+    send(Frame.encode(0, Frame.Kind.HELLO, Frame.VERSION, target.authorization, store));
     HostAndPort to = target.address;
     CompletableFuture.supplyAsync(() -> new InetSocketAddress(to.getHost(), to.getPort()), LOOKUPS)
         .thenAccept(address -> later(() -> connect(address)));

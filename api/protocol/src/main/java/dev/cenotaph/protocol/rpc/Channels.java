@@ -51,7 +51,7 @@ public final class Channels {
   /** Opens an app's channels to any nodes, over frames to those that have that port. */
   public static Function<NodeSpec, ManagedChannel> clients(String token, @Nullable String caPem) {
     Caller app = Caller.app(token, caPem);
-    return to -> app.framed(app.grpc(to.rpc()).build(), to, () -> NetworkThread.shared().next());
+    return to -> app.framed(app.grpc(to).build(), to, () -> NetworkThread.shared().next());
   }
 
   /** A channel from one node to another, with mutual TLS if the cluster has TLS. */
@@ -59,10 +59,15 @@ public final class Channels {
     return Caller.node(from).grpc(address).build();
   }
 
+  /** The same, on which only a node of that node's store answers. */
+  public static ManagedChannel peer(NodeConfig from, NodeSpec to) {
+    return Caller.node(from).grpc(to).build();
+  }
+
   /** Opens a node's channels to others, over frames where it can, on a thread of the caller's. */
   public static Function<NodeSpec, ManagedChannel> peers(NodeConfig from, NetworkThread thread) {
     Caller node = Caller.node(from);
-    return to -> node.framed(thread.carry(node.grpc(to.rpc())).build(), to, thread::loop);
+    return to -> node.framed(thread.carry(node.grpc(to)).build(), to, thread::loop);
   }
 
   /** Starts to connect ahead of the first call, unless the channel is connected. */
@@ -89,8 +94,19 @@ public final class Channels {
     }
 
     NettyChannelBuilder grpc(String address) {
-      HostAndPort target = HostAndPort.fromString(address);
+      return grpc(address, new Metadata());
+    }
+
+    NettyChannelBuilder grpc(NodeSpec to) {
       Metadata headers = new Metadata();
+      if (to.store() != null) {
+        headers.put(Addressee.KEY, to.store());
+      }
+      return grpc(to.rpc(), headers);
+    }
+
+    private NettyChannelBuilder grpc(String address, Metadata headers) {
+      HostAndPort target = HostAndPort.fromString(address);
       headers.put(Callers.AUTHORIZATION, credential);
       ChannelCredentials credentials =
           tls == null
@@ -115,6 +131,7 @@ public final class Channels {
           new CallerLink.Target(
               HostAndPort.fromString(to.frames()),
               credential,
+              to.store(),
               tls == null ? null : tls.frames(),
               resendMs);
       return new FrameChannel(grpc, loop, target);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -41,7 +42,10 @@ final class Frame {
 
   /** The order is the wire's numbering. */
   enum Kind {
-    /** The client's first frame. Its code is the version, and its text the authorization. */
+    /**
+     * The client's first frame. Its code is the version, and its text the authorization. Its
+     * message may name the store that the calls are for.
+     */
     HELLO,
     /** Sent back by the server. */
     PING,
@@ -104,6 +108,11 @@ final class Frame {
 
   Status status() {
     return Status.fromCodeValue(code).withDescription(text.isEmpty() ? null : text);
+  }
+
+  /** The store that a HELLO names, or an empty text. */
+  String store() throws IOException {
+    return StringValue.parseFrom(message).getValue();
   }
 
   <T> T message(MethodDescriptor.Marshaller<T> type) throws IOException {

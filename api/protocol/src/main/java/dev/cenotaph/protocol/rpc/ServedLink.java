@@ -155,7 +155,7 @@ final class ServedLink extends FrameLink {
     List.copyOf(calls.values()).forEach(ServedCall::cancel);
   }
 
-  private void greet(Frame hello) {
+  private void greet(Frame hello) throws IOException {
     checkState(hello.kind == Frame.Kind.HELLO, "The first frame must be HELLO");
     if (hello.code != Frame.VERSION) {
       String why = "This node speaks frames of version " + Frame.VERSION + ", not " + hello.code;
@@ -180,6 +180,9 @@ final class ServedLink extends FrameLink {
     }
     helloDue.cancel(false);
     headers.put(Callers.AUTHORIZATION, hello.text);
+    if (!hello.store().isEmpty()) {
+      headers.put(Addressee.KEY, hello.store());
+    }
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
       attributes =

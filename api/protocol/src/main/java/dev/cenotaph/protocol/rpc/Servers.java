@@ -62,6 +62,7 @@ public final class Servers {
               CheckedRequests.of(service.bindService()),
               new StatusErrors(),
               new CallCosts(capacity),
+              new Addressee(config.self()),
               new NodeReleases(config.name()),
               new NodeRights(config.cluster(), grants.authority()),
               new Callers(grants)));
@@ -76,9 +77,7 @@ public final class Servers {
       }
       return server;
     } catch (IOException e) {
-      throw new IOException(
-          "Cannot listen on " + at.getHostString() + ":" + at.getPort() + "; is the port in use?",
-          e);
+      throw ListenFailure.of(at.getHostString(), at.getPort(), e);
     }
   }
 

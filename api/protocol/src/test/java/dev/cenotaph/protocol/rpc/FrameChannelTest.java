@@ -23,7 +23,7 @@ class FrameChannelTest {
   void awaitingTerminationHasOneDeadline() throws Exception {
     try (ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var address = HostAndPort.fromParts("127.0.0.1", node.getLocalPort());
-      var target = new CallerLink.Target(address, "", null, 0);
+      var target = new CallerLink.Target(address, "", null, null, 0);
       var channel = new FrameChannel(new SlowChannel(), NetworkThread.shared()::next, target);
       assertThat(channel.newCall(RowsGrpc.getCountMethod(), CallOptions.DEFAULT)).isNotNull();
       // The connection closes after the deadline, but within a second whole timeout.

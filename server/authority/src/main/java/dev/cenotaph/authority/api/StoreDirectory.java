@@ -26,7 +26,7 @@ final class StoreDirectory implements AutoCloseable {
     this.controls = controls;
     maps = new StoreMaps(config.cluster());
     hubs = new HubReads(config);
-    clients = new StoreClients(at -> Channels.peer(config, at.rpc()));
+    clients = new StoreClients(at -> Channels.peer(config, at));
   }
 
   Optional<StoreSpec> spec(String store) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.rpc.ListenFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -125,9 +126,7 @@ final class RatisServer implements AutoCloseable {
     try (ServerSocket probe = new ServerSocket()) {
       probe.bind(new InetSocketAddress(bind, port));
     } catch (IOException e) {
-      throw new IOException(
-          "Cannot listen on " + memberConfig.config().bind() + ":" + port + "; is the port in use?",
-          e);
+      throw ListenFailure.of(memberConfig.config().bind(), port, e);
     }
   }
 

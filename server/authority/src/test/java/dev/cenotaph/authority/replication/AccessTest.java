@@ -80,7 +80,8 @@ class AccessTest {
           .hasMessageContaining("only on loopback");
 
       cluster.start(0);
-      assertThatThrownBy(() -> start(good)).hasMessageContaining("is the port in use?");
+      assertThatThrownBy(() -> start(good))
+          .hasMessageContainingAll("Cannot listen on", "Process " + ProcessHandle.current().pid());
 
       cluster.stop(0);
       Files.writeString(cluster.disk(0).resolve("raft/fence/format"), "format 2 of cluster test");

@@ -9,8 +9,15 @@ import java.util.function.BooleanSupplier;
 /**
  * Finishes jobs for one call. It first passes the gate as a read does, because only that tells the
  * node that the caller's token is revoked, or that the store must serve nobody.
+ *
+ * @param routesBySubject whether the caller knows that the jobs' subjects are the named shard's
  */
-record Acker(BoundedReads reads, OtherHalves halves, Claim claim, BooleanSupplier tokenStands) {
+record Acker(
+    BoundedReads reads,
+    OtherHalves halves,
+    Claim claim,
+    BooleanSupplier tokenStands,
+    boolean routesBySubject) {
   /** The caller's token was revoked by the time that its ack had passed the gate. */
   static final class RevokedException extends RuntimeException {
     RevokedException() {
@@ -18,7 +25,7 @@ record Acker(BoundedReads reads, OtherHalves halves, Claim claim, BooleanSupplie
     }
   }
 
-  /** As {@link Store#ack}, but in every half of a split unless the call names a modulus. */
+  /** As {@link Store#ack}, but in every half of a split unless the caller routes by subject. */
   CompletableFuture<List<Long>> ack(Store queue, NamedShard named, List<Long> jobIds) {
     return reads
         .atGate(claim, () -> queue.passGate().thenApply(passed -> tokenStands.getAsBoolean()))
@@ -28,9 +35,9 @@ record Acker(BoundedReads reads, OtherHalves halves, Claim claim, BooleanSupplie
         .thenCompose(
             unknown -> {
               named.requireModulus(queue);
-              return named.modulus() == 0
-                  ? halves.ack(queue, jobIds, unknown)
-                  : CompletableFuture.completedFuture(unknown);
+              return routesBySubject
+                  ? CompletableFuture.completedFuture(unknown)
+                  : halves.ack(queue, jobIds, unknown);
             });
   }
 }

@@ -132,6 +132,12 @@ record Requests(Router router, MeterRegistry meters) {
               if (shard == null) {
                 places.forEach(
                     (copy, own) -> own.forEach(i -> router.requireOwner(copy, subjects.get(i))));
+              } else if (onPrimary) {
+                // A zero from the wrong shard would read as proof of an erasure.
+                checkArgument(
+                    subjects.stream().allMatch(router.byShard(shard).portion()::owns),
+                    "Shard %s does not have all of these subjects. Ask for their shards again, since a split changes them",
+                    shard);
               }
               return counts;
             });

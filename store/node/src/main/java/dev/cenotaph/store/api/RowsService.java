@@ -211,7 +211,8 @@ final class RowsService extends RowsGrpc.RowsImplBase {
   }
 
   private void finish(AckRequest request, StreamObserver<AckReply> client) {
-    var caller = new Acker(reads, halves, CallCosts.claim(), Callers.standing());
+    var caller =
+        new Acker(reads, halves, CallCosts.claim(), Callers.standing(), request.getModulus() != 0);
     answer(
         client,
         start(

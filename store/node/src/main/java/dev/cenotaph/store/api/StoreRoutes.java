@@ -155,7 +155,13 @@ final class StoreRoutes {
 
   private void ack(Context call) {
     long id = Requests.jobId(number("A job's id", call.pathParam("id")));
-    var caller = new Acker(reads, halves, Exchange.of(call).memory(), Routes.standing(call));
+    var caller =
+        new Acker(
+            reads,
+            halves,
+            Exchange.of(call).memory(),
+            Routes.standing(call),
+            /* routesBySubject= */ false);
     AsyncReply.answer(
         call,
         onLedShards(call)

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import com.google.common.collect.Lists;
 import java.math.BigInteger;
 
 /**
@@ -26,9 +27,10 @@ public record JobIds(Lineage lineage) {
   /** The offset that an id names in a log with this end, or 0 if it names none. */
   public long offsetOf(long id, long logEnd) {
     long sum = scramble(id & MASK, INVERSE);
-    for (int i = lineage.spans().size() - 1; i >= 0; i--) {
-      long offset = (sum - lineage.spans().get(i).epochId()) & MASK;
-      if (offset > 0 && offset <= logEnd && idOf(offset) == id) {
+    for (Lineage.Span span : Lists.reverse(lineage.spans())) {
+      long offset = (sum - span.epochId()) & MASK;
+      // A split or a repair leaves a gap after an epoch, which may have gone on in another log.
+      if (offset > 0 && offset <= Math.min(logEnd, span.last()) && idOf(offset) == id) {
         return offset;
       }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.AckRequest;
+import dev.cenotaph.protocol.v1.CountEachRequest;
 import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
@@ -46,6 +47,13 @@ class ReadsAcrossSplitTest {
         .hasMessageStartingWith("ABORTED");
     assertThatThrownBy(() -> rows.count(CountRequest.newBuilder().setSubject("ann").build()))
         .hasMessageStartingWith("ABORTED");
+  }
+
+  @Test
+  void norWhenACountNamesTheShard() {
+    var count = CountEachRequest.newBuilder().setShard(0).setOnPrimary(true).addSubjects("ann");
+    assertThatThrownBy(() -> rows.countEach(count.build()))
+        .hasMessageContaining("Shard 0 does not have");
   }
 
   @Test
