@@ -59,12 +59,13 @@ final class BackFill {
         refuseAny(
             sql,
             link,
-            "%s AND %s AND NOT EXISTS (SELECT FROM %s p WHERE %s)"
+            "%s AND %s AND NOT EXISTS (SELECT FROM %s p WHERE %s) AND NOT %s"
                 .formatted(
                     missing.contains(link.stamp().name()) ? "true" : isUnstamped(link),
                     link.present("t"),
                     link.target().name,
-                    link.finds("t", "p")));
+                    link.finds("t", "p"),
+                    Owners.referredOtherwise(link, "t")));
       }
     }
   }

@@ -170,16 +170,23 @@ public final class Discovery {
         .toList();
   }
 
-  private List<Join> joinsByName(Relation table) {
+  /** The columns that are named after a personal table's key, and have no foreign key. */
+  private List<Join> keysByName(Relation table) {
     List<Join> joins = new ArrayList<>();
     for (String column : table.columns()) {
       if (!hasKey(table, column) && !table.polymorphicColumns().containsKey(column)) {
         personal.values().stream()
+            .filter(owner -> !owner.name().equals(table.name()))
             .flatMap(owner -> meantBy(table, column, owner).stream())
             .findFirst()
             .ifPresent(joins::add);
       }
     }
+    return joins;
+  }
+
+  private List<Join> joinsByName(Relation table) {
+    List<Join> joins = keysByName(table);
     // A table of staff has addresses too, which are not the subjects'.
     if (joins.isEmpty()
         && table.personColumns().isEmpty()
@@ -264,6 +271,7 @@ public final class Discovery {
     Set<String> links = new LinkedHashSet<>(drafted.subject());
     List<Join> joins = new ArrayList<>(foundBy.get(table.name()));
     joins.addAll(keysToOwners(table));
+    joins.addAll(keysByName(table));
     for (Join join : joins) {
       List<String> subjects = subjectsIn(join);
       links.addAll(subjects.isEmpty() ? List.of(join.text()) : subjects);

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.attach;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.Column;
@@ -146,7 +147,7 @@ final class LinkKinds {
         "%s has its parent in %s, and \"strangers\" is only for rows that others refer to",
         name,
         via.table());
-    return new Found(Rule.Kind.PARENT, null, via, !via.reference(), reuse(via, pairs, owners));
+    return new Found(Rule.Kind.PARENT, null, via, !via.reference(), reuse(via, pairs));
   }
 
   private static boolean isBlind(Column column) {
@@ -172,12 +173,26 @@ final class LinkKinds {
         && catalog.keysFrom(name).stream().noneMatch(key -> isSameJoin(via, key.via()));
   }
 
-  private Reuse reuse(PostgresConfig.Via via, Map<Column, Column> pairs, List<Found> owners) {
+  /** The table's columns that hold an owner's id, through any chain of joins. */
+  private Set<String> idColumns(String name) throws SQLException {
+    Set<String> ids = new HashSet<>();
+    for (Found link : of(name)) {
+      if (link.owns && link.via == null) {
+        ids.add(link.subject);
+      } else if (link.owns) {
+        Set<String> above = idColumns(link.via.table());
+        ids.addAll(Maps.filterValues(link.via.on(), above::contains).keySet());
+      }
+    }
+    return ids;
+  }
+
+  private Reuse reuse(PostgresConfig.Via via, Map<Column, Column> pairs) throws SQLException {
     Reuse stated = via.reused();
     List<String> key = catalog.table(via.table()).key();
     if (stated != null) {
       return stated;
-    } else if (owners.stream().map(Found::subject).anyMatch(via.on()::containsValue)) {
+    } else if (idColumns(via.table()).stream().anyMatch(via.on()::containsValue)) {
       return Reuse.TRUST;
     }
     boolean isSerial =

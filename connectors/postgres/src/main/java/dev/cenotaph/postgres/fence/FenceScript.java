@@ -119,8 +119,10 @@ public final class FenceScript {
   }
 
   /**
-   * One on each stamp, and a unique one on each parent's key and owners. That makes a change of
-   * owners a change of key, which the server orders against a child's FOR KEY SHARE.
+   * One on each stamp, and a unique one on each parent's key and its signs of a move. That makes a
+   * change of owners a change of key, which the server orders against a child's FOR KEY SHARE. A
+   * subject column cannot serve: before a trigger, the server takes its strongest lock for any
+   * update that sets an indexed column, even to its old value.
    */
   public List<Index> indexes() {
     Set<Index> indexes = new LinkedHashSet<>();
@@ -137,7 +139,7 @@ public final class FenceScript {
       Set<Column> columns = new TreeSet<>(Comparator.comparing(Column::name));
       columns.addAll(link.targetColumns());
       Set<Column> all = new LinkedHashSet<>(columns);
-      all.addAll(link.target().ownerColumns());
+      all.addAll(link.target().moveSigns());
       String definition = "(" + Quote.list(all, Column::sql) + ")";
       indexes.add(new Index(link.target(), "key_" + digest(definition), true, definition));
     }
@@ -154,8 +156,8 @@ public final class FenceScript {
         String column = subject.column().sql();
         checks.add(
             new Check(
-                name + "_only_if_cleared",
-                "%1$s IS NULL OR (%2$s IS NULL AND cardinality(%1$s) = 1)"
+                name + "_empty_until_cleared",
+                "cardinality(%1$s) = 0 OR (%2$s IS NULL AND cardinality(%1$s) = 1)"
                     .formatted(stamp, column)));
         if (subject.type().isText()) {
           checks.add(
@@ -193,7 +195,7 @@ public final class FenceScript {
 
   private Map<String, String> stampingTriggers() {
     Map<String, String> triggers = new WriteJudge(schema, table).triggers();
-    triggers.putAll(Followers.settleTrigger(table));
+    triggers.putAll(Followers.ownTriggers(table));
     return triggers;
   }
 

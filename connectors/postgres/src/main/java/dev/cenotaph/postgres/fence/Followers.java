@@ -17,7 +17,6 @@ import java.util.Set;
 
 /** The triggers that change a row's stamps after it was written, because another row has. */
 final class Followers {
-  static final String SETTLE = "zzz_cen_settle";
 
   private Followers() {}
 
@@ -59,20 +58,39 @@ final class Followers {
                     link instanceof Link.Parent ? handOn(link) + noteDeleted(link) : claim(link));
   }
 
-  /** The table's own trigger, by name, which settles its pending rows at the commit. */
-  static Map<String, String> settleTrigger(PersonalTable table) {
-    return table.joins().isEmpty()
-        ? Map.of()
-        : Map.of(
-            SETTLE,
-            Template.of(
-                    """
-                    AFTER INSERT OR UPDATE ON ${member} DEFERRABLE INITIALLY DEFERRED FOR EACH ROW
-                    WHEN (${pending}) EXECUTE FUNCTION ${settle}()""")
-                .with("member", Scripts.MEMBER)
-                .with("pending", Quote.any(table.joins(), link -> isPending(link, "NEW")))
-                .with("settle", table.object("settle"))
-                .sql());
+  /** The table's own triggers, by name. */
+  static Map<String, String> ownTriggers(PersonalTable table) {
+    if (table.joins().isEmpty()) {
+      return Map.of();
+    }
+    Map<String, String> triggers = aroundTheServersChecks(table);
+    triggers.put(
+        "zzz_cen_settle",
+        "AFTER INSERT OR UPDATE ON %s %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s()"
+            .formatted(
+                Scripts.MEMBER,
+                Scripts.AT_COMMIT,
+                Quote.any(table.joins(), link -> isPending(link, "NEW")),
+                table.object("settle")));
+    return triggers;
+  }
+
+  /**
+   * Triggers fire by name, and the server's are named like RI_ConstraintTrigger_c_1. These sort
+   * just before and after. See let_check in owners.sql.
+   */
+  private static Map<String, String> aroundTheServersChecks(PersonalTable table) {
+    String stamps = Quote.list(table.joins(), link -> link.stamp().sql());
+    String definition =
+        """
+        AFTER UPDATE OF %s ON %s FOR EACH ROW
+        WHEN (cenotaph_private.let_check(%s, OLD.xmin)) EXECUTE FUNCTION cenotaph_private.nothing()""";
+    Map<String, String> triggers = new LinkedHashMap<>();
+    for (String kind : List.of("PK", "RI", "Unique")) {
+      triggers.put(kind + "_Cenotaph_begin", definition.formatted(stamps, Scripts.MEMBER, true));
+      triggers.put(kind + "_cenotaph_end", definition.formatted(stamps, Scripts.MEMBER, false));
+    }
+    return triggers;
   }
 
   /** The triggers that a join needs on its target, by name. */
@@ -85,9 +103,18 @@ final class Followers {
       triggers.put(
           "zzz_cen_refer_" + link.id(),
           "AFTER INSERT OR DELETE ON " + Scripts.MEMBER + " FOR EACH ROW" + run);
-    } else if (!schema.enforced(link)) {
       triggers.put(
-          "aaa_cen_deleted_" + link.id(),
+          "zzz_cen_claim_" + link.id(),
+          "AFTER INSERT OR UPDATE ON %s %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s('again')"
+              .formatted(
+                  Scripts.MEMBER,
+                  Scripts.AT_COMMIT,
+                  Quote.all(link.targetColumns(), column -> column.in("NEW") + " IS NOT NULL"),
+                  function(link)));
+    } else if (!schema.enforced(link)) {
+      // Its name sorts before those of the team's triggers.
+      triggers.put(
+          "!cenotaph_deleted_" + link.id(),
           "AFTER DELETE ON %s FOR EACH ROW WHEN (NOT cenotaph.sweeping()) EXECUTE FUNCTION %s_deleted()"
               .formatted(Scripts.MEMBER, function(link)));
     }
@@ -161,6 +188,8 @@ final class Followers {
                 : "false")
         .with("same_key", Scripts.same(link.targetColumns()))
         .with("referred", link.foundBy("t", "referrer"))
+        .with("unclaimed", "cenotaph.unclaimed_" + link.id())
+        .with("by_any_referrer", Owners.of(link, "t"))
         .with("stamp", link.stamp().sql())
         .with("look_up", Owners.lookUp(link, "t"))
         .sql();
@@ -210,12 +239,19 @@ final class Followers {
         .with("pending", isPending(link, "t"))
         .with("stamp", link.stamp().sql())
         .with("look_up", Owners.lookUp(link, "t"))
-        .with(
-            "strangers", !link.owns() || (link instanceof Link.Referrer && link.via().strangers()))
+        .with("strangers", mayLeadNowhere(link))
         .with(
             "reuse", link.owns() ? link.choice().reuse().name().toLowerCase(Locale.ROOT) : "never")
         .with("subject", subjectInKey(link).map(id -> id.in("t") + "::text").orElse("NULL"))
         .sql();
+  }
+
+  /**
+   * An address needs a referrer by one link only: an order's billing address need not be shipped
+   * to.
+   */
+  private static String mayLeadNowhere(Link.Join link) {
+    return !link.owns() || link.via().strangers() ? "true" : "false";
   }
 
   /** The part of the key that is the id of the target's only owner, through any chain of joins. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.ForeignKey;
+import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
@@ -86,8 +87,19 @@ public final class Retention {
             .collect(joining("; ", "referred to by rows kept for: ", ""));
   }
 
+  /**
+   * Wraps one of the questions above, about the row {@code t}. A row that only mentions an erased
+   * subject is kept only for an erased owner of its own.
+   */
+  public String unlessMentioned(PersonalTable table, String answer, String otherwise) {
+    return table.links.stream().allMatch(Link::owns) || !mayKeep(table)
+        ? answer
+        : "CASE WHEN %s THEN %s ELSE %s END"
+            .formatted(hasErasedOwner(table, "t"), answer, otherwise);
+  }
+
   /** That the row has an owner whose erasure has yet to deal with it. */
-  public String hasErasedOwner(PersonalTable table, String row) {
+  private String hasErasedOwner(PersonalTable table, String row) {
     return doomed == null
         ? Owners.anyDead(table, row)
         : "(%s && %s OR %s)".formatted(Owners.of(table, row), doomed, Owners.anyDead(table, row));

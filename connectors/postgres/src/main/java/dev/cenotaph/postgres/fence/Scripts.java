@@ -15,6 +15,8 @@ final class Scripts {
   /** The same, as a value. */
   static final String MEMBER_OID = MEMBER + MEMBER + "::regclass";
 
+  static final String AT_COMMIT = "DEFERRABLE INITIALLY DEFERRED";
+
   static final String VALIDATING = "cenotaph_private.validating(" + MEMBER_OID + ")";
 
   /**
@@ -50,6 +52,11 @@ final class Scripts {
         .formatted(Quote.list(columns, c -> c.in("OLD")), Quote.list(columns, c -> c.in("NEW")));
   }
 
+  /** All that the new row's links say, as one text. */
+  static String links(PersonalTable table) {
+    return "ROW(" + Quote.list(table.judgedColumns(), column -> column.in("NEW")) + ")::text";
+  }
+
   /** That a sweep has cleared columns of the row. */
   static String marked(PersonalTable table, String row) {
     return table.marksRows() ? Rule.ANONYMIZED.in(row) : "false";
@@ -63,9 +70,11 @@ final class Scripts {
             CREATE ${kind} ${name} ${definition};
             ALTER TABLE ${member} ENABLE ALWAYS TRIGGER ${name};
             """)
-        .with("name", name)
+        .with("name", Quote.name(name))
         .with("member", MEMBER)
-        .with("kind", name.equals(Followers.SETTLE) ? "CONSTRAINT TRIGGER" : "TRIGGER")
+        .with(
+            "kind",
+            definition.contains(MEMBER + " " + AT_COMMIT) ? "CONSTRAINT TRIGGER" : "TRIGGER")
         .with("definition", definition)
         .sql();
   }

@@ -60,7 +60,7 @@ public final class SharedRowGuard {
         : Template.of(CHECK)
             .with("owes", owes(table, "t"))
             .with("owners", Owners.of(table, "t"))
-            .with("kept", kept(schema, table, "t"))
+            .with("kept", stillKept(Retention.of(schema), table))
             .sql();
   }
 
@@ -82,8 +82,12 @@ public final class SharedRowGuard {
         ? ""
         : Scripts.withTable(Template.of(STILL_KEPT), table)
             .with("function", table.object("still_kept"))
-            .with("kept", retention.stillKept(table, "t"))
+            .with("kept", stillKept(retention, table))
             .sql();
+  }
+
+  private static String stillKept(Retention retention, PersonalTable table) {
+    return retention.unlessMentioned(table, retention.stillKept(table, "t"), "false");
   }
 
   private static String kept(Schema schema, PersonalTable table, String row) {
@@ -105,12 +109,15 @@ public final class SharedRowGuard {
     return Template.of(OWES).with("owing", owing).with("row", row).sql();
   }
 
-  /** The links by which an erased owner can fail a read. */
+  /** The links by which an erased subject can fail a read, mentions included. */
   public static List<Link> clearing(PersonalTable table) {
     boolean severalLinks = table.owningLinks().size() > 1;
-    return table.owningLinks().stream()
-        .filter(link -> table.mayShare())
-        .filter(link -> !link.cleared().isEmpty() || (severalLinks && !link.cutBy().isEmpty()))
+    return table.links.stream()
+        .filter(link -> table.mayShare() || !link.owns())
+        .filter(
+            link ->
+                !link.cleared().isEmpty()
+                    || ((severalLinks || !link.owns()) && !link.cutBy().isEmpty()))
         .toList();
   }
 }

@@ -26,6 +26,7 @@ public final class SharedScripts {
           "back-fills",
           "shared-rows",
           "markers",
+          "exports",
           "kept-rows",
           "repair",
           "views",

@@ -41,10 +41,11 @@ final class WriteJudge {
             .with("offered", offered())
             .with("insert_steps", Quote.join(table.links, "    ", this::insertStep))
             .with("update_steps", Quote.join(table.links, "  ", this::updateStep))
-            .with("may_be_a_copy", mayBeACopy())
             .with("mark_new_row", markNewRow())
             .with("leave_nothing_behind", Quote.join(table.links, "", this::leaveNothingBehind))
             .with("keep_mark", keepMark())
+            .with("keep_cleared", keepCleared())
+            .with("links", Scripts.links(table))
             .with(
                 "is_a_parent",
                 schema.linksTo(table).stream().anyMatch(Link.Parent.class::isInstance))
@@ -75,6 +76,17 @@ final class WriteJudge {
         "zzz_cenotaph",
         "BEFORE INSERT OR UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION %s()"
             .formatted(Scripts.MEMBER, table.object("judge")));
+    // It never runs. The server works out its condition as soon as each row is stored.
+    triggers.put(
+        "zzz_cen_moved",
+        Scripts.withTable(
+                Template.of(
+                    """
+        AFTER INSERT OR UPDATE ON ${member} FOR EACH ROW
+        WHEN (current_setting('cenotaph.moving_${id}', true) <> '' AND set_config('cenotaph.moving_${id}', '', true) <> '')
+        EXECUTE FUNCTION cenotaph_private.nothing()"""),
+                table)
+            .sql());
     return triggers;
   }
 
@@ -83,9 +95,7 @@ final class WriteJudge {
     return Quote.all(table.links, WriteJudge::statesNothing)
         + " AND NOT "
         + Scripts.marked(table, "NEW")
-        + (table.parentLinks().stream().anyMatch(link -> link.many() || link.reuse() != Reuse.NEVER)
-            ? " AND NOT cenotaph.sweeping()"
-            : "");
+        + " AND NOT cenotaph.sweeping()";
   }
 
   private static String statesNothing(Link link) {
@@ -161,12 +171,14 @@ final class WriteJudge {
         .with("link", link.id())
         .with("stamp", link.stamp().sql())
         .with("old_owners", Owners.of(link, "OLD"))
+        .with("new_owners", Owners.of(link, "NEW"))
         .with("moves", table.moves());
     if (link instanceof Link.Subject subject) {
       return template
           .with("column", subject.column().sql())
           .with("generation", subject.generation().sql())
-          .with("unstated", link.owns() ? "1" : "(cenotaph.generation(subject) - 1) / 2 * 2 + 1")
+          .with("admit", link.owns() ? "admit" : "admit_mention")
+          .with("unstated", unstated(link))
           .with("admit_spelling", admitSpelling(subject));
     }
     Link.Join join = (Link.Join) link;
@@ -190,21 +202,13 @@ final class WriteJudge {
         .with("reuse_in_updates", reuse.equals("never") ? reuse : "trust");
   }
 
-  private String mayBeACopy() {
-    return table.owningLinks().isEmpty()
-        ? "false"
-        : "(%s <@ %s OR %s)"
+  /** The generation of a write that states none. A bare mention has nothing that could be stale. */
+  private static String unstated(Link link) {
+    return link.owns()
+        ? "1"
+        : "CASE WHEN %s THEN (cenotaph.generation(subject) - 1) / 2 * 2 + 1 ELSE 1 END"
             .formatted(
-                Owners.of(table, "NEW"),
-                Owners.PENDING,
-                Quote.any(
-                    table.parentLinks().stream()
-                        .filter(
-                            link ->
-                                link.reuse() != Reuse.NEVER
-                                    || (link.many() && !link.cleared().isEmpty()))
-                        .toList(),
-                    link -> link.present("NEW")));
+                Quote.all(link.owned(), column -> "num_nulls(" + column.in("NEW") + ") = 1"));
   }
 
   /** A copy of an anonymized row that has been filled in is a new row. */
@@ -242,6 +246,16 @@ final class WriteJudge {
         .sql();
   }
 
+  /** The same for a sweep's triggers, whose other changes stand, as a running total's must. */
+  private String keepCleared() {
+    return Quote.join(
+        table.nulled(),
+        "\n    ",
+        column ->
+            "IF %s AND num_nulls(%s) = 1 THEN %s := NULL; END IF;"
+                .formatted(Scripts.marked(table, "OLD"), column.in("OLD"), column.in("NEW")));
+  }
+
   /** A subject may leave a link only if the columns that are theirs go, or change, as well. */
   private String leaveNothingBehind(Link link) {
     if (link.owned().isEmpty()) {
@@ -250,12 +264,11 @@ final class WriteJudge {
     return step(
             Template.of(
                 """
-                IF TG_OP = 'UPDATE' AND NOT ${old_owners} <@ ${new_owners} AND ${left} THEN
+                IF NOT ${old_owners} <@ ${new_owners} AND ${left} THEN
                     PERFORM cenotaph_private.require_owners_stay(${old_owners}, ${new_owners}, ${id}, ${columns});
                   END IF;
                 """),
             link)
-        .with("new_owners", Owners.of(link, "NEW"))
         .with(
             "left",
             Quote.any(

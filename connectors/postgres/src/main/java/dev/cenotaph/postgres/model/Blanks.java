@@ -29,7 +29,13 @@ public final class Blanks {
   public static String owed(PersonalTable table, String row) {
     return table.blanked().isEmpty()
         ? "false"
-        : "(to_jsonb(%s.*) <> to_jsonb(%s))".formatted(row, of(table, row));
+        : "(SELECT %s <> %s FROM %s \" b\")"
+            .formatted(blanked(table, row), blanked(table, "\" b\""), of(table, row));
+  }
+
+  /** As text, since some types have no equality. */
+  private static String blanked(PersonalTable table, String row) {
+    return "ROW(" + Quote.list(table.blanked(), column -> column.in(row)) + ")::text";
   }
 
   /** The columns whose values go into this one. */

@@ -65,7 +65,7 @@ public sealed interface Link {
     return table().id + "_" + number();
   }
 
-  /** A column that holds a subject's id. Its stamp is null, unless that column has been cleared. */
+  /** A column that holds a subject's id. Its stamp has no owner until that column is cleared. */
   record Subject(PersonalTable table, int number, Rule.Choice choice) implements Link {
     public Column column() {
       return table.column(requireNonNull(choice.subject()));

@@ -81,13 +81,29 @@ public final class Owners {
     return lookUp(link, row, link.target().name, "", NOBODY);
   }
 
+  /**
+   * That the link is one of several by which others point at the row, and another of them leads
+   * somewhere.
+   */
+  public static String referredOtherwise(Link.Join link, String row) {
+    return Quote.any(
+        link.table().referrerLinks().stream()
+            .filter(other -> link instanceof Link.Referrer && other.number() != link.number())
+            .toList(),
+        other ->
+            "EXISTS (SELECT FROM %s \" p\" WHERE %s)"
+                .formatted(other.target().name, other.finds(row, "\" p\"")));
+  }
+
   /** The stamp for a row that has none yet, or null if the row is an orphan. */
   public static String backFill(Link.Join link, String row) {
     return "CASE WHEN %s THEN coalesce(cenotaph_private.tidy(%s), %s) ELSE %s END"
         .formatted(
             link.present(row),
             lookUp(link, row, link.target().name, " FOR KEY SHARE", NOBODY),
-            link.via().strangers() ? NOBODY : "NULL",
+            link.via().strangers()
+                ? NOBODY
+                : "CASE WHEN %s THEN %s END".formatted(referredOtherwise(link, row), NOBODY),
             NOBODY);
   }
 

@@ -46,6 +46,12 @@ public final class PersonalTable {
     return columns.containsKey(columnName);
   }
 
+  /** Whether a column has the type json, or one of the team's that may contain it. */
+  public boolean mayHoldJson() {
+    return columns.values().stream()
+        .anyMatch(column -> column.type().matches("(?s)json(\\[])?|.*\\..*"));
+  }
+
   /** All its links but the references. */
   public List<Link> owningLinks() {
     return links.stream().filter(Link::owns).toList();
@@ -61,6 +67,10 @@ public final class PersonalTable {
 
   public List<Link.Parent> parentLinks() {
     return linksOf(Link.Parent.class);
+  }
+
+  public List<Link.Referrer> referrerLinks() {
+    return linksOf(Link.Referrer.class);
   }
 
   private <T extends Link> List<T> linksOf(Class<T> kind) {
@@ -142,6 +152,23 @@ public final class PersonalTable {
       owning.add(link.stamp());
     }
     return owning;
+  }
+
+  /**
+   * Whether it has the column {@link Rule#MOVED}, which flips when a stamp of many owners changes.
+   */
+  public boolean flagsMoves() {
+    return owningLinks().stream().anyMatch(Link::many);
+  }
+
+  /**
+   * The columns of which one changes whenever an app changes a row's owners. They are short, and no
+   * app sets them.
+   */
+  public Set<Column> moveSigns() {
+    Set<Column> signs = new LinkedHashSet<>();
+    owningLinks().forEach(link -> signs.add(link.stamp()));
+    return signs;
   }
 
   /** All the columns that its links read or write. */

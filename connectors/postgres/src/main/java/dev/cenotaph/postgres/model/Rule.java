@@ -21,6 +21,7 @@ public record Rule(PostgresConfig.Listed listed, List<Choice> links, Map<String,
   public static final String GENERATION = "cenotaph_generation";
   public static final String STAMP = "cenotaph_owner";
   public static final Column ANONYMIZED = Column.added("cenotaph_anonymized", "boolean");
+  public static final Column MOVED = Column.added("cenotaph_moved", "boolean");
 
   /** Where a link takes its owners from. See {@link Link}. */
   public enum Kind {
@@ -77,7 +78,7 @@ public record Rule(PostgresConfig.Listed listed, List<Choice> links, Map<String,
   public List<String> addedColumns() {
     return Stream.concat(
             links.stream().flatMap(link -> Stream.of(link.stamp, link.generation)),
-            Stream.of(ANONYMIZED.name()))
+            Stream.of(ANONYMIZED.name(), MOVED.name()))
         .filter(Objects::nonNull)
         .toList();
   }

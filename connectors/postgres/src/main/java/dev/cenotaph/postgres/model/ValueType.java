@@ -83,13 +83,36 @@ public record ValueType(String name, String schema, String blindCollation) {
     // Integers of all widths compare as they are, and a cast would hide the column from its index.
     String side = column.in(row) + (name.equals("bigint") ? "" : "::" + name);
     String collation = blindCollation.isEmpty() ? column.collation() : blindCollation;
-    return "%s OPERATOR(%s.=) %s::%s%s"
-        .formatted(
-            side,
-            schema,
-            value,
-            name,
-            isText() && !collation.isEmpty() ? " COLLATE " + collation : "");
+    return indexed(column, row, value)
+        + "%s OPERATOR(%s.=) %s::%s%s"
+            .formatted(
+                side,
+                schema,
+                value,
+                name,
+                isText() && !collation.isEmpty() ? " COLLATE " + collation : "");
+  }
+
+  /**
+   * A key that is compared as text is hidden from its index. So the text is also read as the key's
+   * type, if it is spelt as such a key prints.
+   */
+  private String indexed(Column column, String row, String value) {
+    String key = of(column).name;
+    String readable =
+        switch (name.equals("text") ? key : "") {
+          case "bigint" ->
+              "CASE WHEN ${text} ~ '^-{0,1}[0-9]{1,19}$' THEN ${text}::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 END";
+          case "uuid" -> "${text} ~ '^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$'";
+          default -> "";
+        };
+    return readable.isEmpty()
+        ? ""
+        : Template.of("${column} = (CASE WHEN " + readable + " THEN ${text} END)::${key} AND ")
+            .with("column", column.in(row))
+            .with("text", value + "::text")
+            .with("key", key)
+            .sql();
   }
 
   /** A target's id as a value of this type, which is null if it is no such value. */

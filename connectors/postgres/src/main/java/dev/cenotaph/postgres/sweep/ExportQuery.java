@@ -33,7 +33,7 @@ public final class ExportQuery {
       ORDER BY n""";
   private static final String ROWS =
       """
-      (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", (to_jsonb(t." row") - ARRAY[${added}] - t." others")::text,
+      (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", ${json},
         t." sharers"
       FROM w, LATERAL (${rows}) t WHERE ${condition} ORDER BY ${key})""";
 
@@ -119,11 +119,19 @@ public final class ExportQuery {
     return Template.of(ROWS)
         .with("name", Quote.text(table.name()))
         .with("key_texts", Quote.list(key, part -> "t." + part.name + "::text COLLATE \"C\""))
-        .with("added", Quote.list(root.rule.addedColumns(), Quote::text))
+        .with("json", json(root))
         .with("rows", OwnedRows.owned(root, "ONLY " + table.name(), fields))
         .with("condition", condition)
         .with("key", order)
         .sql();
+  }
+
+  private static String json(PersonalTable table) {
+    String leftOut =
+        "ARRAY[%s] || t.\" others\"".formatted(Quote.list(table.rule.addedColumns(), Quote::text));
+    return table.mayHoldJson()
+        ? "cenotaph_private.as_json(t.\" row\", %s)".formatted(leftOut)
+        : "(to_jsonb(t.\" row\") - (%s))::text".formatted(leftOut);
   }
 
   /** The names of the columns of the row {@code t} that are someone else's alone. */

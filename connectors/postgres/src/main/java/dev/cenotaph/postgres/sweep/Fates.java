@@ -49,24 +49,12 @@ final class Fates {
                 .formatted(column.in("t"), clears(table, column, "t", going)));
   }
 
-  /**
-   * Wraps a question of {@link Retention}. A row that only mentions the subject {@code w} is kept
-   * only for an erased owner of its own.
-   */
-  static String ifErased(
-      PersonalTable table, Retention retention, String answer, String otherwise) {
-    return table.links.stream().allMatch(Link::owns) || !retention.mayKeep(table)
-        ? answer
-        : "CASE WHEN %s THEN %s ELSE %s END"
-            .formatted(retention.hasErasedOwner(table, "t"), answer, otherwise);
-  }
-
   static String kept(PersonalTable table, Retention retention) {
-    return ifErased(table, retention, retention.kept(table, "t"), "false");
+    return retention.unlessMentioned(table, retention.kept(table, "t"), "false");
   }
 
   /** When the row falls due, or null if nothing keeps it. */
   static String due(PersonalTable table, Retention retention) {
-    return ifErased(table, retention, retention.due(table, "t"), "NULL");
+    return retention.unlessMentioned(table, retention.due(table, "t"), "NULL");
   }
 }

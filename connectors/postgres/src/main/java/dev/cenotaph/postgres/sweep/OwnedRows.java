@@ -77,18 +77,17 @@ final class OwnedRows {
                 .formatted(subject.names("t", "w"), subject.generation().in("t"));
         ways.add(new Way(link, Owners.named(subject, "t"), "", names, "(" + names + ") IS TRUE"));
       }
-      // A subject column that cannot be null is never cleared.
-      if (!(link instanceof Link.Subject subject && subject.column().notNull())) {
-        String stamp = link.stamp().in("t");
-        ways.add(
-            new Way(
-                link,
-                "o.owner",
-                EACH_OWNER,
-                Owners.stamped(link, "t", "o.owner")
-                    + (link.many() ? " AND NOT " + stamp + " && w.owners[:o.n - 1]" : ""),
-                "(" + stamp + " && w.owners) IS TRUE"));
-      }
+      // Even a column that is NOT NULL may have been cleared, if the constraint was never
+      // validated.
+      String stamp = link.stamp().in("t");
+      ways.add(
+          new Way(
+              link,
+              "o.owner",
+              EACH_OWNER,
+              Owners.stamped(link, "t", "o.owner")
+                  + (link.many() ? " AND NOT " + stamp + " && w.owners[:o.n - 1]" : ""),
+              "(" + stamp + " && w.owners) IS TRUE"));
     }
     return ways;
   }

@@ -27,7 +27,7 @@ public final class SharedRows {
   }
 
   static boolean canExist(PersonalTable table) {
-    return SharedRowGuard.guards(table) || table.links.stream().anyMatch(link -> !link.owns());
+    return SharedRowGuard.guards(table);
   }
 
   /**

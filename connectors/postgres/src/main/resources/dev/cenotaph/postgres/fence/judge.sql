@@ -57,7 +57,8 @@ CREATE OR REPLACE FUNCTION cenotaph.carry(subject text, generation bigint) RETUR
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM cenotaph.note_generation('cenotaph.carried', subject, generation),
-    cenotaph.note_generation('cenotaph.declared', subject, generation);
+    cenotaph.note_generation('cenotaph.declared', subject, generation),
+    cenotaph.note_generation('cenotaph.unjudged', subject, generation);
 END $$;
 
 -- Asked once for each statement: the subjects whose fences its snapshot cannot see. Null sends
@@ -139,14 +140,16 @@ BEGIN
 END $$;
 
 -- Whether PostgreSQL itself is reading the table to validate a foreign key, for its owner. It must
--- see the hidden rows, or it would accept a key that they break.
+-- see the hidden rows, or it would accept a key that they break. The event triggers set cenotaph.whole only while a
+-- statement alters a table, and the text tells the server's query from any that such a statement runs for the team.
 CREATE OR REPLACE FUNCTION cenotaph_private.validating(relation regclass) RETURNS boolean STABLE
 LANGUAGE plpgsql AS $$
 DECLARE
   context pg_catalog.text;
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
-  IF context OPERATOR(pg_catalog.!~~) '%SELECT fk.% pk ON %' THEN
+  IF pg_catalog.concat(pg_catalog.current_setting('cenotaph.whole', true)) OPERATOR(pg_catalog.=) ''
+      OR context OPERATOR(pg_catalog.!~~) '%SELECT fk."%" FROM %" fk %JOIN %" pk ON ( pk."% OPERATOR(%' THEN
     RETURN false;
   END IF;
   RETURN (SELECT pg_catalog.pg_has_role(relowner, 'USAGE') FROM pg_catalog.pg_class
@@ -180,13 +183,10 @@ END $$;
 -- An update that moves a row to another partition inserts it there, with no sign of where it came
 -- from. So an update that was allowed for what the row was before leaves a note for that insert.
 -- The owner is given if the row is leaving that one, and has children that would not follow.
-CREATE OR REPLACE FUNCTION cenotaph_private.note_move(fields jsonb, owner text) RETURNS text
-RETURN set_config('cenotaph.moving', encode(sha256(convert_to(fields::text, 'UTF8')), 'hex'), true)
-  || set_config('cenotaph.moving_owner', coalesce(owner, ''), true);
-
-CREATE OR REPLACE FUNCTION cenotaph_private.moved(fields jsonb) RETURNS boolean
-RETURN CASE WHEN current_setting('cenotaph.moving', true) <> ''
-  THEN current_setting('cenotaph.moving') = encode(sha256(convert_to(fields::text, 'UTF8')), 'hex') ELSE false END;
+-- The trigger zzz_cen_moved takes the note away once the row is stored.
+CREATE OR REPLACE FUNCTION cenotaph_private.note_move(attached integer, part regclass, links text, owner text) RETURNS text
+RETURN CASE WHEN pg_partition_root(part) IS NOT NULL THEN set_config('cenotaph.moving_' || attached, links, true)
+  || set_config('cenotaph.moving_owner_' || attached, coalesce(owner, ''), true) END;
 
 -- A subscriber stores what its publisher has judged, and decides nothing.
 CREATE OR REPLACE FUNCTION cenotaph_private.replicating() RETURNS boolean STABLE
@@ -232,12 +232,14 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.note_stated() RETURNS trigger LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  fields jsonb := to_jsonb(NEW);
+  subject text;
+  was bigint;
+  now bigint;
   context text;
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
-  IF fields -> TG_ARGV[2] = to_jsonb(OLD) -> TG_ARGV[2] AND fields -> TG_ARGV[2] IS DISTINCT FROM
-        nullif(current_setting('cenotaph.declared', true), '')::jsonb -> (fields ->> TG_ARGV[1])
+  EXECUTE format('SELECT ($2).%I::text, ($1).%2$I, ($2).%2$I', TG_ARGV[1], TG_ARGV[2]) INTO subject, was, now USING OLD, NEW;
+  IF was = now AND to_jsonb(now) IS DISTINCT FROM nullif(current_setting('cenotaph.declared', true), '')::jsonb -> subject
       AND cenotaph.merges_updates(context) THEN
     RAISE WARNING 'cenotaph: in a MERGE with several updates, setting % does not state a generation', TG_ARGV[2]
       USING HINT = 'Call cenotaph.carry(subject, generation) earlier in the transaction.';
@@ -245,8 +247,8 @@ BEGIN
   END IF;
   PERFORM set_config(format('cenotaph.stated_%s_%s', TG_ARGV[0], pg_trigger_depth()),
     TG_RELID || OLD.ctid::text, true);
-  IF fields ->> TG_ARGV[1] IS NOT NULL THEN
-    PERFORM cenotaph.note_generation('cenotaph.carried', fields ->> TG_ARGV[1], (fields ->> TG_ARGV[2])::bigint);
+  IF subject IS NOT NULL THEN
+    PERFORM cenotaph.note_generation('cenotaph.carried', subject, now);
   END IF;
   RETURN NEW;
 END $$;

@@ -132,20 +132,31 @@ END $$;
 -- and the role stays if that has no trigger or rule of the team's.
 CREATE OR REPLACE FUNCTION cenotaph_private.hush(only_table regclass DEFAULT NULL) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
-  was text[] := ARRAY[current_setting('session_replication_role'), concat(current_setting('cenotaph.hushed_at', true))];
+  was text[] := ARRAY[current_setting('session_replication_role'), concat(current_setting('cenotaph.hushed_at', true)),
+    concat(current_setting('cenotaph.apps_role', true))];
   silent boolean := pg_trigger_depth() > 0 AND EXISTS (
     SELECT FROM pg_class c WHERE c.oid = only_table AND NOT (relhassubclass OR relispartition OR relhasrules)
       AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = only_table AND NOT tgisinternal
         AND tgname !~ '^((aaa|zzz)_cen|(!|PK_|RI_|Unique_)[cC]enotaph)'));
 BEGIN
-  PERFORM cenotaph_private.speak(ARRAY[CASE WHEN silent THEN was[1] ELSE 'replica' END, pg_trigger_depth()::text]);
+  PERFORM cenotaph_private.speak(ARRAY[CASE WHEN silent THEN was[1] ELSE 'replica' END, pg_trigger_depth()::text,
+    CASE WHEN silent OR was[1] = 'replica' OR pg_trigger_depth() = 0 THEN was[3] ELSE was[1] END]);
   RETURN was;
 END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph_private.speak(was text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM set_config('session_replication_role', was[1], true), set_config('cenotaph.hushed_at', was[2], true);
+  PERFORM set_config('session_replication_role', was[1], true), set_config('cenotaph.hushed_at', was[2], true),
+    set_config('cenotaph.apps_role', concat(was[3]), true);
 END $$;
+
+-- The server checks foreign keys and deferred unique constraints by triggers, which hush() silences too. If this
+-- transaction wrote the row, a check may be waiting, and the server drops it along with the old version. So the app's
+-- role comes back while the server decides on those triggers. This is the condition of the ones that stand on either
+-- side of them by name, and is never true. See Followers.aroundTheServersChecks.
+CREATE OR REPLACE FUNCTION cenotaph_private.let_check(begins boolean, writer xid) RETURNS boolean
+RETURN CASE WHEN current_setting('cenotaph.apps_role', true) <> '' AND age(writer) <= 0 THEN set_config(
+  'session_replication_role', CASE WHEN begins THEN current_setting('cenotaph.apps_role') ELSE 'replica' END, true) = '' END;
 
 -- For a trigger: whether its row comes from such a statement, or from a publisher that has judged it.
 CREATE OR REPLACE FUNCTION cenotaph_private.needs_no_judge() RETURNS boolean STABLE LANGUAGE plpgsql AS $$

@@ -6,8 +6,9 @@ CREATE OR REPLACE FUNCTION cenotaph_private.carried(subject text) RETURNS bigint
 RETURN (nullif(current_setting('cenotaph.carried', true), '')::jsonb ->> subject)::bigint;
 
 -- The subjects that the transaction has named in calls of cenotaph.carry.
-CREATE OR REPLACE FUNCTION cenotaph_private.declared() RETURNS text[] STABLE
-RETURN ARRAY(SELECT value || ':' || key FROM jsonb_each_text(nullif(current_setting('cenotaph.declared', true), '')::jsonb));
+CREATE OR REPLACE FUNCTION cenotaph_private.declared(setting text DEFAULT 'cenotaph.declared') RETURNS text[] STABLE
+RETURN ARRAY(SELECT value || ':' || key FROM jsonb_each_text(nullif(current_setting(setting, true), '')::jsonb)
+  WHERE value IS NOT NULL);
 
 -- Whom a refusal concerns if its row does not say: the one subject that the transaction has carried.
 CREATE OR REPLACE FUNCTION cenotaph_private.presumed() RETURNS text STABLE
@@ -184,7 +185,8 @@ END $$;
 
 -- The stamp of a row that its referrers own: their live owners, and the erased ones that it has yet to be swept for.
 -- With no referrer, it keeps its last owners. "gained" are those of the referrer that has just come.
-CREATE OR REPLACE FUNCTION cenotaph_private.reclaim(was text[], referrers text[], gained text[], attached integer)
+-- "held" are the row's owners by all such links.
+CREATE OR REPLACE FUNCTION cenotaph_private.reclaim(was text[], held text[], referrers text[], gained text[], attached integer)
 RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
   live text[] := nullif(cenotaph_private.minus(cenotaph_private.live(referrers), '{?}'), '{}');
@@ -193,12 +195,15 @@ BEGIN
   IF was IS NULL THEN
     -- The back-fill has not come by yet.
     RETURN nullif(cenotaph_private.minus(referrers, '{?}'), '{}');
-  ELSIF erased <> '{}' AND erased = was AND cenotaph_private.minus(cenotaph_private.live(gained), '{?}') <> '{}' THEN
+  ELSIF erased = was AND (erased <> '{}' OR (held <> '{}' AND cenotaph_private.live(held) = '{}'))
+      AND cenotaph_private.minus(cenotaph_private.live(gained), '{?}') <> '{}' THEN
     PERFORM cenotaph_private.audit_owner(live[1], 'key_in_use', attached);
     RAISE 'cenotaph: this row refers to one that is an erased subject''s' USING ERRCODE = 'CE004',
       HINT = 'Write a new row to refer to. The erased one goes with its sweep, unless it is kept.';
   END IF;
-  RETURN CASE WHEN live IS NULL THEN was ELSE cenotaph_private.tidy(erased || live) END;
+  -- A referrer whose owner was erased after it was judged still takes a row of nobody's along.
+  RETURN CASE WHEN live IS NOT NULL THEN cenotaph_private.tidy(erased || live)
+    WHEN held = '{}' AND gained <@ referrers THEN cenotaph_private.minus(gained, '{?}') ELSE was END;
 END $$;
 
 -- The stamp that a pending row gets at the commit. "id" is its key, if that is a subject's id.
@@ -235,6 +240,30 @@ BEGIN
   -- An earlier write that stated a generation speaks for the triggers that follow it, but not for the app's next update.
   RETURN coalesce(CASE WHEN pg_trigger_depth() > 1 THEN cenotaph_private.carried(subject)
     ELSE (nullif(current_setting('cenotaph.declared', true), '')::jsonb ->> subject)::bigint END, 1);
+END $$;
+
+-- A transaction that has declared a generation which is not live writes nothing, whoever the row is for. Each
+-- generation is judged once, and again whenever there are new fences.
+CREATE OR REPLACE FUNCTION cenotaph_private.admit_declared() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  fences text;
+BEGIN
+  IF current_setting('cenotaph.declared', true) <> '' THEN
+    fences := concat(pg_sequence_last_value('cenotaph.installed_by'), ' ', (SELECT max(position) FROM cenotaph.fence));
+    PERFORM cenotaph_private.admit_all(cenotaph_private.declared(
+      CASE current_setting('cenotaph.judged_by', true) WHEN fences THEN 'cenotaph.unjudged' ELSE 'cenotaph.declared' END));
+    PERFORM set_config('cenotaph.judged_by', fences, true), set_config('cenotaph.unjudged', '', true);
+  END IF;
+END $$;
+
+-- Judges a mention. Its generation may be one that the fence filled in, so it speaks for no other write.
+CREATE OR REPLACE FUNCTION cenotaph_private.admit_mention(subject text, observed bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  carried text := concat(current_setting('cenotaph.carried', true));
+  admitted boolean := cenotaph_private.admit(subject, observed);
+BEGIN
+  PERFORM set_config('cenotaph.carried', carried, true);
+  RETURN admitted;
 END $$;
 
 -- Refuses a write to a live owner's row, if its transaction has carried another generation of that subject.

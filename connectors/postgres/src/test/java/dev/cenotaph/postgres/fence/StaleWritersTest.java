@@ -33,7 +33,9 @@ class StaleWritersTest extends AttachedBank {
     assertFails("CE001", app, "SELECT cenotaph.carry('ann', 1);" + write);
 
     assertThat(refusals()).containsExactly("ann STALE_GENERATION 3 1");
-    sql(app, "SELECT cenotaph.carry('ann', 1); DELETE FROM notes WHERE customer = 'bo'");
+    assertFails(
+        "CE001", app, "SELECT cenotaph.carry('ann', 1); DELETE FROM notes WHERE customer = 'bo'");
+    sql(app, "SELECT cenotaph.carry('ann', 3); DELETE FROM notes WHERE customer = 'bo'");
     sql(app, "SELECT cenotaph.carry('ann', 3);" + write);
   }
 

@@ -1,17 +1,20 @@
--- Follows a referrer that comes, goes, or changes its key or its owners.
+-- Follows a referrer that comes, goes, or changes its key or its owners. Under a deferred foreign key, another
+-- transaction may commit the row after its referrer was written. So a claim that finds none is made again at the commit.
 CREATE OR REPLACE FUNCTION ${function}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 #variable_conflict use_variable
 DECLARE
+  again boolean := TG_NARGS > 0;
   referrer record;
   gained text[];
   marked boolean;
   voice text[];
 BEGIN
-  IF (cenotaph.sweeping() AND TG_OP <> 'INSERT') OR cenotaph_private.replicating() THEN
+  IF (cenotaph.sweeping() AND TG_OP <> 'INSERT') OR cenotaph_private.replicating()
+      OR (again AND current_setting('${unclaimed}', true) IS DISTINCT FROM 'on') THEN
     RETURN NULL;
   END IF;
-  FOR side IN (TG_OP = 'INSERT')::integer .. (TG_OP <> 'DELETE')::integer LOOP
+  FOR side IN (again OR TG_OP = 'INSERT')::integer .. (TG_OP <> 'DELETE')::integer LOOP
     IF side = 0 THEN
       -- A referrer that only changes its owners leaves no row, and must be judged as one that comes.
       CONTINUE WHEN TG_OP = 'UPDATE' AND ${same_key};
@@ -21,15 +24,20 @@ BEGIN
       referrer := NEW;
       gained := ${new_owners};
     END IF;
+    IF again THEN
+      CONTINUE WHEN EXISTS (SELECT FROM ${table} t WHERE ${referred} AND (t.${stamp} @> gained OR '?' = ANY (t.${stamp} || gained)));
+    END IF;
     -- The lock comes first, so that the next statement sees the referrers of whoever held it.
     SELECT ${anonymized} INTO marked FROM ${table} t WHERE ${referred} FOR NO KEY UPDATE;
-    CONTINUE WHEN NOT FOUND;
-    IF marked THEN
+    IF NOT FOUND THEN
+      PERFORM set_config('${unclaimed}', 'on', true);
+      CONTINUE;
+    ELSIF marked THEN
       CONTINUE WHEN gained = '{}' OR NOT cenotaph_private.refuse_anonymized(${id});
     END IF;
     -- It writes even an equal stamp, so that a claim from an older snapshot fails.
     voice := cenotaph_private.hush(${name}::regclass);
-    UPDATE ${table} t SET ${stamp} = cenotaph_private.reclaim(t.${stamp}, ${look_up}, gained, ${id}) WHERE ${referred};
+    UPDATE ${table} t SET ${stamp} = cenotaph_private.reclaim(t.${stamp}, ${by_any_referrer}, ${look_up}, gained, ${id}) WHERE ${referred};
     PERFORM cenotaph_private.speak(voice);
   END LOOP;
   RETURN NULL;

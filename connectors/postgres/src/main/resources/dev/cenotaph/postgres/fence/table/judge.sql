@@ -11,7 +11,9 @@ DECLARE
 BEGIN
   IF pg_trigger_depth() > 1 OR current_setting('session_replication_role') = 'replica' THEN
     IF cenotaph_private.needs_no_judge() THEN
-      ${leave_nothing_behind}
+      IF TG_OP = 'UPDATE' THEN
+        ${leave_nothing_behind}
+      END IF;
       RETURN NEW;
     END IF;
   END IF;
@@ -38,26 +40,28 @@ BEGIN
 
   IF TG_OP = 'INSERT' THEN
     -- An update that takes a row to another partition inserts it there, and runs no trigger after the update.
-    IF current_setting('cenotaph.moving', true) <> '' THEN
-      IF cenotaph_private.moved(to_jsonb(NEW)) THEN
-        IF current_setting('cenotaph.moving_owner', true) <> '' THEN
-          PERFORM cenotaph_private.refuse_move(nullif(current_setting('cenotaph.moving_owner'), '?'), ${id},
+    IF current_setting('cenotaph.moving_${id}', true) <> '' THEN
+      IF current_setting('cenotaph.moving_${id}') = ${links} THEN
+        IF current_setting('cenotaph.moving_owner_${id}', true) <> '' THEN
+          PERFORM cenotaph_private.refuse_move(nullif(current_setting('cenotaph.moving_owner_${id}'), '?'), ${id},
             'A row that others join cannot change its owner and its partition in one update.');
         END IF;
         RETURN NEW;
       END IF;
     END IF;
-    ${insert_steps}
-    -- What a sweep's trigger inserts for nobody, under a shared parent or under a reused key may be a copy of what is being erased.
-    IF cenotaph.sweeping() AND ${may_be_a_copy} THEN
+    -- Whoever it is for, what a sweep's trigger inserts may be a copy of what is being erased.
+    IF cenotaph.sweeping() THEN
       RETURN NULL;
     END IF;
+    ${insert_steps}
     ${mark_new_row}
     RETURN NEW;
   END IF;
 
   -- A sweep's own update is not judged. What its triggers may change is decided by the trigger zzz_cen_sweep.
   IF cenotaph.sweeping() AND (pg_trigger_depth() = 1 OR ${unchanged}) THEN
+    ${keep_cleared}
+    PERFORM cenotaph_private.note_move(${id}, TG_RELID, ${links}, NULL);
     RETURN NEW;
   END IF;
   -- The context's second line is the statement that fired this trigger.
@@ -69,9 +73,7 @@ BEGIN
   ${update_steps}
   ${keep_mark}
   ${leave_nothing_behind}
-  IF pg_partition_root(TG_RELID) IS NOT NULL THEN
-    PERFORM cenotaph_private.note_move(to_jsonb(NEW), CASE
-      WHEN ${is_a_parent} AND ${old_owners} <> ${new_owners} THEN coalesce((${old_owners})[1], '?') END);
-  END IF;
+  PERFORM cenotaph_private.note_move(${id}, TG_RELID, ${links}, CASE
+    WHEN ${is_a_parent} AND ${old_owners} <> ${new_owners} THEN coalesce((${old_owners})[1], '?') END);
   RETURN NEW;
 END ${quote};

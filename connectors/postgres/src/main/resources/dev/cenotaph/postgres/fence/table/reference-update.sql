@@ -3,7 +3,7 @@ NEW.${stamp} := NULL;
   subject := NEW.${column}::text;
   IF subject IS NOT NULL AND subject COLLATE "C" IS DISTINCT FROM OLD.${column}::text THEN
     NEW.${generation} := coalesce(cenotaph_private.carried(subject), ${unstated});
-    IF NOT cenotaph_private.admit(subject, NEW.${generation}) THEN
+    IF NOT cenotaph_private.admit_mention(subject, NEW.${generation}) THEN
       RETURN NULL;
     END IF;
   END IF;

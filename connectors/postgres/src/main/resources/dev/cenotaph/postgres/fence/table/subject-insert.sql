@@ -9,7 +9,7 @@ IF NEW.${column} IS NULL THEN
       subject := NEW.${column}::text;
       NEW.${stamp} := NULL;
       NEW.${generation} := coalesce(NEW.${generation}, cenotaph_private.carried(subject), ${unstated});
-      IF NOT (cenotaph_private.admit(subject, NEW.${generation}) AND ${admit_spelling}) THEN
+      IF NOT (cenotaph_private.${admit}(subject, NEW.${generation}) AND ${admit_spelling}) THEN
         RETURN NULL;
       END IF;
     END IF;

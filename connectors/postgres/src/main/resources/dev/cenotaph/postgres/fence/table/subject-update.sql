@@ -19,3 +19,7 @@ was := ${old_owners};
   END IF;
   NEW.${stamp} := CASE WHEN NEW.${column} IS NULL
     THEN nullif(cenotaph_private.let_go(was, ${moves} AND OLD.${column} IS NOT NULL), '{}') END;
+  -- Null and empty mean the same. Going from one to the other shows the server a move. See FenceScript.indexes.
+  IF NEW.${stamp} IS NULL AND (OLD.${stamp} IS NULL) = (was <> ${new_owners}) THEN
+    NEW.${stamp} := '{}';
+  END IF;

@@ -3,7 +3,7 @@ CREATE OR REPLACE FUNCTION ${carried}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 BEGIN
   IF NOT cenotaph_private.needs_no_judge() THEN
-    PERFORM cenotaph_private.admit_carried(${old_owners} || ${new_owners});
+    PERFORM cenotaph_private.admit_declared(), cenotaph_private.admit_carried(${old_owners} || ${new_owners});
   END IF;
   RETURN NULL;
 END ${quote};
@@ -26,7 +26,6 @@ BEGIN
     RETURN NULL;
   ELSIF TG_OP = 'UPDATE' AND (cenotaph_private.erased(${old_names}) <> '{}'
       OR (${marked} AND (NOT live OR OLD.xmin = pg_current_xact_id()::xid))) THEN
-    PERFORM cenotaph_private.note_move(to_jsonb(NEW), NULL);
     RETURN NEW;
   END IF;
   RAISE 'a trigger, rule or key would % a row of % that this erasure must leave as it is', lower(TG_OP), TG_RELID::regclass;
@@ -40,6 +39,10 @@ BEGIN
     IF cenotaph_private.caller_is_bound() AND ${kept} THEN
       RAISE 'cenotaph: this would delete an erased subject''s row of %, which is hidden and must be kept', TG_RELID::regclass
         USING ERRCODE = 'dependent_objects_still_exist', HINT = 'Leave the row that it refers to until its time is up.';
+    END IF;
+  ELSIF cenotaph_private.snapshot_is_old() AND cenotaph_private.caller_is_bound() THEN
+    IF NOT cenotaph_private.shows(${old_owners}, NULL) THEN
+      PERFORM cenotaph_private.refuse_losing_kept(TG_RELID::regclass::text);
     END IF;
   END IF;
   RETURN OLD;
