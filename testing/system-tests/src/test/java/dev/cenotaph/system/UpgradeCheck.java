@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.client.CenotaphClient;
-import dev.cenotaph.launcher.Layout;
-import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Release;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -19,39 +17,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Clusters of mixed builds. {@code testing/upgrade/run} makes the builds, and then runs this. */
-class UpgradeCheck {
-  private static final Path RELEASES =
-      Path.of(Objects.requireNonNull(System.getProperty("releases"), "Use testing/upgrade/run"));
+/** The rules of feature levels, with 0.3.0 and two pretended later releases. */
+class UpgradeCheck extends MixedBuilds {
   private static final Topology TOPOLOGY =
       new Topology(3, List.of(new StoreSpec("ledger", StoreKind.KEY_VALUE, 2, null))).withCopies(3);
-
-  private enum Build {
-    EARLIER(RELEASES.resolve("earlier") + "/*"),
-    THIS(System.getProperty("java.class.path")),
-    NEXT(RELEASES.resolve("next") + "/*"),
-    LATER(RELEASES.resolve("later") + "/*");
-
-    final String classPath;
-
-    Build(String classPath) {
-      this.classPath = classPath;
-    }
-  }
-
-  @TempDir Path dir;
-  private TestCluster cluster;
-  private int erasures;
-
-  @AfterEach
-  void stop() {
-    cluster.close();
-  }
 
   @Test
   void aClusterIsUpgradedOneNodeAtATimeWhileItServes() throws IOException {
@@ -112,23 +83,10 @@ class UpgradeCheck {
 
   @Test
   void nodesOfTheReleaseBeforeLevelsNeverRunBesideLaterOnes() throws IOException {
-    Files.writeString(
-        dir.resolve("topology.json"),
+    up(
+        Build.EARLIER,
         """
         {"stores": [{"name": "ledger", "kind": "key-value"}], "shards": {"ledger": 2}, "copies": 3}""");
-    String port = Integer.toString(PortLane.findFree(TOPOLOGY));
-    Run up =
-        cenotaph(
-            Build.EARLIER,
-            "up",
-            "--dir",
-            "run",
-            "--topology",
-            "topology.json",
-            "--base-port",
-            port);
-    cluster = new TestCluster(Layout.open(dir.resolve("run")));
-    up.expect(0);
     String earlier = eraseAnother();
 
     for (String node : List.of("authority-2", "ledger-2")) {
@@ -165,30 +123,12 @@ class UpgradeCheck {
     eraseAnother();
   }
 
-  /** Restarts a node as the manual says, and checks that writes and erasures go on. */
-  private void roll(String node, Build build, SteadyWriter writer) throws IOException {
-    restart(node, build);
-    soon().until(() -> !cluster.look("/v1/shards").body().contains("\"in_sync\":false"));
-    writer.awaitMore(20);
-    eraseAnother();
-  }
-
-  private void restart(String node, Build build) throws IOException {
-    cluster.processes.stop(node);
-    running(build).node(node).start();
-    cluster.processes.awaitReady(node);
-  }
-
   private void assertRefused(String node, Build build, String why) throws IOException {
     cluster.processes.stop(node);
     var process = running(build).node(node);
     process.start();
     soon().until(() -> !process.isRunning());
     assertThat(process.lastWords()).contains("Cannot start: " + node + " runs ", why);
-  }
-
-  private LocalCluster running(Build build) {
-    return LocalCluster.of(cluster.layout, node -> List.of("-cp", build.classPath));
   }
 
   private void wipe(String node) throws IOException {
@@ -201,26 +141,9 @@ class UpgradeCheck {
     }
   }
 
-  private String eraseAnother() {
-    String id = cluster.erase("subject-" + ++erasures);
-    cluster.awaitComplete(id);
-    return id;
-  }
-
   /** Sends the command that only the next level has. */
   private TestCluster.Answer trial() {
     return cluster.operate("POST", "/v1/trial", Map.of());
-  }
-
-  private String upgrade(int exitCode, String... options) throws IOException {
-    List<String> command = List.of("upgrade", "--yes", "--dir", cluster.layout.dir().toString());
-    return Run.cenotaph(dir, command, options).expect(exitCode);
-  }
-
-  private Run cenotaph(Build build, String... arguments) throws IOException {
-    List<String> command = Run.cenotaphCommand(List.of(arguments));
-    command.set(command.indexOf("-cp") + 1, build.classPath);
-    return Run.of(dir, command);
   }
 
   private static String levelFile(String node) {

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.upgrade;
 
-import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.NodeRelease;
 import java.util.LinkedHashMap;
@@ -41,7 +40,8 @@ record UpgradeStatus(int level, int newestLevel, List<String> waitingFor, List<N
 
   /**
    * A store node goes by the release that it last started on, so one that is down still counts.
-   * Authority nodes and standby agents commit no start, and go by what they have said lately.
+   * Authority nodes, standby agents and empty nodes commit no start, and go by what they have said
+   * lately.
    */
   static UpgradeStatus of(
       int level,
@@ -49,14 +49,8 @@ record UpgradeStatus(int level, int newestLevel, List<String> waitingFor, List<N
       Map<String, NodeRelease> started,
       Map<String, NodeRelease> running) {
     Map<String, NodeRelease> stores = new TreeMap<>(started);
-    for (String node : started.keySet()) {
-      for (String process : List.of(node, NodeSpec.standbyName(node))) {
-        NodeRelease heard = running.get(process);
-        if (heard != null) {
-          stores.merge(process, heard, Levels::older);
-        }
-      }
-    }
+    running.forEach((process, heard) -> stores.merge(process, heard, Levels::older));
+    authority.forEach(stores::remove);
     Map<String, Node> nodes = new LinkedHashMap<>();
     authority.forEach(name -> nodes.put(name, Node.of(name, running.get(name))));
     stores.forEach((name, release) -> nodes.put(name, Node.of(name, release)));
