@@ -38,7 +38,11 @@ class KeptFolderTest {
 
   private static final String LARGE = "x".repeat(2_000_000);
 
+  /** From 0.4.0 on, erasures' ids leap ahead at a recovery. */
+  private static final Map<String, Long> ID_LEAPS = Map.of("0.4.0.tar.gz", 1_800_584_593_368_775L);
+
   @TempDir Path dir;
+  private long leap;
 
   @ParameterizedTest
   @MethodSource("dev.cenotaph.system.KeptFolders#archives")
@@ -55,6 +59,7 @@ class KeptFolderTest {
             .as("%s", folder)
             .isEqualTo(PosixFilePermissions.fromString("rwx------"));
       }
+      leap = ID_LEAPS.getOrDefault(archive.getFileName().toString(), 0L);
       checkErasures(cluster);
       checkRows(cluster);
       checkTokens(cluster);
@@ -82,14 +87,17 @@ class KeptFolderTest {
         .toList();
   }
 
-  private static void checkErasures(TestCluster cluster) {
+  private void checkErasures(TestCluster cluster) {
     Map.of("live", 1, "held", 1, "purged", 2, "erased", 2, "partial", 2, "reopened", 3)
         .forEach(
             (subject, generation) ->
                 assertThat(cluster.look(path(subject)).json().get("generation").asInt())
                     .as(subject)
                     .isEqualTo(generation));
-    assertThat(Stream.of("1", "2", "3", "5").map(cluster::awaitComplete))
+    assertThat(
+            Stream.of(1L, leap + 2, leap + 3, leap + 5)
+                .map(Object::toString)
+                .map(cluster::awaitComplete))
         .map(erasure -> erasure.get("subject").asText())
         .containsExactly("purged", "erased", "reopened", "partial");
     JsonNode first = cluster.erasure("1");
@@ -204,7 +212,8 @@ class KeptFolderTest {
     assertThat(cluster.look("/v1/public-key").body()).isEqualTo(saved("key.pem"));
     Path desk = dir.resolve("auditor");
     Files.writeString(
-        desk.resolve("new.json"), cluster.look("/v1/erasures/5/certificate").expect(200).body());
+        desk.resolve("new.json"),
+        cluster.look("/v1/erasures/" + (leap + 5) + "/certificate").expect(200).body());
     Files.writeString(
         desk.resolve("new.jsonl"), cluster.look("/v1/audit/export").expect(200).body());
     for (String document : List.of("audit.jsonl", "new.json")) {
