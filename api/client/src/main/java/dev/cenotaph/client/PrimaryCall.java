@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import dev.cenotaph.protocol.v1.RowsGrpc;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -80,7 +81,8 @@ final class PrimaryCall<Q, R> {
       attempts++;
       search.catchUp();
       long leftNanos = endNanos - System.nanoTime() - waitNanos;
-      Duration timeout = Duration.ofNanos(Math.min(leftNanos, search.patienceNanos()) + waitNanos);
+      Duration timeout =
+          Duration.ofNanos(Math.min(leftNanos, patienceNanos(leftNanos)) + waitNanos);
       abandoned = inFlight;
       replies = search.node().collect(method, request, timeout);
       inFlight = replies;
@@ -89,6 +91,12 @@ final class PrimaryCall<Q, R> {
       abandoned.cancel(false);
     }
     replies.whenComplete((all, failure) -> ended(number, all, failure));
+  }
+
+  /** A take that is given up hides its jobs, so a more patient repeat would find none. */
+  private long patienceNanos(long leftNanos) {
+    return Math.max(
+        search.patienceNanos(), method.equals(RowsGrpc.getTakeMethod()) ? leftNanos / 2 : 0);
   }
 
   private void routeChanged() {

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class ShardWorker {
   private static final Logger LOG = LoggerFactory.getLogger(ShardWorker.class);
   private static final Duration TAKE_WAIT = Duration.ofMillis(500);
+  private static final Duration SLOW_TAKE = Duration.ofSeconds(3);
   private static final Executor AFTER_PAUSE =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -35,6 +36,7 @@ final class ShardWorker {
   private final CallPacer takes = new CallPacer(Duration.ofMillis(15));
   private final CallPacer acknowledgements = new CallPacer(Duration.ofMillis(25));
   private final FailureLog failures;
+  private int pageJobs = Limits.PAGE_ROWS;
   private int running;
   private boolean taking;
   private boolean acking;
@@ -68,7 +70,7 @@ final class ShardWorker {
     boolean idle;
     synchronized (this) {
       if (!taking && !stopping && toAck.size() <= slots()) {
-        room = Math.min(slots() - running, Limits.PAGE_ROWS);
+        room = Math.min(slots() - running, pageJobs);
         taking = room > 0;
       }
       while (!acking && !toAck.isEmpty() && acks.size() < Limits.PAGE_ROWS) {
@@ -82,7 +84,12 @@ final class ShardWorker {
       long now = System.nanoTime();
       queue
           .take(shard, room, options.visibility(), TAKE_WAIT)
-          .whenComplete((rows, failure) -> taken(rows, asked, now, failure));
+          .whenComplete(
+              (rows, failure) -> {
+                boolean quick = failure == null && System.nanoTime() - now < SLOW_TAKE.toNanos();
+                fitPage(failure == null ? rows.size() : 0, quick);
+                taken(rows, asked, now, failure);
+              });
     }
     if (!acks.isEmpty()) {
       ack(acks);
@@ -90,6 +97,13 @@ final class ShardWorker {
     if (idle) {
       stopped.complete(null);
     }
+  }
+
+  /**
+   * A page that outlasts its deadline counts as delivered, and would in the end be dead letters.
+   */
+  private synchronized void fitPage(int received, boolean quick) {
+    pageJobs = quick ? Math.min(Limits.PAGE_ROWS, pageJobs + received) : Math.max(1, received / 2);
   }
 
   private void taken(

@@ -143,6 +143,9 @@ class FakeRows extends RowsGrpc.RowsImplBase {
     return writes.stream().map(received -> received.write().getKey()).toList();
   }
 
+  /** A take of more fails as it would on a narrow link. */
+  volatile int mostJobsInTime = Integer.MAX_VALUE;
+
   @Override
   public StreamObserver<WriteBatch> write(StreamObserver<WriteReply> replies) {
     // As on a real node, an answer on a stream that its client has given up goes nowhere.
@@ -245,6 +248,9 @@ class FakeRows extends RowsGrpc.RowsImplBase {
   public void take(TakeRequest request, StreamObserver<RowPage> replies) {
     if (!serves()) {
       return;
+    }
+    if (request.getMax() > mostJobsInTime) {
+      throw Status.DEADLINE_EXCEEDED.asRuntimeException();
     }
     List<Row> taken =
         Stream.generate(jobs::poll).limit(request.getMax()).takeWhile(Objects::nonNull).toList();

@@ -77,6 +77,16 @@ class WorkersTest {
   }
 
   @Test
+  void afterAPageThatCameTooLateTheyAskForFewerJobs() {
+    enqueue(100);
+    queue.mostJobsInTime = 40;
+
+    Workers workers = start(5000, this::writeResult);
+    await().atMost(Duration.ofSeconds(40)).until(() -> queue.acked.size() == 100);
+    workers.close();
+  }
+
+  @Test
   void retriesKeepTheJobsGeneration() {
     ledger.script =
         write -> {
