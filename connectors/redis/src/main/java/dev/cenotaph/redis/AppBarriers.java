@@ -31,6 +31,8 @@ final class AppBarriers {
    * call. Throws {@link java.util.concurrent.CompletionException} if the server fails.
    */
   long pass() {
+    // The earlier barrier's first caller came sooner, and so gives up sooner.
+    long arrivedNanos = System.nanoTime();
     CompletableFuture<Long> mine;
     CompletableFuture<Long> earlier = null;
     synchronized (this) {
@@ -46,16 +48,15 @@ final class AppBarriers {
       synchronized (this) {
         unsent = null;
       }
-      mine.completeAsync(this::ask, Runnable::run);
+      mine.completeAsync(() -> ask(arrivedNanos), Runnable::run);
     }
     return mine.join();
   }
 
   /** It asks again at each turn, since an agent may have died with the request. */
-  private long ask() {
+  private long ask(long arrivedNanos) {
     String name = UUID.randomUUID().toString();
-    long began = System.nanoTime();
-    while (System.nanoTime() - began < PATIENCE.toNanos() && mail.ask(name)) {
+    while (System.nanoTime() - arrivedNanos < PATIENCE.toNanos() && mail.ask(name)) {
       Optional<Long> position = mail.awaitAnswer(name);
       if (position.isPresent()) {
         return position.get();

@@ -2,10 +2,10 @@ package dev.cenotaph.redis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.UnifiedJedis;
@@ -13,6 +13,7 @@ import redis.clients.jedis.UnifiedJedis;
 /** The lists in which apps ask for barriers, and the agent answers. Thread-safe. */
 record BarrierMail(UnifiedJedis redis) {
   private static final String REQUESTS = Script.OWN_PREFIX + "barriers";
+  private static final String ANSWERED = REQUESTS + "-answered";
 
   /** Short enough for any connection's timeout, which thus still notices a frozen server. */
   private static final String WAIT_S = "0.1";
@@ -38,7 +39,7 @@ record BarrierMail(UnifiedJedis redis) {
   void answer(List<String> names, long position) {
     Script.BARRIER.run(
         redis,
-        Lists.transform(names, BarrierMail::answerKey),
+        Stream.concat(Stream.of(ANSWERED), names.stream().map(BarrierMail::answerKey)).toList(),
         List.of("answer", Long.toString(position)));
   }
 

@@ -64,8 +64,11 @@ final class FileRewrite implements Purger {
     if (Boolean.TRUE.equals(snapshot) || hasSaved(state)) {
       return true;
     }
-    boolean loaded = isSet(state, "rdb_last_load_keys_loaded");
     boolean wasReplica = number(state, "second_repl_offset") != -1;
+    // Loading an append-only file's base counts too. Only the operator can say that it was that.
+    boolean loadedItsLog =
+        isSet(state, "aof_enabled") && !wasReplica && Boolean.FALSE.equals(snapshot);
+    boolean loaded = isSet(state, "rdb_last_load_keys_loaded") && !loadedItsLog;
     if (loaded && !wasReplica) {
       return true;
     }

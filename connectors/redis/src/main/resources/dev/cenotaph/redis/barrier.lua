@@ -1,7 +1,6 @@
--- Carries apps' requests for barriers, and the agent's answers. None is kept for long, and losing
--- any is safe, because the app asks again.
+-- Carries apps' requests for barriers, and the agent's answers. Losing any is safe, because the app
+-- asks again. They are bounded by number, since a full server would evict keys that expire.
 local MAX_REQUESTS = 10000
-local KEPT_MS = 10000
 
 if ARGV[1] == 'ask' then
   -- Only so that the apps of a closed cache do not wait. No barrier rests on this clock.
@@ -12,12 +11,14 @@ if ARGV[1] == 'ask' then
   local requests = KEYS[OWN_KEYS + 1]
   redis.call('RPUSH', requests, ARGV[2])
   redis.call('LTRIM', requests, -MAX_REQUESTS, -1)
-  redis.call('PEXPIRE', requests, KEPT_MS)
   return {'ASKED'}
 end
 
-for i = OWN_KEYS + 1, #KEYS do
+local answered = KEYS[OWN_KEYS + 1]
+for i = OWN_KEYS + 2, #KEYS do
   redis.call('RPUSH', KEYS[i], ARGV[2])
-  redis.call('PEXPIRE', KEYS[i], KEPT_MS)
+  if redis.call('RPUSH', answered, KEYS[i]) > MAX_REQUESTS then
+    redis.call('UNLINK', redis.call('LPOP', answered))
+  end
 end
 return {}

@@ -5,9 +5,13 @@ local OWN_KEYS = 4
 local VERSION = '1'
 local GENERATION, VALUE = 'cenotaph:generation', 'cenotaph:value'
 
--- New at each start of the server, and in no snapshot.
+-- New at each start of the server, and in no snapshot. A primary that is demoted keeps it, and may
+-- be set to take writes, so this fails there as a read-only replica would.
 local function run_id()
-  local info = redis.call('INFO', 'server')
+  local info = redis.call('INFO', 'server', 'replication')
+  if not string.find(info, '\nrole:master', 1, true) then
+    error({err = 'READONLY This server is a replica'})
+  end
   local _, at = string.find(info, 'run_id:', 1, true)
   return string.sub(info, at + 1, at + 40)
 end

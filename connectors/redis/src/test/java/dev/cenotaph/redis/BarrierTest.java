@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.v1.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +80,36 @@ class BarrierTest extends CacheFixture {
 
     assertRefused(1, Reason.UNVERIFIED, 1);
     assertThat(store.takeRequests()).isEmpty();
+  }
+
+  @Test
+  void aCallThatQueuesBehindAnotherGivesUpTenSecondsAfterItCame() throws Exception {
+    FutureTask<?> early = inBackground(() -> cache.get("ann", "k"));
+    nextRequests();
+    FutureTask<?> late = inBackground(() -> cache.get("ann", "k"));
+
+    assertThatThrownBy(early::get).hasMessageContaining("closed");
+    assertThatThrownBy(() -> late.get(8, TimeUnit.SECONDS)).hasMessageContaining("closed");
+  }
+
+  @Test
+  void aFullServerEvictsNoAnswer() throws Exception {
+    store.answerRequests(List.of("asked"), 7);
+    server.raw(
+        redis -> redis.configSet(Map.of("maxmemory-policy", "volatile-lru", "maxmemory", "1")));
+
+    assertThat(new BarrierMail(pool).awaitAnswer("asked")).contains(7L);
+  }
+
+  @Test
+  void answersThatNobodyTakesAreBounded() throws Exception {
+    for (List<String> names :
+        Lists.partition(IntStream.rangeClosed(0, 10_000).mapToObj(n -> "n" + n).toList(), 500)) {
+      store.answerRequests(names, 7);
+    }
+
+    assertThat(new BarrierMail(pool).awaitAnswer("n0")).isEmpty();
+    assertThat(new BarrierMail(pool).awaitAnswer("n1")).contains(7L);
   }
 
   private List<String> nextRequests() {

@@ -47,6 +47,18 @@ class PurgeTest extends CacheFixture {
   }
 
   @Test
+  void aServerThatHasLoadedOnlyItsLogGainsNoSnapshot(@TempDir Path folder) throws Exception {
+    try (TestRedis logged = new TestRedis(folder, true)) {
+      purge(logged, false);
+      logged.crash();
+
+      purge(logged, false);
+
+      assertThat(logged.data().resolve("dump.rdb")).doesNotExist();
+    }
+  }
+
+  @Test
   void aMarkThatAnEarlierReleaseLeftIsNotTrusted() throws Exception {
     byte[] mark = Positions.of(1).toMessage().toByteArray();
     pool.hset(Script.FENCES.getBytes(ISO_8859_1), "purged".getBytes(ISO_8859_1), mark);

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
+import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.io.IOException;
@@ -38,6 +39,15 @@ class RollbackTest extends CacheFixture {
 
       assertReadsFail();
     }
+  }
+
+  @Test
+  void aDemotedPrimaryThatTakesWritesConfirmsNothing() throws Exception {
+    server.raw(redis -> redis.configSet("replica-read-only", "no"));
+    server.raw(redis -> redis.replicaof("127.0.0.1", TestPorts.reserve()));
+
+    assertThat(put("bob", 1)).isInstanceOf(Outcome.Overloaded.class);
+    assertThatIOException().isThrownBy(() -> sweep("ann")).withMessageContaining("replica");
   }
 
   @Test
