@@ -91,11 +91,21 @@ final class Admission extends Handler.Wrapper {
       // This handler reads no body, never blocks and gives a short answer, so it needs no
       // admission.
       exchange.run(getHandler());
-    } else if (caller == null && grants.mayBeNew(authorization)) {
-      exchange.refuse(
-          new Problem(isWrite(request) ? 421 : 503, Grants.MAY_BE_NEW).with("reason", "cut_off"));
     } else if (caller == null) {
-      exchange.runInTurn(getHandler(), ResourcePool.Size.LARGE);
+      var unused =
+          grants
+              .mayBeNew(authorization)
+              .thenAcceptAsync(
+                  mayBeNew -> {
+                    if (mayBeNew) {
+                      exchange.refuse(
+                          new Problem(isWrite(request) ? 421 : 503, Grants.MAY_BE_NEW)
+                              .with("reason", "cut_off"));
+                    } else {
+                      exchange.runInTurn(getHandler(), ResourcePool.Size.LARGE);
+                    }
+                  },
+                  exchange.threads());
     } else {
       exchange.readThenRun(getHandler());
     }

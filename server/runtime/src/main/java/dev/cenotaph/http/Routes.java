@@ -31,6 +31,7 @@ public final class Routes {
   private static final String CALLER = Grant.class.getName();
 
   private static final String GRANTS = Grants.class.getName();
+  private static final String CHANGES = Routes.class.getName() + ".changes";
 
   /**
    * Javalin lets the first turn a PUT into a DELETE. With the second, a part would be stored whole.
@@ -74,6 +75,26 @@ public final class Routes {
   /** Says how to answer when a handler, or its future, fails with an exception of this type. */
   public <E extends Exception> void explain(Class<E> type, Function<E, Problem> problem) {
     routes.exception(type, (e, context) -> Problems.answer(context, problem.apply(e)));
+  }
+
+  /**
+   * For a node whose reads first catch up with changes that it has missed, a revocation among them.
+   * Every answer is withheld unless its token still stands once the answer has been read.
+   */
+  public void recheckAfterReading() {
+    routes.after(
+        context -> {
+          if (context.attribute(CALLER) != null && context.attribute(CHANGES) == null) {
+            recheck(context);
+          }
+        });
+  }
+
+  /**
+   * Marks a call whose token is judged along with its change. A later 401 would hide that change.
+   */
+  public static void changes(Context context) {
+    context.attribute(CHANGES, true);
   }
 
   /** Who made the call that a handler is serving. */

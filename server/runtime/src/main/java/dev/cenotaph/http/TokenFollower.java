@@ -7,14 +7,20 @@ import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.TokenList;
 import dev.cenotaph.protocol.v1.TokensGrpc;
 import dev.cenotaph.protocol.v1.WatchTokensRequest;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +35,13 @@ final class TokenFollower {
   /** How long a store's node waits for a silent authority before it listens regardless. */
   private static final long PATIENCE_S = 5;
 
+  /**
+   * Anyone can send unknown tokens, so this bounds how often they make a node ask the authority.
+   */
+  private static final Duration BEFORE_ROUND = Duration.ofMillis(50);
+
+  private static final long ROUND_S = 2;
+
   private final NodeConfig config;
   private final Grants grants;
   private final Loop loop;
@@ -36,7 +49,12 @@ final class TokenFollower {
   private final Set<String> answered = new HashSet<>();
   private final Set<String> tried = new HashSet<>();
   private final CompletableFuture<Boolean> current = new CompletableFuture<>();
+  private final Map<String, ManagedChannel> channels = new HashMap<>();
   private TokenList saved;
+  private volatile boolean inTouch;
+
+  /** The round that has yet to begin, which every caller since the last one's beginning shares. */
+  private @Nullable CompletableFuture<Boolean> nextRound;
 
   TokenFollower(NodeConfig config, Grants grants, Loop loop) {
     this.loop = loop;
@@ -45,7 +63,7 @@ final class TokenFollower {
     this.grants = grants;
     saved = grants.tokenList();
 
-    grants.inTouch(false);
+    grants.refreshWith(this::refresh);
     // An authority node need not wait. It serves only once it has caught up, and by then it has the
     // token list.
     if (config.self().store() != null) {
@@ -58,34 +76,86 @@ final class TokenFollower {
     if (channel.isShutdown()) {
       return;
     }
+    channels.put(member, channel);
     WatchTokensRequest.Builder request = WatchTokensRequest.newBuilder();
     grants.tokenList().getTokensList().stream()
         .filter(token -> token.getRevokedIn() != 0)
         .forEach(request::addRevoked);
     channel.resetConnectBackoff();
+    watch(
+        channel,
+        request.build(),
+        () -> loop.execute(() -> heard(member)),
+        () -> {
+          loop.execute(
+              () -> {
+                answered.remove(member);
+                noteTried(member);
+              });
+          loop.schedule(RETRY, () -> follow(member, channel));
+        });
+  }
+
+  /** An open stream shows nothing, since it stays open while this node is paused or cut off. */
+  private synchronized CompletableFuture<Boolean> refresh() {
+    if (!inTouch) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (nextRound == null) {
+      CompletableFuture<Boolean> round =
+          new CompletableFuture<Boolean>().completeOnTimeout(false, ROUND_S, TimeUnit.SECONDS);
+      nextRound = round;
+      loop.schedule(BEFORE_ROUND, () -> ask(round));
+    }
+    return nextRound;
+  }
+
+  /** A new stream begins with its member's whole list. */
+  private void ask(CompletableFuture<Boolean> round) {
+    synchronized (this) {
+      nextRound = null;
+    }
+    Context.CancellableContext streams = Context.ROOT.withCancellation();
+    round.whenComplete((heard, failure) -> streams.close());
+    Set<String> fresh = ConcurrentHashMap.newKeySet();
+    Consumer<String> heard =
+        member -> {
+          fresh.add(member);
+          if (grants.authority().orElse(config.cluster()).isMajority(fresh)) {
+            round.complete(true);
+          }
+        };
+    streams.run(
+        () ->
+            channels.forEach(
+                (member, channel) ->
+                    watch(
+                        channel,
+                        WatchTokensRequest.getDefaultInstance(),
+                        () -> heard.accept(member),
+                        () -> {})));
+  }
+
+  private void watch(
+      ManagedChannel channel, WatchTokensRequest request, Runnable heard, Runnable ended) {
     TokensGrpc.newStub(channel)
         .watch(
-            request.build(),
+            request,
             new StreamObserver<>() {
               @Override
               public void onNext(TokenList tokenList) {
                 grants.learn(tokenList);
-                loop.execute(() -> heard(member));
+                heard.run();
               }
 
               @Override
               public void onError(Throwable failure) {
-                onCompleted();
+                ended.run();
               }
 
               @Override
               public void onCompleted() {
-                loop.execute(
-                    () -> {
-                      answered.remove(member);
-                      noteTried(member);
-                    });
-                loop.schedule(RETRY, () -> follow(member, channel));
+                ended.run();
               }
             });
   }
@@ -109,7 +179,7 @@ final class TokenFollower {
     tried.add(member);
     Membership members = grants.authority().orElse(config.cluster());
     boolean majority = members.isMajority(answered);
-    grants.inTouch(majority);
+    inTouch = majority;
     if (majority || tried.containsAll(members.names())) {
       current.complete(true);
     }

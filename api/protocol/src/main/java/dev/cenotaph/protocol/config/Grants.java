@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,8 @@ public final class Grants {
   private final @Nullable String store;
   private final KnownMembers authority = new KnownMembers();
   private List<Token> ofMembers = List.of();
-  private volatile boolean inTouch = true;
+  private volatile Supplier<CompletableFuture<Boolean>> refresh =
+      () -> CompletableFuture.completedFuture(true);
   private volatile TokenList tokenList = TokenList.getDefaultInstance();
   private volatile Map<String, Grant> byHash;
   private volatile CompletableFuture<?> current = CompletableFuture.completedFuture(null);
@@ -77,19 +79,22 @@ public final class Grants {
   }
 
   /**
-   * Whether a header that names no grant may hold a token that was created while this node was down
-   * or cut off. Its caller should ask again, and not be told that the token is invalid.
+   * Whether a header that named no grant may hold a token that was created while this node was
+   * down, paused or cut off. Its caller should ask again, and not be told that the token is
+   * invalid. The answer never fails, and comes within a few seconds.
    */
-  public boolean mayBeNew(@Nullable String header) {
-    boolean behind = !inTouch;
-    Optional<String> hash = tokenIn(header).filter(Grant::wellFormed).map(Grant::hash);
-    // The list that has the token may have arrived since the caller looked.
-    return hash.filter(one -> byHash.containsKey(one) || (behind && !listed(one))).isPresent();
+  public CompletableFuture<Boolean> mayBeNew(@Nullable String header) {
+    String hash = tokenIn(header).filter(Grant::wellFormed).map(Grant::hash).orElse(null);
+    if (hash == null || listed(hash)) {
+      // The list that has the token may have arrived since the caller looked.
+      return CompletableFuture.completedFuture(hash != null && byHash.containsKey(hash));
+    }
+    return refresh.get().thenApply(heard -> !heard || byHash.containsKey(hash));
   }
 
-  /** Says whether a majority of the authority is sending its token lists. */
-  public void inTouch(boolean hearing) {
-    inTouch = hearing;
+  /** {@code asker} fetches the token lists afresh, and says whether a majority gave theirs. */
+  public void refreshWith(Supplier<CompletableFuture<Boolean>> asker) {
+    refresh = asker;
   }
 
   /** What a token that was authenticated earlier now grants, which takes no hashing. */

@@ -16,6 +16,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -89,14 +90,16 @@ public final class Callers implements ServerInterceptor {
     Grant caller =
         (greeted == null ? grants.authenticate(bearerIn(headers)) : grants.renew(greeted))
             .orElse(null);
-    if (caller == null
-        || (caller.role() == Role.NODE
-            && !mayBe(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), caller.name()))) {
+    if (caller == null) {
+      var unused =
+          refusal(grants, greeted == null ? bearerIn(headers) : null)
+              .thenAccept(why -> call.close(why, new Metadata()));
+      return new ServerCall.Listener<>() {};
+    }
+    if (caller.role() == Role.NODE
+        && !mayBe(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), caller.name())) {
       call.close(
-          caller == null
-              ? refusal(grants, bearerIn(headers))
-              : NO_TOKEN.withDescription("A node's token needs that node's certificate"),
-          new Metadata());
+          NO_TOKEN.withDescription("A node's token needs that node's certificate"), new Metadata());
       return new ServerCall.Listener<>() {};
     }
     String limit = grants.limitOf(caller);
@@ -122,10 +125,11 @@ public final class Callers implements ServerInterceptor {
   }
 
   /** For a header that names no grant. */
-  static Status refusal(Grants grants, @Nullable String header) {
-    return grants.mayBeNew(header)
-        ? Status.UNAVAILABLE.withDescription(Grants.MAY_BE_NEW)
-        : NO_TOKEN;
+  static CompletableFuture<Status> refusal(Grants grants, @Nullable String header) {
+    return grants
+        .mayBeNew(header)
+        .thenApply(
+            maybe -> maybe ? Status.UNAVAILABLE.withDescription(Grants.MAY_BE_NEW) : NO_TOKEN);
   }
 
   /** Whether a connection has that node's certificate, or has no TLS at all. */

@@ -165,7 +165,8 @@ final class ServedLink extends FrameLink {
     String bearer = Credential.read(hello.text).bearer();
     Grant caller = grants.authenticate(bearer).orElse(null);
     if (caller == null) {
-      turnAway(Callers.refusal(grants, bearer));
+      turnedAway = true;
+      var unused = Callers.refusal(grants, bearer).thenAcceptAsync(this::turnAway, loop);
       return;
     }
     greeted = true;
