@@ -137,6 +137,46 @@ paths:
                   items: {type: array, items: {$ref: "#/components/schemas/ErasureSummary"}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/erasures/check:
+    post:
+      operationId: checkSubjects
+      tags: [authority]
+      summary: "Check up to 10,000 subjects of a list before its first part is sent; nobody is erased"
+      security: [{token: [operator]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [subjects]
+              additionalProperties: false
+              properties:
+                subjects: {type: array, items: {$ref: "#/components/schemas/Id"}}
+                literal_ids: {type: boolean, description: "Refuse no id for looking like an e-mail address"}
+                list_key: {type: string, description: "Names the list. The authority remembers when any token first gave this key."}
+      responses:
+        "200":
+          description: No id would be refused
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reopened]
+                additionalProperties: false
+                properties:
+                  reopened:
+                    type: array
+                    items:
+                      type: object
+                      required: [subject, generation, since_first_check]
+                      additionalProperties: false
+                      properties:
+                        subject: {$ref: "#/components/schemas/Id"}
+                        generation: {type: integer}
+                        since_first_check: {type: boolean, description: "The subject was reopened after the list_key was first given"}
+        "409": {$ref: "#/components/responses/Problem", description: "Some ids look like e-mail addresses, and no store has a row of them"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/batch:
     post:
       operationId: eraseBatch
@@ -2140,6 +2180,7 @@ components:
         pending_stores: {type: array, items: {type: string}}
         pending_nodes: {type: array, items: {type: string}}
         store: {type: string}
+        indexes: {type: array, items: {type: integer}, description: "The places in the call's subjects, from 0, of the ids that are refused"}
     Subject:
       type: object
       required: [subject, generation, erased]
@@ -2150,7 +2191,7 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, batch, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks]
+      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, batch, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks, repeated, other_request_ids]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -2179,6 +2220,8 @@ components:
         reopened_by: {type: [string, "null"]}
         retained: {type: array, items: {$ref: "#/components/schemas/Retained"}, description: "Rows kept by rule; the erasure is partial until they have fallen due"}
         written_off_disks: {type: array, items: {$ref: "#/components/schemas/WrittenOffDisk"}, description: "Those that had not purged this erasure, which may still hold data"}
+        other_request_ids: {type: array, items: {type: string}, description: "For a request with no tombstone: the other requests that wait to erase the subject"}
+        repeated: {type: boolean, description: "For a request with no tombstone: another call asked for the subject while it waited, and is cancelled with it"}
     Move:
       type: object
       required: [store, shard, from, to, state, abandoned]
@@ -2314,13 +2357,14 @@ components:
         reason: {type: string}
     Policy:
       type: object
-      required: [grace_s, approve_above, lacks_second_operator, proposal]
+      required: [grace_s, approve_above, lacks_second_operator, proposal, lone_operators]
       additionalProperties: false
       properties:
         grace_s: {type: integer, description: "0 for none"}
         approve_above: {type: [integer, "null"], description: "Subjects that one person may ask for in an hour without an approval"}
         lacks_second_operator: {type: boolean, description: "The next operator's token to be created will count as the second person"}
         proposal: {oneOf: [{$ref: "#/components/schemas/PolicyProposal"}, {type: "null"}]}
+        lone_operators: {type: array, items: {type: string}, description: "Those whom a revocation has left with nobody else to cancel their requests, which therefore need an approval"}
     PolicyProposal:
       type: object
       required: [id, grace_s, approve_above, proposed_by, proposed_at]
@@ -2340,7 +2384,7 @@ components:
         no_approval: {type: boolean, description: "Ends the limit"}
     Batch:
       type: object
-      required: [id, state, requested_by, requested_at, ticket, subjects, waiting, held, cancelled, erased, repeats, growing, starts_at, approved_by, approved_at, cancelled_by, cancelled_at]
+      required: [id, state, requested_by, requested_at, ticket, subjects, waiting, held, cancelled, erased, repeats, growing, starts_at, approved_by, approved_at, cancelled_by, cancelled_at, moved, also_held, shared]
       additionalProperties: false
       properties:
         id: {type: string}
@@ -2348,7 +2392,7 @@ components:
         requested_by: {type: string}
         requested_at: {type: [string, "null"], format: date-time}
         ticket: {type: [string, "null"]}
-        subjects: {type: integer, description: "All its requests, which the next four divide among them"}
+        subjects: {type: integer, description: "All its requests, which waiting, moved, held, cancelled and erased divide among them"}
         waiting: {type: integer}
         held: {type: integer, description: "Those that wait only for a legal hold"}
         cancelled: {type: integer}
@@ -2360,6 +2404,9 @@ components:
         approved_at: {type: [string, "null"], format: date-time}
         cancelled_by: {type: [string, "null"]}
         cancelled_at: {type: [string, "null"], format: date-time}
+        shared: {type: integer, description: "How often another token has had a request of its own for one of its subjects. Cancelling the batch leaves those."}
+        moved: {type: integer, description: "Those that wait in a later batch. Cancelling this one cancels them too."}
+        also_held: {type: integer, description: "Those of the waiting ones whose subjects are under a legal hold"}
     Batches:
       type: object
       required: [items, next]
@@ -2396,7 +2443,7 @@ components:
         kept_due_at: {type: [string, "null"], format: date-time, description: "The due date of an earlier request, if this call asked for another"}
     Preview:
       type: object
-      required: [subject, generation, erased, held, rows, stores, warnings]
+      required: [subject, generation, erased, held, rows, stores, warnings, batch_id]
       additionalProperties: false
       properties:
         subject: {$ref: "#/components/schemas/Id"}
@@ -2405,7 +2452,8 @@ components:
         held: {type: boolean}
         rows: {type: integer}
         stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
-        warnings: {type: array, items: {type: string, enum: [not_found, large, uncounted, held, other_spelling, blocked, store_fault]}}
+        warnings: {type: array, items: {type: string, enum: [not_found, large, uncounted, held, waiting, other_spelling, blocked, store_fault]}}
+        batch_id: {type: [string, "null"], description: "The batch in which a request for the subject waits already"}
     Count:
       type: object
       required: [rows, error, tables, stored_as, faults]
@@ -2500,6 +2548,14 @@ components:
         ended_at: {type: [string, "null"], format: date-time}
         started_erasure_id: {type: [string, "null"]}
         warnings: {type: array, items: {type: string, enum: [not_found, uncounted, other_spelling]}, description: "Only when it is placed, and no store showed a row of the subject"}
+        if_lifted:
+          type: object
+          description: "What lifting it would do now. Only when one hold that is in force is asked for."
+          required: [request_ids, detail]
+          additionalProperties: false
+          properties:
+            request_ids: {type: array, items: {type: string}, description: "The requests that wait to erase the subject"}
+            detail: {type: string}
     Token:
       type: object
       required: [name, role, stores, created_by, created_at, revoked_by, revoked_at, counts_as]
@@ -2514,6 +2570,7 @@ components:
         revoked_by: {type: [string, "null"]}
         revoked_at: {type: [string, "null"], format: date-time}
         token: {type: string}
+        lone_operators: {type: array, items: {type: string}, description: "Only when it is revoked, and the policy has any"}
     Store:
       type: object
       required: [name, kind, state, paused, rows_per_s, backlog, registered_at, retired_at, patrol, nodes, written_off_disks, longest_lease_ms]

@@ -24,7 +24,7 @@ class HoldsTest extends SharedCluster {
   void aHeldRequestTouchesNothingAndStartsWhenTheLastHoldIsLifted() throws IOException {
     cluster.put("ledger-0", "ann", 1, "before").expect(200);
     String first = hold("ann", "Case 1");
-    assertThat(hold("ann", "Case 1")).isEqualTo(first);
+    assertThat(hold("twin", "Case 1")).isNotEqualTo(hold("twin", "Case 1"));
     assertThat(cli(0, "hold", "place", "ann", "--reason", "Case 2")).contains("until it is lifted");
 
     Answer held = post("/v1/erasures", Map.of("subject", "ann", "ticket", "T-1")).expect(423);

@@ -122,6 +122,8 @@ class OpenApiTest {
     String second =
         post("/v1/tokens", Map.of("name", "pia", "role", "operator"), 201).text("token");
     post("/v1/policy", Map.of("grace_s", 3600, "approve_above", 0), 200);
+    post("/v1/erasures/check", Map.of("subjects", List.of("ann"), "list_key", "k"), 200);
+    post("/v1/erasures/check", Map.of("subjects", List.of("ann"), "list_key", "k"), 200);
     post("/v1/tokens", Map.of("name", "quinn", "role", "operator"), 201);
     String request =
         "/v1/erasures/" + post("/v1/erasures", Map.of("subject", "di"), 423).text("id");

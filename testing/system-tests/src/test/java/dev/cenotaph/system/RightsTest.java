@@ -62,6 +62,7 @@ class RightsTest {
           Erasures/AwaitSettled: operator auditor
           Erasures/Erase: operator
           Erasures/GetErasure: operator auditor
+          Erasures/CheckSubjects: operator
           Erasures/GetRevision: operator
           Erasures/GetSubject: operator auditor writer other-writer
           Erasures/ListRefusals: operator auditor

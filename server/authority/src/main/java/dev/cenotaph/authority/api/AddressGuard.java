@@ -8,7 +8,9 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Limits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -28,11 +30,25 @@ record AddressGuard(Controls controls, RegisteredStores stores) implements Subje
 
   private record Doubts(List<String> addresses, List<String> stores) {}
 
+  /** An id that does not pass. {@code why} does not quote it. */
+  record Refused(String id, String why, boolean storesSilent) {}
+
   @Override
   public CompletableFuture<Void> check(List<String> subjects) {
+    return refused(subjects, /* all= */ false)
+        .thenAccept(
+            refused -> {
+              if (!refused.isEmpty()) {
+                throw refusal(refused.get(0).why);
+              }
+            });
+  }
+
+  /** Without {@code all}, or while a store is silent, it ends once it has found some. */
+  CompletableFuture<List<Refused>> refused(List<String> subjects, boolean all) {
     List<String> addresses = subjects.stream().filter(id -> ADDRESS.matcher(id).find()).toList();
     if (addresses.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(List.of());
     }
     return controls
         .read(
@@ -43,7 +59,7 @@ record AddressGuard(Controls controls, RegisteredStores stores) implements Subje
                         .filter(id -> !isOnRecord(view, id))
                         .toList(),
                     view.storesInService()))
-        .thenCompose(this::requireRows);
+        .thenCompose(doubts -> withoutRows(doubts, all));
   }
 
   private static boolean isOnRecord(View view, String id) {
@@ -52,24 +68,31 @@ record AddressGuard(Controls controls, RegisteredStores stores) implements Subje
         || !view.controls().holds().requestsOf(id).isEmpty();
   }
 
-  private CompletableFuture<Void> requireRows(Doubts doubts) {
+  private CompletableFuture<List<Refused>> withoutRows(Doubts doubts, boolean all) {
     if (doubts.addresses.size() > MOST_LOOKED_UP) {
       throw refusal("Over " + MOST_LOOKED_UP + " ids look like e-mail addresses");
     }
-    CompletableFuture<Void> all = CompletableFuture.completedFuture(null);
+    List<Refused> refused = new ArrayList<>();
+    CompletableFuture<Void> looked = CompletableFuture.completedFuture(null);
     for (List<String> some : Lists.partition(doubts.addresses, AT_ONCE)) {
-      all =
-          all.thenCompose(
-              passed ->
-                  CompletableFuture.allOf(
-                      some.stream()
-                          .map(id -> requireRow(id, doubts.stores))
-                          .toArray(CompletableFuture<?>[]::new)));
+      looked =
+          looked.thenCompose(
+              before ->
+                  refused.stream().anyMatch(one -> !all || one.storesSilent)
+                      ? CompletableFuture.completedFuture(null)
+                      : withoutRows(some, doubts.stores).thenAccept(refused::addAll));
     }
-    return all;
+    return looked.thenApply(done -> refused);
   }
 
-  private CompletableFuture<Void> requireRow(String id, List<String> names) {
+  private CompletableFuture<List<Refused>> withoutRows(List<String> ids, List<String> names) {
+    List<CompletableFuture<Optional<Refused>>> each =
+        ids.stream().map(id -> withoutRow(id, names)).toList();
+    return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> each.stream().flatMap(one -> one.join().stream()).toList());
+  }
+
+  private CompletableFuture<Optional<Refused>> withoutRow(String id, List<String> names) {
     CompletableFuture<Void> found = new CompletableFuture<>();
     Set<String> silent = new ConcurrentSkipListSet<>(names);
     CompletableFuture<?>[] looked =
@@ -85,26 +108,23 @@ record AddressGuard(Controls controls, RegisteredStores stores) implements Subje
                         .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS))
             .toArray(CompletableFuture<?>[]::new);
     return CompletableFuture.anyOf(found, CompletableFuture.allOf(looked))
-        .thenCompose(ended -> found.isDone() ? found : refuseUnlessOnRecord(id, silent));
+        .thenCompose(
+            ended ->
+                found.isDone()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : refuseUnlessOnRecord(id, silent));
   }
 
   /** Another sending of the same request may have erased the rows while they were counted. */
-  private CompletableFuture<Void> refuseUnlessOnRecord(String id, Set<String> silent) {
-    return controls
-        .read(view -> isOnRecord(view, id))
-        .thenAccept(
-            onRecord -> {
-              if (!onRecord) {
-                throw refusal(
-                    "An id looks like an e-mail address, and no store showed a row of it"
-                        + (silent.isEmpty()
-                            ? ""
-                            : " (no count from " + String.join(", ", silent) + ")"));
-              }
-            });
+  private CompletableFuture<Optional<Refused>> refuseUnlessOnRecord(String id, Set<String> silent) {
+    String why =
+        "An id looks like an e-mail address, and no store showed a row of it"
+            + (silent.isEmpty() ? "" : " (no count from " + String.join(", ", silent) + ")");
+    Refused refused = new Refused(id, why, !silent.isEmpty());
+    return controls.read(view -> isOnRecord(view, id) ? Optional.empty() : Optional.of(refused));
   }
 
-  private static ConflictException refusal(String why) {
+  static ConflictException refusal(String why) {
     return new ConflictException(
         why
             + ", so nothing was done. Find a person's subjects with cenotaph erase --by email, or POST /v1/resolve. To erase or hold an id that really is an address, add --literal-ids, or \"literal_ids\": true");

@@ -71,6 +71,7 @@ public final class Calls {
           }
         };
     checkWaiting.run();
+    Routes.changes(context);
     return Requester.of(Routes.caller(context), key, OptionalLong.empty(), checkWaiting);
   }
 

@@ -15,6 +15,7 @@ import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.DueDateChange;
+import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Starts erasures, one or many at a time, and shows or changes one. */
@@ -39,6 +41,10 @@ final class ErasureRoutes {
   private static final int HELD = 423;
 
   private static final int SOME_NOT_ERASED = 207;
+
+  private static final String DUE_IN_THE_PAST = "The new due date must be in the future";
+  private static final String FINISHED =
+      "This erasure has finished, so its due date stays as the record of whether it was on time";
 
   private final Authority authority;
   private final Controls controls;
@@ -131,18 +137,27 @@ final class ErasureRoutes {
     }
     ErasureView erasure = find(id);
     context.header("Location", "/v1/erasures/" + erasure.id());
-    if (erasure.generation() == null) {
-      boolean held = Result.of(subject, result).result().equals("held");
-      throw new Problem(
-              HELD,
-              held
-                  ? "The subject is under a legal hold and is not erased. The request is saved, and goes on when the last hold ends."
-                  : "The subject is not erased yet. The request is saved, and waits for a grace period or an approval.")
-          .with("reason", held ? "held" : "waiting")
-          .with("id", erasure.id())
+    if (result.getHeldRequest() != 0) {
+      String reason = Result.of(subject, result).result();
+      throw new Problem(HELD, whyNotAcknowledged(reason, erasure))
+          .with("reason", reason)
+          .with("id", id)
           .with("request", erasure);
     }
     Bodies.write(context.status(ACKNOWLEDGED), erasure);
+  }
+
+  /** A repeat gets the status of its first sending, and is told what has happened since. */
+  private static String whyNotAcknowledged(String reason, ErasureView now) {
+    if (now.generation() != null) {
+      return "The request had to wait, and has since become erasure " + now.id() + ".";
+    }
+    if (now.state() == ErasureView.State.CANCELLED) {
+      return "The request had to wait, and has since been cancelled. It erases nothing.";
+    }
+    return reason.equals("held")
+        ? "The subject is under a legal hold and is not erased. The request is saved, and goes on when the last hold ends."
+        : "The subject is not erased yet. The request is saved, and waits for a grace period or an approval.";
   }
 
   private static Problem notErased(long generation, boolean named) {
@@ -202,46 +217,65 @@ final class ErasureRoutes {
 
   private void approve(Context context) {
     ErasureView request = named(context);
-    if (request.generation() == null) {
-      BrakeOrder.Builder order =
-          BrakeOrder.newBuilder().setApproveRequest(HoldBook.requestNumber(request.id()));
+    long number = Calls.numberAfter("h", context);
+    if (number != 0) {
+      BrakeOrder.Builder order = BrakeOrder.newBuilder().setApproveRequest(number);
       Calls.await(controls.change(Control.newBuilder().setBrakes(order), Calls.caller(context)));
     }
     Bodies.write(context, find(request.id()));
   }
 
+  /** The change names what the path names, so that it is the same in every sending. */
   private void changeDueDate(Context context) throws IOException {
     NewDueDate request = Bodies.read(context, NewDueDate.class);
     DueDateChange.Builder change =
         DueDateChange.newBuilder()
             .setDueAtMs(Fields.epochMs("due_at", request.dueAt()))
             .setReason(Fields.reason(request.reason()));
-    checkArgument(
-        change.getDueAtMs() > System.currentTimeMillis(), "The new due date must be in the future");
     ErasureView erasure = named(context);
-    if (erasure.generation() == null) {
-      change.setRequest(HoldBook.requestNumber(erasure.id()));
-    } else if (erasure.pendingStores().isEmpty() || erasure.firstCompletedAt() != null) {
-      throw new Problem(
-          409,
-          "This erasure has finished, so its due date stays as the record of whether it was on time");
+    long number = Calls.numberAfter("h", context);
+    if (number != 0) {
+      change.setRequest(number);
     } else {
       change.setPosition(controls.ids().positionOf(Long.parseLong(erasure.id())));
     }
-    Calls.await(controls.change(Control.newBuilder().setDueDate(change), Calls.caller(context)));
+    try {
+      Calls.await(changeOrRefuse(change.build(), erasure, Calls.caller(context)));
+    } catch (ConflictException refused) {
+      checkArgument(!DUE_IN_THE_PAST.equals(refused.getMessage()), DUE_IN_THE_PAST);
+      throw refused;
+    }
     Bodies.write(context, find(erasure.id()));
   }
 
+  private CompletableFuture<Outcome> changeOrRefuse(
+      DueDateChange change, ErasureView erasure, Requester caller) {
+    Control.Builder control = Control.newBuilder().setDueDate(change);
+    if (change.getDueAtMs() <= System.currentTimeMillis()) {
+      return controls.refuse(control, caller, DUE_IN_THE_PAST);
+    }
+    boolean finished =
+        erasure.generation() != null
+            && (erasure.pendingStores().isEmpty() || erasure.firstCompletedAt() != null);
+    return finished ? controls.refuse(control, caller, FINISHED) : controls.change(control, caller);
+  }
+
+  /** The first store's order stands for the whole call, whichever store is first by then. */
   private void retry(Context context) {
-    ErasureView erasure = named(context);
-    if (erasure.pendingStores().isEmpty()) {
-      throw new Problem(409, "Only an erasure that waits for a store has anything to retry");
-    }
-    for (String store : erasure.pendingStores()) {
-      SweepControl.Builder retry = SweepControl.newBuilder().setStore(store).setRetry(true);
-      Calls.await(controls.change(Control.newBuilder().setSweeps(retry), Calls.caller(context)));
-    }
-    Bodies.write(context.status(202), Map.of("stores", erasure.pendingStores()));
+    List<String> stores = named(context).pendingStores();
+    Requester caller = Calls.caller(context);
+    Control.Builder asked = retryOf(context.path());
+    Calls.await(
+        stores.isEmpty()
+            ? controls.refuse(
+                asked, caller, "Only an erasure that waits for a store has anything to retry")
+            : controls.change(asked, retryOf(stores.get(0)), caller));
+    stores.stream().skip(1).forEach(store -> Calls.await(controls.change(retryOf(store), caller)));
+    Bodies.write(context.status(202), Map.of("stores", stores));
+  }
+
+  private static Control.Builder retryOf(String store) {
+    return Control.newBuilder().setSweeps(SweepControl.newBuilder().setStore(store).setRetry(true));
   }
 
   private static RequestTerms terms(

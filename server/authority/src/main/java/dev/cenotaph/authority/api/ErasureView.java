@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * @param writtenOffDisks those that had not purged it, which nothing waits for
  * @param requestId the id that the request had while it waited
  * @param batch the last in which the brakes kept it waiting
+ * @param repeated another call asked for the subject while this request, which has no tombstone,
+ *     waited
+ * @param otherRequestIds of the subject's other requests that wait, if this has no tombstone
  */
 record ErasureView(
     String id,
@@ -50,6 +53,8 @@ record ErasureView(
     @Nullable String requestId,
     @Nullable BatchView batch,
     List<HoldView> holds,
+    boolean repeated,
+    List<String> otherRequestIds,
     @Nullable String cancelledBy,
     @Nullable String cancelledAt,
     @Nullable String firstCompletedAt,
@@ -178,6 +183,8 @@ record ErasureView(
             .flatMap(request -> BatchView.find(view, request.getBatch()))
             .orElse(null),
         List.of(),
+        false,
+        List.of(),
         null,
         null,
         Calls.time(erasure.getFirstCompletedAtMs()),
@@ -214,6 +221,11 @@ record ErasureView(
                 .map(HoldView::of)
                 .toList()
             : List.of(),
+        request.getRepeatedAtMs() != 0,
+        view.controls().holds().waitingFor(request.getSubject()).stream()
+            .map(other -> HoldBook.requestId(other.getNumber()))
+            .filter(other -> !other.equals(id))
+            .toList(),
         Strings.emptyToNull(request.getCancelledBy()),
         Calls.time(request.getCancelledAtMs()),
         null,

@@ -25,6 +25,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,7 @@ final class HoldRoutes {
     routes.post("/v1/holds", this::place, Role.OPERATOR);
     routes.get("/v1/holds", Calls.paged(this::list), Calls.READERS);
     routes.get("/v1/holds/counts", this::counts, Calls.READERS);
-    routes.get(
-        "/v1/holds/{id}", context -> Bodies.write(context, find(id(context))), Calls.READERS);
+    routes.get("/v1/holds/{id}", this::show, Calls.READERS);
     routes.post("/v1/holds/confirm", this::confirm, Role.OPERATOR);
     routes.post("/v1/holds/{id}/lift", this::lift, Role.OPERATOR);
   }
@@ -94,6 +94,20 @@ final class HoldRoutes {
     ObjectNode placed = Json.MAPPER.valueToTree(find(number));
     placed.putPOJO("warnings", previews.warningsIfAbsent(hold.getSubject()));
     Bodies.write(context.status(201).header("Location", "/v1/holds/" + number), placed);
+  }
+
+  private void show(Context context) {
+    long number = id(context);
+    Bodies.write(
+        context,
+        read(
+            number,
+            (view, hold) -> {
+              ObjectNode shown = Json.MAPPER.valueToTree(HoldView.of(view, hold));
+              return hold.getEndedAtMs() == 0
+                  ? shown.putPOJO("if_lifted", LiftView.of(view.controls(), hold))
+                  : shown;
+            }));
   }
 
   private void lift(Context context) {
@@ -164,9 +178,13 @@ final class HoldRoutes {
   }
 
   private HoldView find(long number) {
+    return read(number, HoldView::of);
+  }
+
+  private <T> T read(long number, BiFunction<View, Hold, T> reader) {
     return Calls.await(
             controls.read(
-                view -> view.controls().holds().hold(number).map(hold -> HoldView.of(view, hold))))
+                view -> view.controls().holds().hold(number).map(hold -> reader.apply(view, hold))))
         .orElseThrow(() -> new Problem(404, "No hold has this id"));
   }
 }

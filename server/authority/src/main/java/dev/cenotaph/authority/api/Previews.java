@@ -3,11 +3,13 @@ package dev.cenotaph.authority.api;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.cenotaph.authority.requests.BrakeBook;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.SubjectState;
 import io.javalin.http.Context;
@@ -43,11 +45,16 @@ final class Previews {
 
   record Request(@Nullable List<String> subjects) {}
 
+  /**
+   * {@code batchId} is that of the batch in which the caller's request for the subject waits
+   * already.
+   */
   record Preview(
       String subject,
       long generation,
       boolean erased,
       boolean held,
+      @Nullable String batchId,
       long rows,
       Map<String, Count> stores,
       List<String> warnings) {}
@@ -85,9 +92,13 @@ final class Previews {
   void addTo(Routes routes) {
     routes.get(
         "/v1/subjects/{subject}/preview",
-        context -> Bodies.write(context, preview(List.of(Calls.subject(context))).get(0)),
+        context -> Bodies.write(context, preview(context, List.of(Calls.subject(context))).get(0)),
         Calls.READERS);
     routes.post("/v1/previews", this::batch, Calls.READERS);
+    routes.post(
+        "/v1/erasures/check",
+        new CheckRoute(controls, new AddressGuard(controls, stores)),
+        Role.OPERATOR);
   }
 
   /**
@@ -134,10 +145,11 @@ final class Previews {
   private void batch(Context context) throws IOException {
     Request request = Bodies.read(context, Request.class);
     List<String> subjects = Fields.subjects(request.subjects(), SUBJECTS_PER_CALL);
-    Bodies.write(context, new Listing<>(preview(subjects), null));
+    Bodies.write(context, new Listing<>(preview(context, subjects), null));
   }
 
-  private List<Preview> preview(List<String> subjects) {
+  private List<Preview> preview(Context context, List<String> subjects) {
+    String caller = Routes.caller(context).name();
     List<String> names = stores.names();
     // A store that has kept the call waiting once is not waited for again.
     Set<String> silent = new HashSet<>();
@@ -151,7 +163,7 @@ final class Previews {
                 Maps.transformValues(
                     Objects.requireNonNull(asked.get(subject)), CompletableFuture::join));
         silent.addAll(Maps.filterValues(counts, LATE::equals).keySet());
-        previews.add(Calls.await(controls.read(view -> judge(view, subject, counts))));
+        previews.add(Calls.await(controls.read(view -> judge(view, caller, subject, counts))));
       }
     }
     return previews;
@@ -167,7 +179,8 @@ final class Previews {
             .completeOnTimeout(LATE, COUNT_TIMEOUT_S, TimeUnit.SECONDS);
   }
 
-  private static Preview judge(View view, String subject, Map<String, Count> counts) {
+  private static Preview judge(
+      View view, String caller, String subject, Map<String, Count> counts) {
     SubjectState state = view.subject(subject);
     boolean held = !view.controls().holds().activeOn(subject).isEmpty();
     long rows = counts.values().stream().mapToLong(c -> c.rows == null ? 0 : c.rows).sum();
@@ -186,7 +199,17 @@ final class Previews {
     if (held) {
       warnings.add("held");
     }
+    String batchId =
+        view.controls().holds().waitingFor(subject).stream()
+            .filter(request -> request.getBy().equals(caller) || view.controls().level() < 5)
+            .findFirst()
+            .filter(request -> view.controls().brakes().braked().contains(request.getNumber()))
+            .map(request -> BrakeBook.batchId(request.getBatch()))
+            .orElse(null);
+    if (batchId != null) {
+      warnings.add("waiting");
+    }
     return new Preview(
-        subject, state.getGeneration(), state.getErased(), held, rows, counts, warnings);
+        subject, state.getGeneration(), state.getErased(), held, batchId, rows, counts, warnings);
   }
 }

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.state.v1.BrakeOrder;
@@ -12,6 +13,7 @@ import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -78,6 +80,7 @@ final class TokenRoutes {
   }
 
   void addTo(Routes routes) {
+    routes.recheckAfterReading();
     routes.get("/v1/me", TokenRoutes::me, Role.OPERATOR, Role.AUDITOR, Role.WRITER);
     routes.get("/v1/tokens", this::list, Calls.READERS);
     routes.post("/v1/tokens", this::create, Role.OPERATOR);
@@ -134,7 +137,11 @@ final class TokenRoutes {
     Control.Builder revoke =
         Control.newBuilder().setRevokeToken(change(Token.newBuilder().setName(name)));
     Calls.await(controls.change(revoke, Calls.caller(context)));
-    Bodies.write(context, TokenView.of(find(name), null));
+    ObjectNode revoked = Json.MAPPER.valueToTree(TokenView.of(find(name), null));
+    List<String> lone =
+        Calls.await(
+            controls.read(view -> view.controls().brakes().policy().getLoneOperatorsList()));
+    Bodies.write(context, lone.isEmpty() ? revoked : revoked.putPOJO("lone_operators", lone));
   }
 
   private void approve(Context context) {

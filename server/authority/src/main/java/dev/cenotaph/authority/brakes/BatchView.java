@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A batch of requests as the HTTP API shows it.
  *
- * @param subjects all that have joined it, which the next four divide among them
+ * @param subjects all that have joined it, which the next five divide among them
+ * @param moved those that wait in a later batch, and that cancelling this one would still cancel
+ * @param alsoHeld those of the waiting ones whose subjects are under a legal hold
  * @param held those that have passed the brakes, and wait only for a legal hold
  * @param repeats how often another call has asked for a subject that was waiting in it
+ * @param shared how often another token has had a request of its own for one of its subjects
  * @param growing its file has not been sent to its end
  */
 public record BatchView(
@@ -26,10 +29,13 @@ public record BatchView(
     @Nullable String ticket,
     long subjects,
     long waiting,
+    long moved,
     long held,
     long cancelled,
     long erased,
+    long alsoHeld,
     long repeats,
+    long shared,
     boolean growing,
     @Nullable String startsAt,
     @Nullable String approvedBy,
@@ -45,7 +51,8 @@ public record BatchView(
     HoldBook.Numbers numbers = view.controls().holds().numbers();
     Positions members = members(view, batch);
     long open = members.intersect(numbers.waiting()).size();
-    long waiting = members.intersect(view.controls().brakes().braked()).size();
+    Positions braked = members.intersect(view.controls().brakes().braked());
+    Positions waiting = braked.minus(Positions.from(batch.getMoved()));
     long cancelled = members.intersect(numbers.cancelled()).size();
     long erased = members.size() - open - cancelled;
     if (erased > 0) {
@@ -58,11 +65,14 @@ public record BatchView(
         Calls.time(batch.getAtMs()),
         Strings.emptyToNull(batch.getTicket()),
         members.size(),
-        waiting,
-        open - waiting,
+        waiting.size(),
+        braked.size() - waiting.size(),
+        open - braked.size(),
         cancelled,
         erased,
+        waiting.intersect(numbers.held()).size(),
         batch.getRepeats(),
+        batch.getShared(),
         batch.getGrowing(),
         Calls.time(batch.getStartsAtMs()),
         Strings.emptyToNull(batch.getApprovedBy()),

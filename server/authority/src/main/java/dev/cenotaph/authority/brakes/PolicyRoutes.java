@@ -57,12 +57,14 @@ public final class PolicyRoutes {
       int graceS,
       @Nullable Long approveAbove,
       boolean lacksSecondOperator,
+      List<String> loneOperators,
       @Nullable Proposal proposal) {
     static Policy of(SavedPolicy saved) {
       return new Policy(
           saved.getInForce().getGraceS(),
           limit(saved.getInForce()),
           saved.getLacksSecondPerson(),
+          saved.getLoneOperatorsList(),
           saved.hasProposal() ? Proposal.of(saved.getProposal()) : null);
     }
   }

@@ -15,6 +15,7 @@ import dev.cenotaph.authority.state.v1.BrakePolicy;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.SavedPolicy;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Fence;
@@ -110,12 +111,19 @@ final class Evidence {
   }
 
   BrakePolicy strictestPolicy() {
+    return policies().map(SavedPolicy::getInForce).reduce(Policies.NONE, Policies::strictest);
+  }
+
+  List<String> loneOperators() {
+    return policies().flatMap(policy -> policy.getLoneOperatorsList().stream()).distinct().toList();
+  }
+
+  private Stream<SavedPolicy> policies() {
     return Streams.concat(
             Stream.of(sources.base()),
             sources.forks().stream(),
             sources.tails().stream().map(Tail::disk))
-        .map(image -> image.view().controls().brakes().policy().getInForce())
-        .reduce(Policies.NONE, Policies::strictest);
+        .map(image -> image.view().controls().brakes().policy());
   }
 
   /** The holds that have ended in the forks. They are kept for the record. */

@@ -60,7 +60,7 @@ final class Plan {
   Plan(Evidence evidence, Ruling ruling, long nowMs) {
     this.nowMs = nowMs;
     followed = evidence.followed();
-    salvage.setPolicy(evidence.strictestPolicy());
+    salvage.setPolicy(evidence.strictestPolicy()).addAllLoneOperators(evidence.loneOperators());
     if (!salvage.getPolicy().equals(followed.controls().brakes().policy().getInForce())) {
       notes.add(
           "The sources differ on the brakes, so the strictest apply. See \"cenotaph policy show\".");
@@ -192,7 +192,7 @@ final class Plan {
     }
   }
 
-  /** Gives the requests that still wait. The first stands for them all. */
+  /** Gives the requests that still wait. Each token's first stands for all of that token's. */
   private List<Found<HeldRequest>> keepRequests(Dossier dossier) {
     List<Found<HeldRequest>> waiting = new ArrayList<>();
     for (Found<HeldRequest> request : dossier.waiting) {
@@ -214,11 +214,15 @@ final class Plan {
     dossier.cancelled.stream()
         .filter(request -> known.add(Identity.of(request)))
         .forEach(salvage::addRequests);
-    if (!waiting.isEmpty() && !waiting.get(0).own()) {
-      salvage.addRequests(waiting.get(0).record());
-      notes.add(
-          "%s's request to erase %s waits again."
-              .formatted(waiting.get(0).source(), dossier.subject));
+    Set<String> requesters = new HashSet<>();
+    for (Found<HeldRequest> request : waiting) {
+      // Below feature level 5, a subject has only one request.
+      String requester = followed.controls().level() < 5 ? "" : request.record().getBy();
+      if (requesters.add(requester) && !request.own()) {
+        salvage.addRequests(request.record());
+        notes.add(
+            "%s's request to erase %s waits again.".formatted(request.source(), dossier.subject));
+      }
     }
     return waiting;
   }

@@ -5,6 +5,8 @@ import static dev.cenotaph.authority.requests.BrakeBook.lacksApproval;
 import static dev.cenotaph.authority.state.FenceState.conflict;
 
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.v1.Event;
@@ -16,11 +18,11 @@ import dev.cenotaph.authority.state.v1.SavedBatches;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -75,11 +77,16 @@ final class BatchLedger {
    * The batch in which a call's new requests must wait, or empty if they need not. The caller then
    * saves them, and calls {@link #join}.
    */
-  Optional<RequestBatch.Builder> admit(EraseRequest call, int fresh, Intent intent) {
-    Optional<RequestBatch> earlier = under(call.getBatchKey(), intent.getBy());
-    boolean needsApproval =
-        earlier.filter(RequestBatch::getNeedsApproval).isPresent()
-            || !allows(fresh, call.getSubjectsToFollow(), intent);
+  Optional<RequestBatch.Builder> admit(EraseRequest call, int fresh, Intent intent, Brakes brakes) {
+    long toFollow = call.getSubjectsToFollow();
+    Optional<RequestBatch> earlier =
+        under(call.getBatchKey(), intent.getBy())
+            .map(known -> reconsidered(known, fresh + toFollow, intent, brakes));
+    if (fresh == 0) {
+      return Optional.empty();
+    }
+    boolean waited = earlier.filter(RequestBatch::getNeedsApproval).isPresent();
+    boolean needsApproval = waited || !brakes.allows(intent.getBy(), fresh, toFollow);
     if (!needsApproval && policy.inForce().getGraceS() == 0) {
       return Optional.empty();
     }
@@ -89,14 +96,39 @@ final class BatchLedger {
             // An approval covers only the subjects that the approver could see.
             .filter(known -> known.getApprovedBy().isEmpty())
             .map(RequestBatch::toBuilder)
-            .orElseGet(() -> open(intent).setGrowing(call.getSubjectsToFollow() > 0));
+            .orElseGet(() -> open(intent).setGrowing(toFollow > 0));
     if (!call.getBatchKey().isEmpty()) {
       host.records().stamp(KEY + intent.getBy() + " " + call.getBatchKey(), batch.getNumber());
     }
+    long undecided = batch.getUndecided() + fresh;
+    boolean mayYetFit =
+        host.atLevel5()
+            && needsApproval
+            && (!waited || batch.getUndecided() > 0)
+            && brakes.fits(intent.getBy(), undecided);
+    long graceEndMs = brakes.graceEndMs(policy.inForce().getGraceS());
     return Optional.of(
         batch
             .setNeedsApproval(needsApproval)
-            .setStartsAtMs(Math.max(batch.getStartsAtMs(), graceEndMs(intent))));
+            .setUndecided(mayYetFit ? undecided : 0)
+            .setStartsAtMs(Math.max(batch.getStartsAtMs(), graceEndMs)));
+  }
+
+  /**
+   * A file's first parts wait if the whole could pass the limit. They need no approval once enough
+   * of the rest has turned out to be erased or waiting already.
+   */
+  private RequestBatch reconsidered(RequestBatch batch, long rest, Intent intent, Brakes brakes) {
+    if (batch.getUndecided() == 0
+        || !batch.getGrowing()
+        || !lacksApproval(batch)
+        || !brakes.allows(batch.getBy(), batch.getUndecided(), rest)) {
+      return batch;
+    }
+    RequestBatch.Builder within = batch.toBuilder().clearNeedsApproval().clearUndecided();
+    batches.put(within);
+    host.events().add(event("batch_within_limit", batch, intent));
+    return within.build();
   }
 
   /**
@@ -126,40 +158,91 @@ final class BatchLedger {
   }
 
   /**
-   * A subject's waiting request. One whose batch was cancelled is cancelled now, ahead of its turn.
+   * A subject's waiting requests. One whose batch was cancelled is cancelled now, ahead of its
+   * turn.
    */
-  Optional<HeldRequest> standingRequest(String subject) {
-    Optional<HeldRequest> request = requests.waitingFor(subject);
-    Optional<RequestBatch> cancelled =
-        request.flatMap(this::batchOf).filter(BrakeBook::isCancelled);
-    cancelled.ifPresent(batch -> withdraw(request.orElseThrow(), batch));
-    return cancelled.isPresent() ? Optional.empty() : request;
+  List<HeldRequest> standingRequests(String subject) {
+    List<HeldRequest> standing = new ArrayList<>();
+    for (HeldRequest request : requests.waitingFor(subject)) {
+      cancelledBatchOf(request)
+          .ifPresentOrElse(batch -> withdraw(request, batch), () -> standing.add(request));
+    }
+    return standing;
+  }
+
+  /** The tombstone at this position also answers every other request that waits for its subject. */
+  void erased(String subject, long position, long atMs) {
+    for (HeldRequest other : standingRequests(subject)) {
+      leave(other);
+      requests.started(other, position);
+      host.events()
+          .add(
+              RequestLedger.event(
+                      "erasure_joined", other, RequestLedger.intentOf(other, atMs).build())
+                  .putDetails("erasure_id", host.events().erasureId(position)));
+    }
+  }
+
+  /** Counts, in each batch of these requests, that another token has asked for the subject too. */
+  void shared(List<HeldRequest> members) {
+    batchesOf(members)
+        .forEachEntry(
+            (number, times) -> {
+              RequestBatch batch = batches.get(number);
+              batches.put(batch.toBuilder().setShared(batch.getShared() + times));
+            });
   }
 
   boolean keeps(HeldRequest request) {
     return braked.contains(request.getNumber());
   }
 
-  void repeated(long number, int times) {
-    RequestBatch batch = batches.get(number);
-    batches.put(batch.toBuilder().setRepeats(batch.getRepeats() + times));
+  /** Counts, in each batch of these requests, that a later call has been merged into it. */
+  void repeated(List<HeldRequest> members) {
+    batchesOf(members)
+        .forEachEntry(
+            (number, times) -> {
+              RequestBatch batch = batches.get(number);
+              batches.put(batch.toBuilder().setRepeats(batch.getRepeats() + times));
+            });
+  }
+
+  private static Multiset<Long> batchesOf(List<HeldRequest> members) {
+    Multiset<Long> numbers = TreeMultiset.create();
+    for (HeldRequest request : members) {
+      numbers.add(request.getBatch(), request.getBatch() == 0 ? 0 : 1);
+      numbers.addAll(request.getEarlierBatchesList());
+    }
+    return numbers;
   }
 
   /**
    * Has a request meet the brakes when its last hold has ended, since lifting the wrong hold is as
    * final as naming the wrong subject. It counts against its requester once only.
    */
-  void unheld(HeldRequest request, Intent ending) {
-    if (keeps(request) || standingRequest(request.getSubject()).isEmpty()) {
+  void unheld(HeldRequest request, Intent ending, Brakes brakes) {
+    if (keeps(request) || !standingRequests(request.getSubject()).contains(request)) {
       return;
     }
     Intent asked = RequestLedger.intentOf(request, ending.getAtMs()).build();
-    boolean needsApproval = !request.getCounted() && !allows(1, 0, asked);
-    if (!needsApproval && policy.inForce().getGraceS() == 0) {
-      requests.start(request, ending.getAtMs());
+    boolean needsApproval =
+        policy.isLone(asked.getBy())
+            || (!request.getCounted() && !brakes.allows(asked.getBy(), 1, 0));
+    int graceS = renewedGraceS(request);
+    if (!needsApproval && graceS == 0) {
+      start(request, ending.getAtMs());
       return;
     }
-    RequestBatch.Builder batch = open(asked).setNeedsApproval(needsApproval);
+    RequestBatch.Builder batch =
+        open(asked).setNeedsApproval(needsApproval).setStartsAtMs(brakes.graceEndMs(graceS));
+    if (host.atLevel5() && !needsApproval) {
+      batchOf(request)
+          .ifPresent(
+              last ->
+                  batch
+                      .setApprovedBy(last.getApprovedBy())
+                      .setApprovedAtMs(last.getApprovedAtMs()));
+    }
     join(batch, List.of(moved(request, batch)), ending);
   }
 
@@ -196,7 +279,8 @@ final class BatchLedger {
   /** Approves one request, and leaves the rest of its batch waiting. */
   Outcome.Builder approveOne(HeldRequest request, Intent intent) {
     RequestBatch from = batchOf(request).orElse(RequestBatch.getDefaultInstance());
-    if (request.getCancelledAtMs() != 0 || (request.getErasureId() == 0 && isCancelled(from))) {
+    if (request.getCancelledAtMs() != 0
+        || (request.getErasureId() == 0 && cancelledBatchOf(request).isPresent())) {
       return conflict("This request was cancelled");
     }
     if (!keeps(request) || !lacksApproval(from)) {
@@ -261,7 +345,13 @@ final class BatchLedger {
       if (next.isEmpty()) {
         return;
       }
-      room -= step(next.get(), room, agreedMs);
+      RequestBatch batch = next.get();
+      if (!isCancelled(batch) && !batch.getNeedsApproval() && policy.isLone(batch.getBy())) {
+        batches.put(batch.toBuilder().setNeedsApproval(true).clearApprovedBy().clearApprovedAtMs());
+        room--;
+      } else {
+        room -= step(batch, room, agreedMs);
+      }
     }
   }
 
@@ -286,36 +376,24 @@ final class BatchLedger {
    * Takes in requests that the brakes kept waiting in another history. What became of their batch
    * is not known, so each requester's get a new grace period, and need an approval.
    */
-  void adopt(List<HeldRequest> found, Intent intent) {
+  void adopt(List<HeldRequest> found, Intent intent, Brakes brakes) {
     Multimaps.index(found, HeldRequest::getBy)
         .asMap()
         .forEach(
             (by, members) -> {
+              int graceS = members.stream().mapToInt(this::renewedGraceS).max().orElseThrow();
               RequestBatch.Builder batch =
-                  open(intent.toBuilder().setBy(by).build()).setNeedsApproval(true);
+                  open(intent.toBuilder().setBy(by).build())
+                      .setNeedsApproval(true)
+                      .setStartsAtMs(brakes.graceEndMs(graceS));
               join(batch, members.stream().map(request -> moved(request, batch)).toList(), intent);
             });
-  }
-
-  /**
-   * Counts subjects against the requester, unless they and those to follow would pass the limit.
-   */
-  private boolean allows(long subjects, long toFollow, Intent intent) {
-    if (!policy.inForce().hasApproveAbove()) {
-      return true;
-    }
-    Allowance allowance = new Allowance(host.records(), host.people().behind(intent.getBy()));
-    if (allowance.spent(intent.getAtMs()) + subjects + toFollow
-        > policy.inForce().getApproveAbove()) {
-      return false;
-    }
-    allowance.spend(subjects, intent.getAtMs());
-    return true;
   }
 
   private Outcome.Builder approved(RequestBatch.Builder batch, Event.Builder event, Intent intent) {
     batches.put(batch.setApprovedBy(intent.getBy()).setApprovedAtMs(intent.getAtMs()));
     host.events().add(event.putDetails("requested_by", batch.getBy()));
+    policy.approvedBy(intent.getBy());
     // With a grace period it is left to the leader, since this command has only one node's time.
     if (batch.getStartsAtMs() == 0 && !holds.get().unconfirmed()) {
       step(batch.build(), REQUESTS_PER_COMMAND, intent.getAtMs());
@@ -330,16 +408,23 @@ final class BatchLedger {
     batches.put(batch.toBuilder().setLeft(left.minus(part).toMessage()));
     for (long number : part.stream().filter(requests::waits).toArray()) {
       HeldRequest request = host.records().request(number);
-      if (isCancelled(batch)) {
-        withdraw(request, batch);
+      Optional<RequestBatch> cancelled =
+          isCancelled(batch) ? Optional.of(batch) : cancelling(request);
+      if (cancelled.isPresent()) {
+        withdraw(request, cancelled.get());
       } else {
         braked.remove(number);
         if (!holds.get().isHeld(request.getSubject())) {
-          requests.start(request, atMs);
+          start(request, atMs);
         }
       }
     }
     return part.size();
+  }
+
+  private void start(HeldRequest request, long atMs) {
+    requests.start(request, atMs);
+    erased(request.getSubject(), host.log().position(), atMs);
   }
 
   private void withdraw(HeldRequest request, RequestBatch cancelled) {
@@ -360,8 +445,7 @@ final class BatchLedger {
         .setNumber(++count)
         .setBy(intent.getBy())
         .setAtMs(intent.getAtMs())
-        .setTicket(intent.getTicket())
-        .setStartsAtMs(graceEndMs(intent));
+        .setTicket(intent.getTicket());
   }
 
   private void add(RequestBatch.Builder batch, List<HeldRequest> members) {
@@ -374,18 +458,42 @@ final class BatchLedger {
   }
 
   private HeldRequest moved(HeldRequest request, RequestBatch.Builder to) {
-    HeldRequest member =
+    HeldRequest.Builder member =
         request.toBuilder()
             .setBatch(to.getNumber())
-            .setCounted(request.getCounted() || policy.inForce().hasApproveAbove())
-            .build();
-    host.records().put(member);
-    return member;
+            .setCounted(request.getCounted() || policy.inForce().hasApproveAbove());
+    if (host.atLevel5()) {
+      member.setGraceS(renewedGraceS(request));
+      if (request.getBatch() != 0) {
+        member.addEarlierBatches(request.getBatch());
+        RequestBatch from = batches.get(request.getBatch());
+        Positions gone = Positions.from(from.getMoved()).plus(Positions.of(request.getNumber()));
+        batches.put(from.toBuilder().setMoved(gone.toMessage()));
+      }
+      if (requests.waitingFor(request.getSubject()).size() > 1) {
+        to.setShared(to.getShared() + 1);
+      }
+      if (request.getRepeatedAtMs() != 0) {
+        to.setRepeats(to.getRepeats() + 1);
+      }
+    }
+    host.records().put(member.build());
+    return member.build();
   }
 
-  private long graceEndMs(Intent intent) {
-    int graceS = policy.inForce().getGraceS();
-    return graceS == 0 ? 0 : intent.getAtMs() + TimeUnit.SECONDS.toMillis(graceS);
+  private int renewedGraceS(HeldRequest request) {
+    return host.atLevel5()
+        ? Policies.renewedGraceS(
+            policy.inForce(), request, batchOf(request).orElse(RequestBatch.getDefaultInstance()))
+        : policy.inForce().getGraceS();
+  }
+
+  private Optional<RequestBatch> cancelledBatchOf(HeldRequest request) {
+    return batchOf(request).filter(BrakeBook::isCancelled).or(() -> cancelling(request));
+  }
+
+  private Optional<RequestBatch> cancelling(HeldRequest request) {
+    return host.atLevel5() ? batches.cancelling(request.getNumber()) : Optional.empty();
   }
 
   private Optional<RequestBatch> batchOf(HeldRequest request) {

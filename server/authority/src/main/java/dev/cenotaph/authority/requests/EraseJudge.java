@@ -2,10 +2,11 @@ package dev.cenotaph.authority.requests;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Judges one call to erase: each subject gets a tombstone, has one already, or must wait. */
 public final class EraseJudge {
@@ -33,6 +35,7 @@ public final class EraseJudge {
   private final EraseRequest call;
   private final long seenRevision;
   private final Intent intent;
+  private final Brakes brakes;
 
   /** How each subject stands for a line of the call that does not affect it. */
   private final Map<String, EraseResult> before = new HashMap<>();
@@ -40,11 +43,15 @@ public final class EraseJudge {
   /** What the call has made of the subjects that it affects. */
   private final Map<String, EraseResult> after = new HashMap<>();
 
+  /** By subject: the waiting requests of other tokens, beside which this call makes its own. */
+  private final ListMultimap<String, HeldRequest> othersRequests = LinkedListMultimap.create();
+
   EraseJudge(RequestDesk desk, Change change, Intent who) {
     this.desk = desk;
     log = desk.host.log();
     holds = desk.holds();
     call = change.getErase();
+    brakes = desk.brakesAt(change.getClocks(), who);
     seenRevision = change.getSeenRevision();
     intent = who.toBuilder().setTicket(call.getTicket()).setDueAtMs(call.getDueAtMs()).build();
   }
@@ -100,50 +107,59 @@ public final class EraseJudge {
             now.toBuilder(), RequestTerms.dueAtMs(desk.host.intents().apply(now.getErasureId())));
   }
 
-  /** Answers for the subjects that have a request waiting, and gives the others. */
+  /** Answers for the subjects that have a request of this token's waiting, and gives the others. */
   private List<String> withoutRepeats(Set<String> subjects) {
     List<String> fresh = new ArrayList<>();
-    Multiset<Long> repeats = TreeMultiset.create();
+    List<HeldRequest> repeats = new ArrayList<>();
     for (String subject : subjects) {
-      HeldRequest known = desk.batches.standingRequest(subject).orElse(null);
+      List<HeldRequest> standing = desk.batches.standingRequests(subject);
+      HeldRequest known =
+          standing.stream()
+              .filter(request -> !desk.host.atLevel5() || request.getBy().equals(intent.getBy()))
+              .findFirst()
+              .orElse(null);
       if (known == null) {
         fresh.add(subject);
-      } else {
-        desk.host.records().put(known.toBuilder().setRepeatedAtMs(intent.getAtMs()).build());
-        boolean braked = desk.batches.keeps(known);
-        repeats.add(known.getBatch(), braked ? 1 : 0);
-        if (braked
-            && !(known.getBy().equals(intent.getBy())
-                && known.getTicket().equals(intent.getTicket()))) {
-          // Cancelling the batch would end this request too, and nothing else would show who made
-          // it.
-          desk.host
-              .events()
-              .add(
-                  RequestLedger.event(
-                          "erasure_repeated",
-                          known.toBuilder().setTicket(intent.getTicket()).build(),
-                          intent)
-                      .putDetails("batch_id", BrakeBook.batchId(known.getBatch())));
-        }
-        answerWaiting(known, braked);
+        othersRequests.putAll(subject, standing);
+        continue;
       }
+      desk.host.records().put(known.toBuilder().setRepeatedAtMs(intent.getAtMs()).build());
+      boolean braked = desk.batches.keeps(known);
+      if (braked || desk.host.atLevel5()) {
+        repeats.add(known);
+        if (!known.getBy().equals(intent.getBy())
+            || !known.getTicket().equals(intent.getTicket())) {
+          auditRepeat(known);
+        }
+      }
+      answerWaiting(known, braked);
     }
-    repeats.forEachEntry(desk.batches::repeated);
+    desk.batches.repeated(repeats);
     return fresh;
   }
 
+  /**
+   * Cancelling the known request would end this one too, and nothing else would show who made it.
+   */
+  private void auditRepeat(HeldRequest known) {
+    Event.Builder event =
+        RequestLedger.event(
+            "erasure_repeated", known.toBuilder().setTicket(intent.getTicket()).build(), intent);
+    if (known.getBatch() != 0) {
+      event.putDetails("batch_id", BrakeBook.batchId(known.getBatch()));
+    }
+    desk.host.events().add(event);
+  }
+
   private void decide(List<String> fresh) {
-    Optional<RequestBatch.Builder> batch =
-        fresh.isEmpty() ? Optional.empty() : desk.batches.admit(call, fresh.size(), intent);
+    Optional<RequestBatch.Builder> batch = desk.batches.admit(call, fresh.size(), intent, brakes);
     long number = batch.map(RequestBatch.Builder::getNumber).orElse(0L);
     List<Fence> tombstones = new ArrayList<>();
     List<HeldRequest> saved = new ArrayList<>();
     for (String subject : fresh) {
       boolean held = holds.isHeld(subject);
       if (held || batch.isPresent()) {
-        HeldRequest request =
-            desk.requests.save(subject, intent, number, desk.policy.inForce().hasApproveAbove());
+        HeldRequest request = desk.requests.save(subject, intent, number, desk.policy.inForce());
         saved.add(request);
         answerWaiting(request, batch.isPresent());
         if (held) {
@@ -164,6 +180,17 @@ public final class EraseJudge {
     batch.ifPresent(joined -> desk.batches.join(joined, saved, intent));
     if (!tombstones.isEmpty()) {
       desk.host.append().accept(tombstones, intent);
+    }
+    desk.batches.shared(
+        Stream.concat(
+                othersRequests.values().stream(),
+                saved.stream().filter(own -> othersRequests.containsKey(own.getSubject())))
+            .toList());
+    for (String subject : othersRequests.keySet()) {
+      long position = requireNonNull(after.get(subject)).getErasureId();
+      if (position != 0) {
+        desk.batches.erased(subject, position, intent.getAtMs());
+      }
     }
   }
 

@@ -26,6 +26,7 @@ public final class HoldBook {
    *
    * @param active the holds in force
    * @param waiting the requests that have neither started nor been cancelled
+   * @param held says, of the waiting requests only, whose subjects are under a hold
    */
   public record Numbers(
       long holds,
@@ -33,6 +34,7 @@ public final class HoldBook {
       Positions active,
       Positions waiting,
       Positions cancelled,
+      Positions held,
       Positions skippedHolds,
       Positions skippedRequests) {
     public Positions allHolds() {
@@ -149,6 +151,16 @@ public final class HoldBook {
 
   public Positions requestsOf(String subject) {
     return records.find(Index.REQUESTS_BY_SUBJECT, subject, numbers.requests, MOST_FOUND);
+  }
+
+  /** The requests that wait for a subject, oldest first. */
+  public List<HeldRequest> waitingFor(String subject) {
+    return numbers.waiting.isEmpty()
+        ? List.of()
+        : requestsOf(subject).stream()
+            .filter(numbers.waiting::contains)
+            .mapToObj(number -> request(number).orElseThrow())
+            .toList();
   }
 
   public Positions requestsUnder(String ticket) {

@@ -16,12 +16,14 @@ import dev.cenotaph.authority.state.v1.SavedHolds;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.v1.PositionSet;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /**
  * Applies legal holds. Holds and tombstones are decided in the same log, so whichever comes first
@@ -38,6 +40,7 @@ final class HoldLedger {
 
   private static final int EXPIRIES_PER_COMMAND = 1000;
 
+  private final RequestDesk.Host host;
   private final ControlRecords records;
   private final Events events;
   private final FenceLog log;
@@ -51,10 +54,15 @@ final class HoldLedger {
   private long holds;
   private final NumberSet active;
   private final NumberSet skippedHolds;
+
+  /** Has every waiting request whose subject is held, and no other that waits. */
+  private final NumberSet heldRequests = new NumberSet(PositionSet.getDefaultInstance());
+
   private boolean unconfirmed;
   private String contradictedBy;
 
   HoldLedger(SavedHolds saved, RequestDesk.Host host, RequestLedger requests, BatchLedger batches) {
+    this.host = host;
     this.requests = requests;
     this.batches = batches;
     records = host.records();
@@ -78,6 +86,7 @@ final class HoldLedger {
             active.all(),
             requests.waiting(),
             requests.cancelled(),
+            heldRequests.all(),
             skippedHolds.all(),
             requests.skipped()),
         nextExpiryMs,
@@ -97,8 +106,9 @@ final class HoldLedger {
     return activeBySubject.containsKey(subject);
   }
 
-  /** Audits that a new request waits for its subject's holds. */
+  /** Audits that a request now waits for its subject's holds. */
   void announce(HeldRequest request, Intent intent) {
+    heldRequests.add(request.getNumber());
     events.add(
         RequestLedger.event("erasure_held", request, intent)
             .putDetails("reason", activeBySubject.get(request.getSubject()).get(0).getReason()));
@@ -111,7 +121,8 @@ final class HoldLedger {
     }
     List<Hold> others = activeBySubject.get(subject);
     for (Hold same : others) {
-      if (same.getReason().equals(wanted.getReason())
+      if (!host.atLevel5()
+          && same.getReason().equals(wanted.getReason())
           && same.getExpiresAtMs() == wanted.getExpiresAtMs()) {
         return Outcome.newBuilder().setNumber(same.getNumber());
       }
@@ -129,39 +140,50 @@ final class HoldLedger {
         wanted.toBuilder()
             .setNumber(++holds)
             .setPlacedBy(intent.getBy())
-            .setPlacedAtMs(intent.getAtMs())
+            .setPlacedAtMs(host.atLevel5() ? unusedMs(others, intent.getAtMs()) : intent.getAtMs())
             .build();
     add(hold);
     events.add(event("hold_placed", hold, intent));
+    if (host.atLevel5() && activeBySubject.get(subject).size() == 1) {
+      batches.standingRequests(subject).forEach(request -> announce(request, intent));
+    }
     return Outcome.newBuilder().setNumber(holds);
   }
 
+  /** A recovery tells like holds apart by their times, and two calls may share one command. */
+  private static long unusedMs(List<Hold> others, long nowMs) {
+    return LongStream.iterate(nowMs, atMs -> atMs + 1)
+        .filter(atMs -> others.stream().noneMatch(other -> other.getPlacedAtMs() == atMs))
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Lifting a hold that has ended changes nothing. */
-  Outcome.Builder lift(long number, Intent intent) {
+  Outcome.Builder lift(long number, Intent intent, Brakes brakes) {
     if (active.contains(number)) {
       Hold hold = records.hold(number);
       if (unconfirmed() && startsRequest(hold)) {
         return conflict(whyUnconfirmed());
       }
-      end(hold, false, intent);
+      end(hold, false, intent, brakes);
     }
     return Outcome.newBuilder().setNumber(number);
   }
 
-  void expire(Intent intent) {
+  void expire(Intent intent, Brakes brakes) {
     expiring.stream()
         .takeWhile(hold -> !unconfirmed() && hold.getExpiresAtMs() <= intent.getAtMs())
         .limit(EXPIRIES_PER_COMMAND)
         .toList()
-        .forEach(hold -> end(hold, true, intent));
+        .forEach(hold -> end(hold, true, intent, brakes));
   }
 
   /**
    * Ends a subject's holds because a recovery found its tombstone, which shows that they had
    * already ended.
    */
-  void overtaken(String subject, Intent intent) {
-    List.copyOf(activeBySubject.get(subject)).forEach(hold -> end(hold, false, intent));
+  void overtaken(String subject, Intent intent, Brakes brakes) {
+    List.copyOf(activeBySubject.get(subject)).forEach(hold -> end(hold, false, intent, brakes));
   }
 
   /**
@@ -213,11 +235,11 @@ final class HoldLedger {
   }
 
   private boolean startsRequest(Hold ending) {
-    return requests.waitingFor(ending.getSubject()).isPresent()
+    return !requests.waitingFor(ending.getSubject()).isEmpty()
         && activeBySubject.get(ending.getSubject()).size() == 1;
   }
 
-  private void end(Hold hold, boolean expired, Intent intent) {
+  private void end(Hold hold, boolean expired, Intent intent, Brakes brakes) {
     String subject = hold.getSubject();
     forget(hold);
     active.remove(hold.getNumber());
@@ -229,7 +251,13 @@ final class HoldLedger {
             .setExpired(expired);
     long before = log.position();
     if (!isHeld(subject)) {
-      requests.waitingFor(subject).ifPresent(request -> batches.unheld(request, intent));
+      requests
+          .waitingFor(subject)
+          .forEach(
+              request -> {
+                heldRequests.remove(request.getNumber());
+                batches.unheld(request, intent, brakes);
+              });
     }
     if (log.position() > before) {
       ended.setStartedErasure(log.position());
@@ -249,8 +277,16 @@ final class HoldLedger {
     }
   }
 
+  /** For a subject who has gained a hold, or a request that is not announced. */
+  void noteRequestOf(String subject) {
+    if (isHeld(subject)) {
+      requests.waitingFor(subject).forEach(request -> heldRequests.add(request.getNumber()));
+    }
+  }
+
   private void remember(Hold hold) {
     activeBySubject.put(hold.getSubject(), hold);
+    noteRequestOf(hold.getSubject());
     if (hold.getExpiresAtMs() != 0) {
       expiring.add(hold);
     }

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.requests;
 import dev.cenotaph.authority.state.ControlRecords;
 import dev.cenotaph.authority.state.v1.RequestBatch;
 import dev.cenotaph.authority.state.v1.SavedBatches;
+import dev.cenotaph.core.Positions;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -56,6 +57,15 @@ final class OpenBatches {
         due.add(dueOf(batch));
       }
     }
+  }
+
+  /** A cancelled batch that has yet to come to this request, which may have moved on to another. */
+  Optional<RequestBatch> cancelling(long request) {
+    return due.stream()
+        .takeWhile(next -> next.atMs == AT_ONCE_MS)
+        .map(next -> get(next.batch))
+        .filter(batch -> Positions.from(batch.getLeft()).contains(request))
+        .findFirst();
   }
 
   /** 0 if no batch waits for the time alone. */

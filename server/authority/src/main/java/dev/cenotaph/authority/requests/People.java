@@ -37,7 +37,7 @@ public final class People {
     }
     return behind(requester).equals(behind(approver))
         ? Optional.of(
-            "The tokens %s and %s count as one person, because both lead back to %s. Another operator must approve this"
+            "The tokens %s and %s count as one person, because both lead back to %s. Another operator must approve this, or approve the newer token on the page Access or with \"cenotaph token approve\""
                 .formatted(approver, requester, behind(approver)))
         : Optional.empty();
   }

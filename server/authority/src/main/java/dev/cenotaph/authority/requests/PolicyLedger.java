@@ -2,6 +2,7 @@ package dev.cenotaph.authority.requests;
 
 import static dev.cenotaph.authority.state.FenceState.conflict;
 
+import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.v1.BrakePolicy;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -12,6 +13,7 @@ import dev.cenotaph.authority.state.v1.SavedPolicy;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.Token;
+import java.util.List;
 import java.util.Optional;
 
 /** Keeps the policy of the brakes. One person may tighten it, and it takes two to loosen it. */
@@ -74,6 +76,7 @@ final class PolicyLedger {
     saved =
         saved.toBuilder()
             .setInForce(open.getPolicy())
+            .clearLoneOperators()
             .clearProposal()
             .clearLacksSecondPerson()
             .build();
@@ -95,6 +98,35 @@ final class PolicyLedger {
     boolean second = saved.getLacksSecondPerson();
     saved = saved.toBuilder().clearLacksSecondPerson().build();
     return !second && !inForce().equals(Policies.NONE);
+  }
+
+  /**
+   * A grace period guards nothing if nobody else can cancel. So if a revocation leaves one person,
+   * their requests need an approval.
+   */
+  void operatorRevoked(List<String> tokensLeft, Intent intent) {
+    List<String> people = tokensLeft.stream().map(host.people()::behind).distinct().toList();
+    if (host.atLevel5() && people.size() == 1 && !inForce().equals(Policies.NONE)) {
+      leftAlone(people.get(0), intent);
+    }
+  }
+
+  void leftAlone(String person, Intent intent) {
+    if (!saved.getLoneOperatorsList().contains(person)) {
+      saved = saved.toBuilder().addLoneOperators(person).clearLacksSecondPerson().build();
+      host.events().add(Events.of("operator_left_alone", intent).putDetails("name", person));
+    }
+  }
+
+  boolean isLone(String token) {
+    return saved.getLoneOperatorsCount() > 0
+        && saved.getLoneOperatorsList().contains(host.people().behind(token));
+  }
+
+  /** Whoever has approved something is there to cancel everyone else's requests. */
+  void approvedBy(String token) {
+    List<String> still = isLone(token) ? List.of(host.people().behind(token)) : List.of();
+    saved = saved.toBuilder().clearLoneOperators().addAllLoneOperators(still).build();
   }
 
   /** The proposal may have been withdrawn, or the second token made, in commands that are lost. */

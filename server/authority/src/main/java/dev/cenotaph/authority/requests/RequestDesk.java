@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.TokenLedger;
 import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.ClockSpan;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 
 /** Applies the commands about requests, holds and brakes, by handing each to its ledger. */
@@ -32,6 +34,7 @@ public final class RequestDesk {
    *
    * @param append adds entries to the fence log
    * @param intents gives the intent behind the entry at a position
+   * @param level gives the feature level
    */
   public record Host(
       FenceLog log,
@@ -40,7 +43,14 @@ public final class RequestDesk {
       TokenLedger tokens,
       BiConsumer<List<Fence>, Intent> append,
       LongFunction<Intent> intents,
-      Consumer<Requester> replaceIntents) {
+      Consumer<Requester> replaceIntents,
+      IntSupplier level) {
+
+    /** Below that level, every command must have the outcome that it has in release 0.4.0. */
+    boolean atLevel5() {
+      return level.getAsInt() >= 5;
+    }
+
     People people() {
       return new People(tokens.tokenList());
     }
@@ -74,12 +84,22 @@ public final class RequestDesk {
 
   /** Whether the subject is under a hold, or has a request that waits. */
   public boolean delays(String subject) {
-    return holds.isHeld(subject) || requests.waitingFor(subject).isPresent();
+    return holds.isHeld(subject) || !requests.waitingFor(subject).isEmpty();
   }
 
   /** Takes note of a new operator's token, and says whether it counts as its creator. */
   public boolean admitOperator() {
     return policy.admitOperator();
+  }
+
+  /** See {@link PolicyLedger#operatorRevoked}. */
+  public void operatorRevoked(List<String> tokensLeft, Intent intent) {
+    policy.operatorRevoked(tokensLeft, intent);
+  }
+
+  /** Whether the change meets brakes of which its proposer had not heard. */
+  public boolean lacksClocks(Change change) {
+    return change.getClocks().getUnread() && !policy.inForce().equals(Policies.NONE);
   }
 
   public Outcome.Builder erase(Change change, Intent intent) {
@@ -95,14 +115,15 @@ public final class RequestDesk {
         .orElseGet(() -> new EraseJudge(this, change, intent).finish());
   }
 
-  public Outcome.Builder apply(Control control, Intent intent, long revision) {
+  public Outcome.Builder apply(Change change, Intent intent, long revision) {
+    Control control = change.getControl();
     return switch (control.getKindCase()) {
       case PLACE -> holds.place(control.getPlace(), control.getMaxHolds(), intent);
-      case LIFT -> holds.lift(control.getLift(), intent);
+      case LIFT -> holds.lift(control.getLift(), intent, brakesAt(change.getClocks(), intent));
       case CANCEL -> cancel(control.getCancel(), intent, revision);
       case CONFIRM_HOLDS -> holds.confirm(intent, control.getUnwitnessed());
       case EXPIRE -> {
-        holds.expire(intent);
+        holds.expire(intent, brakesAt(change.getClocks(), intent));
         batches.advance(intent.getAtMs());
         yield Outcome.newBuilder();
       }
@@ -144,8 +165,12 @@ public final class RequestDesk {
   }
 
   public void salvage(Salvage found, Intent intent, long revision) {
+    Brakes brakes = brakesAt(ClockSpan.getDefaultInstance(), intent);
     policy.tighten(found.getPolicy(), intent);
-    found.getOvertakenMap().forEach((subject, position) -> overtaken(subject, position, intent));
+    found.getLoneOperatorsList().forEach(person -> policy.leftAlone(person, intent));
+    found
+        .getOvertakenMap()
+        .forEach((subject, position) -> overtaken(subject, position, intent, brakes));
     found.getHoldsList().forEach(hold -> holds.adopt(hold, intent));
     for (HeldRequest cancelled : found.getCancellationsList()) {
       HeldRequest own = host.records.request(cancelled.getNumber());
@@ -155,11 +180,22 @@ public final class RequestDesk {
     List<HeldRequest> braked = new ArrayList<>();
     for (HeldRequest other : found.getRequestsList()) {
       HeldRequest request = requests.adopt(other, intent);
+      holds.noteRequestOf(request.getSubject());
       if (other.getBatch() != 0 && requests.waits(request.getNumber())) {
         braked.add(request);
       }
     }
-    batches.adopt(braked, intent);
+    batches.adopt(braked, intent, brakes);
+  }
+
+  Brakes brakesAt(ClockSpan read, Intent intent) {
+    long ownMs = intent.getAtMs();
+    return new Brakes(
+        host,
+        policy,
+        read.getLatestMs() != 0
+            ? read
+            : ClockSpan.newBuilder().setEarliestMs(ownMs).setLatestMs(ownMs).build());
   }
 
   HoldLedger holds() {
@@ -167,15 +203,15 @@ public final class RequestDesk {
   }
 
   /** A recovery has found the subject's tombstone, so its request and its holds are over. */
-  private void overtaken(String subject, long position, Intent intent) {
+  private void overtaken(String subject, long position, Intent intent, Brakes brakes) {
     requests
         .waitingFor(subject)
-        .ifPresent(
+        .forEach(
             request -> {
               batches.leave(request);
               requests.started(request, position);
             });
-    holds.overtaken(subject, intent);
+    holds.overtaken(subject, intent, brakes);
   }
 
   private Outcome.Builder cancel(long number, Intent intent, long revision) {

@@ -3,6 +3,7 @@ package dev.cenotaph.authority.requests;
 import dev.cenotaph.authority.state.ControlRecords;
 import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.FenceState;
+import dev.cenotaph.authority.state.v1.BrakePolicy;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
@@ -10,6 +11,7 @@ import dev.cenotaph.authority.state.v1.SavedHolds;
 import dev.cenotaph.core.Positions;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** Keeps the requests that have had to wait, and starts or cancels them when it is told to. */
 final class RequestLedger {
@@ -17,6 +19,11 @@ final class RequestLedger {
   private static final String WAITING = "waiting ";
 
   private static final String CANCELLED = "cancelled ";
+
+  /**
+   * Marks a subject that has had several requests waiting at once, and so spares the rest a scan.
+   */
+  private static final String SEVERAL = "several ";
 
   private final RequestDesk.Host host;
   private final ControlRecords records;
@@ -63,17 +70,24 @@ final class RequestLedger {
         : Optional.of(records.request(number));
   }
 
-  Optional<HeldRequest> waitingFor(String subject) {
-    long number = count == 0 ? 0 : records.stampOf(WAITING + subject);
-    return waits(number) ? Optional.of(records.request(number)) : Optional.empty();
+  /** Oldest first. */
+  List<HeldRequest> waitingFor(String subject) {
+    long last = count == 0 ? 0 : records.stampOf(WAITING + subject);
+    LongStream numbers =
+        last == 0 || records.stampOf(SEVERAL + subject) == 0
+            ? LongStream.of(last)
+            : records
+                .find(ControlRecords.Index.REQUESTS_BY_SUBJECT, subject, count, Integer.MAX_VALUE)
+                .stream();
+    return numbers.filter(this::waits).mapToObj(records::request).toList();
   }
 
   boolean cancelledAfter(String subject, long revision) {
     return count != 0 && records.stampOf(CANCELLED + subject) > revision;
   }
 
-  /** Saves a request for a subject that has none waiting. */
-  HeldRequest save(String subject, Intent intent, long batch, boolean counted) {
+  /** Saves a request from a token that has none waiting for the subject. */
+  HeldRequest save(String subject, Intent intent, long batch, BrakePolicy terms) {
     HeldRequest request =
         HeldRequest.newBuilder()
             .setNumber(++count)
@@ -83,7 +97,8 @@ final class RequestLedger {
             .setTicket(intent.getTicket())
             .setDueAtMs(RequestTerms.dueAtMs(intent))
             .setBatch(batch)
-            .setCounted(counted)
+            .setCounted(terms.hasApproveAbove())
+            .setGraceS(host.atLevel5() ? terms.getGraceS() : 0)
             .build();
     add(request);
     return request;
@@ -132,7 +147,8 @@ final class RequestLedger {
   /** Takes in a request that a recovery found elsewhere, under its own number if that is free. */
   HeldRequest adopt(HeldRequest found, Intent intent) {
     long number = skipped.take(found.getNumber()) ? found.getNumber() : ++count;
-    HeldRequest request = found.toBuilder().setNumber(number).clearBatch().build();
+    HeldRequest request =
+        found.toBuilder().setNumber(number).clearBatch().clearEarlierBatches().build();
     add(request);
     if (waits(number)) {
       host.events().add(event("request_recovered", request, intent));
@@ -172,6 +188,10 @@ final class RequestLedger {
       cancelled.add(request.getNumber());
       records.stamp(CANCELLED + request.getSubject(), request.getCancelledRevision());
     } else if (request.getErasureId() == 0) {
+      long other = records.stampOf(WAITING + request.getSubject());
+      if (other != request.getNumber() && waits(other)) {
+        records.stamp(SEVERAL + request.getSubject(), 1);
+      }
       waiting.add(request.getNumber());
       records.stamp(WAITING + request.getSubject(), request.getNumber());
     }

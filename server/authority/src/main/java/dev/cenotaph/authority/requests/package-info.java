@@ -5,7 +5,8 @@
  * <ol>
  *   <li>{@code EraseJudge} sorts a call's subjects. With no hold and no brake, each gets its
  *       tombstone at once.
- *   <li>Otherwise {@code RequestLedger} saves a waiting request. A subject has one at a time.
+ *   <li>Otherwise {@code RequestLedger} saves a waiting request. Each token has one for a subject
+ *       at a time, and the first to start answers them all.
  *   <li>{@code BatchLedger} keeps the requests of one call or file together, until their grace
  *       period is over and any approval is given. {@code PolicyLedger} says what they must wait
  *       for, and {@code People} says who may approve.

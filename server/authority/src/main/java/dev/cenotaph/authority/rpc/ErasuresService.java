@@ -8,10 +8,14 @@ import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.AwaitReply;
 import dev.cenotaph.protocol.v1.AwaitRequest;
+import dev.cenotaph.protocol.v1.CheckSubjectsReply;
+import dev.cenotaph.protocol.v1.CheckSubjectsRequest;
 import dev.cenotaph.protocol.v1.EraseReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -68,6 +72,23 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
         authority
             .erase(asked, caller.withLiteralIds(request.getLiteralIds()), terms)
             .thenApply(results -> unlessReopened(asked, results)),
+        reply);
+  }
+
+  @Override
+  public void checkSubjects(
+      CheckSubjectsRequest request, StreamObserver<CheckSubjectsReply> reply) {
+    Callers.require(Role.OPERATOR);
+    checkArgument(
+        request.getSubjectsCount() <= Limits.SUBJECTS_PER_CALL,
+        "A call takes at most %s subjects",
+        Limits.SUBJECTS_PER_CALL);
+    request.getSubjectsList().forEach(Ids::subject);
+    Replies.send(
+        authority
+            .controls()
+            .screen(request.getSubjectsList())
+            .thenApply(passed -> CheckSubjectsReply.getDefaultInstance()),
         reply);
   }
 

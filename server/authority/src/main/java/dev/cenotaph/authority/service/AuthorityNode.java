@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /** One authority node's logic, assembled. It starts to work as soon as its group has caught up. */
 public final class AuthorityNode {
@@ -40,8 +41,9 @@ public final class AuthorityNode {
     this.replica = replica;
     Leases leases = new Leases(loops.changes);
     disclosure = new Disclosure(loops.changes, replica, links, leases);
+    IntSupplier level = replica.level();
     Proposer proposer =
-        new Proposer(loops.changes, replica.group(), disclosure.applied::await, replica.level());
+        new Proposer(loops.changes, replica.group(), disclosure.applied::await, level);
     Bootstrap bootstrap =
         new Bootstrap(loops.changes, replica, links, proposer, cluster, configuredKey);
     presence = new Presence(loops.changes);
@@ -52,14 +54,15 @@ public final class AuthorityNode {
         new Access(
             loops.reads, replica, proposer::propose, disclosure, check, witnesses, bootstrap);
     participants = new Participants(replica, access, cluster.id());
-    CallSender calls = new CallSender(replica, access);
+    Clocks clocks = new Clocks(loops.changes, links, replica, level);
+    CallSender calls = new CallSender(replica, access, clocks);
     operations =
         new Operations(
             access,
             calls,
             new CompletionWaits(loops.reads, replica, access),
             new Custodian(loops.reads, access, calls),
-            new Controls(loops.changes, replica, access, calls, new Clocks(loops.changes, links)));
+            new Controls(loops.changes, replica, access, calls, clocks));
     bootstrap.run(
         () -> {
           // Catching up changes no state, so no watcher has woken these two.

@@ -21,15 +21,21 @@ final class CallSender {
 
   private final Replica replica;
   private final Access access;
+  private final Clocks clocks;
   private volatile SubjectScreen screen = SubjectScreen.NONE;
 
-  CallSender(Replica replica, Access access) {
+  CallSender(Replica replica, Access access, Clocks clocks) {
+    this.clocks = clocks;
     this.replica = replica;
     this.access = access;
   }
 
   void screenWith(SubjectScreen newScreen) {
     screen = newScreen;
+  }
+
+  SubjectScreen screen() {
+    return screen;
   }
 
   /** Like {@link Access#acknowledge}. */
@@ -55,6 +61,11 @@ final class CallSender {
   }
 
   private CompletableFuture<Outcome> submit(Change.Builder change, long seen, Requester caller) {
+    return clocks.date(change).thenCompose(dated -> submitDated(dated, seen, caller));
+  }
+
+  private CompletableFuture<Outcome> submitDated(
+      Change.Builder change, long seen, Requester caller) {
     try {
       caller.checkWaiting().run();
     } catch (RuntimeException gone) {

@@ -21,6 +21,7 @@ import dev.cenotaph.protocol.v1.Hosting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -69,9 +70,22 @@ public final class Controls {
     calls.screenWith(screen);
   }
 
+  /** Fails as a change that names these subjects would fail at the screen. */
+  public CompletableFuture<Void> screen(List<String> subjects) {
+    return calls.screen().check(subjects);
+  }
+
   /** Applies a control once, and answers when a majority has it and the audit log shows it. */
   public CompletableFuture<Outcome> change(Control.Builder control, Requester caller) {
     return calls.send(of(control.setMaxHolds(MAX_HOLDS)), caller).thenCompose(this::onceAudited);
+  }
+
+  /** For a control that depends on the state. Its sendings are known by what was {@code asked}. */
+  public CompletableFuture<Outcome> change(
+      Control.Builder asked, Control.Builder control, Requester caller) {
+    return calls
+        .send(of(asked.setMaxHolds(MAX_HOLDS)).build(), of(control), caller)
+        .thenCompose(this::onceAudited);
   }
 
   /**
@@ -208,6 +222,14 @@ public final class Controls {
         .thenApply(Outcome::getNumber);
   }
 
+  /** Gives the position at which the fence log ended when anyone first gave this key. */
+  public CompletableFuture<Long> pinPosition(String key) {
+    Requester anyone = new Requester("", "", key, OptionalLong.empty(), () -> {});
+    return calls
+        .send(Change.newBuilder().setPinPosition(true), anyone)
+        .thenApply(Outcome::getNumber);
+  }
+
   public CompletableFuture<Void> delivered(Deliveries more) {
     return access
         .commit(of(Control.newBuilder().setDelivered(more)).build())
@@ -287,7 +309,11 @@ public final class Controls {
         .thenCompose(
             agreed ->
                 agreed
-                    .map(atMs -> access.commit(change.setAgreedAtMs(atMs).build()))
+                    .map(
+                        atMs ->
+                            clocks
+                                .date(change.setAgreedAtMs(atMs))
+                                .thenCompose(dated -> access.commit(dated.build())))
                     .orElseGet(() -> CompletableFuture.completedFuture(null)));
   }
 

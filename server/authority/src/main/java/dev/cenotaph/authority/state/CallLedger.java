@@ -74,7 +74,7 @@ final class CallLedger {
     }
     boolean late = change.getSeenRevision() < era || overtaken(change);
     keepTurn(subjectOf(change), late);
-    if (late || waitsItsTurn(change)) {
+    if (late || waitsItsTurn(change) || controls.requests().lacksClocks(change)) {
       return Outcome.newBuilder().setOvertaken(true);
     }
     String objection = change.getCall().getObjection();

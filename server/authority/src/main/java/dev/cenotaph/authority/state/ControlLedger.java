@@ -2,6 +2,7 @@ package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.requests.RequestDesk;
 import dev.cenotaph.authority.state.ControlRecords.Index;
+import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.state.v1.Electors;
@@ -110,7 +111,8 @@ final class ControlLedger {
                 tokens,
                 host.append,
                 progress::intent,
-                progress::replaceIntents));
+                progress::replaceIntents,
+                () -> levels.saved().getLevel()));
     saved.getDeliveriesList().forEach(done -> deliveries.put(done.getEndpoint(), done));
     addresses = new AddressLedger(saved.getAddresses());
     newcomers = new TreeMap<>(saved.getNewcomersMap());
@@ -179,16 +181,17 @@ final class ControlLedger {
     return view;
   }
 
-  Outcome.Builder apply(Control control, Registry registry, Intent intent) {
+  Outcome.Builder apply(Change change, Registry registry, Intent intent) {
+    Control control = change.getControl();
     view = null;
     if (control.getOnce().isEmpty()) {
-      return dispatch(control, registry, intent);
+      return dispatch(change, registry, intent);
     }
     Optional<Outcome> earlier = records.outcome(control.getOnce());
     if (earlier.isPresent()) {
       return earlier.get().toBuilder();
     }
-    Outcome.Builder outcome = dispatch(control, registry, intent);
+    Outcome.Builder outcome = dispatch(change, registry, intent);
     records.put(control.getOnce(), outcome.build());
     return outcome;
   }
@@ -282,12 +285,13 @@ final class ControlLedger {
     }
   }
 
-  private Outcome.Builder dispatch(Control control, Registry registry, Intent intent) {
+  private Outcome.Builder dispatch(Change change, Registry registry, Intent intent) {
+    Control control = change.getControl();
     Control.KindCase kind = control.getKindCase();
     long revision = BOOKKEEPING.contains(kind) ? 0 : host.revise.getAsLong();
     return switch (kind) {
       case PLACE, LIFT, CANCEL, CONFIRM_HOLDS, EXPIRE, BRAKES, DUE_DATE ->
-          requests.apply(control, intent, revision);
+          requests.apply(change, intent, revision);
       case FORGOTTEN -> {
         // A late copy of the change may follow the recovery that it led to.
         if (!view().remembers(control.getForgotten().getMark())) {
@@ -298,7 +302,13 @@ final class ControlLedger {
       }
       case CREATE_TOKEN ->
           tokens.create(control.getCreateToken(), intent, revision, requests::admitOperator);
-      case REVOKE_TOKEN -> tokens.revoke(control.getRevokeToken(), intent, revision, sealKey);
+      case REVOKE_TOKEN ->
+          tokens.revoke(
+              control.getRevokeToken(),
+              intent,
+              revision,
+              sealKey,
+              left -> requests.operatorRevoked(left, intent));
       case MEMBERS -> members.apply(control.getMembers(), intent);
       case SWEEPS ->
           new SweepOrders(host.orders, events, host.log)

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -104,8 +105,15 @@ public final class TokenLedger {
   /**
    * Revoking a token again changes nothing. A node's must be named by its hash, as no operator
    * does.
+   *
+   * @param lockedOut is given the operators' tokens that are left, if one was revoked by another
    */
-  Outcome.Builder revoke(TokenChange change, Intent intent, long revision, SealKey sealKey) {
+  Outcome.Builder revoke(
+      TokenChange change,
+      Intent intent,
+      long revision,
+      SealKey sealKey,
+      Consumer<List<String>> lockedOut) {
     List<Token> live = known(change).filter(token -> token.getRevokedIn() == 0).toList();
     Token named = change.getToken();
     Token token =
@@ -121,7 +129,12 @@ public final class TokenLedger {
     if (token == null) {
       return Outcome.newBuilder();
     }
-    if (is(Role.OPERATOR, token) && live.stream().filter(t -> is(Role.OPERATOR, t)).count() == 1) {
+    List<String> otherOperators =
+        live.stream()
+            .filter(other -> is(Role.OPERATOR, other) && !other.equals(token))
+            .map(Token::getName)
+            .toList();
+    if (is(Role.OPERATOR, token) && otherOperators.isEmpty()) {
       return conflict("This is the last operator's token; create another before revoking it");
     }
     Token.Builder revoked =
@@ -136,6 +149,9 @@ public final class TokenLedger {
     TokenList.Builder next = tokenList.toBuilder().setVersion(revision);
     tokenList = (index < 0 ? next.addTokens(revoked) : next.setTokens(index, revoked)).build();
     events.add(event("token_revoked", token, intent));
+    if (is(Role.OPERATOR, token) && !token.getName().equals(intent.getBy())) {
+      lockedOut.accept(otherOperators);
+    }
     return Outcome.newBuilder();
   }
 

@@ -19,6 +19,7 @@ import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
@@ -59,6 +60,7 @@ final class ApiFixture implements AutoCloseable {
   final ProofApi proof;
   final int port;
   final NodeConfig config;
+  final Grants grants;
 
   private final List<AutoCloseable> parts = new ArrayList<>();
   private final HttpClient http =
@@ -83,6 +85,7 @@ final class ApiFixture implements AutoCloseable {
     }
     Node node = node(nodes);
     config = node.config();
+    grants = node.grants();
     fences = own(new FenceMachine(folder.resolve("state"), "test"));
     AuditMachine refusals = own(new AuditMachine(folder.resolve("audit")));
     fenceGroup = new LocalGroup(fences);

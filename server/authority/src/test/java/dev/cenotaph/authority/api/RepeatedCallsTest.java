@@ -62,6 +62,43 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   @Test
+  void aRepeatedChangeOfADueDateHasItsFirstOutcomeWhateverBecomesOfTheRequest() throws Exception {
+    String path = "/v1/erasures/h1/due-date";
+    String first = "{\"due_at\": \"2090-01-01T00:00:00Z\", \"reason\": \"first\"}";
+    api.post("/v1/holds", "{'subject': 'ann', 'reason': 'Case 1'}");
+    api.post(ERASURES, ANN);
+    assertThat(keyed(path, "first", first)).startsWith("HTTP/1.1 200");
+    api.post("/v1/holds/1/lift", "");
+    api.post(path, "{'due_at': '2091-01-01T00:00:00Z', 'reason': 'second'}");
+
+    assertThat(keyed(path, "first", first)).startsWith("HTTP/1.1 200").contains("2091-01-01");
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    assertThat(keyed(path, "first", first)).startsWith("HTTP/1.1 200");
+    assertThat(keyed(path, "new", first)).startsWith("HTTP/1.1 409");
+  }
+
+  @Test
+  void aRepeatedRetryHasItsFirstOutcome() throws Exception {
+    api.post(ERASURES, ANN);
+    assertThat(keyed("/v1/erasures/1/retry", "first")).startsWith("HTTP/1.1 202");
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+
+    assertThat(keyed("/v1/erasures/1/retry", "first")).startsWith("HTTP/1.1 202");
+    assertThat(keyed("/v1/erasures/1/retry", "new")).startsWith("HTTP/1.1 409");
+  }
+
+  @Test
+  void aRepeatedRequestThatWasHeldHasItsFirstStatusAndSaysWhatBecameOfIt() throws Exception {
+    api.post("/v1/holds", "{'subject': 'ann', 'reason': 'Case 1'}");
+    assertThat(keyed(ERASURES, "first", ANN)).startsWith("HTTP/1.1 423");
+    api.post("/v1/holds/1/lift", "");
+
+    assertThat(keyed(ERASURES, "first", ANN))
+        .startsWith("HTTP/1.1 423")
+        .contains("has since become erasure 1");
+  }
+
+  @Test
   void aRepeatedRotationMakesOneKey() throws Exception {
     String first = keyed("/v1/public-key/rotate", "once");
     String ring = api.get("/v1/public-key").text();

@@ -22,6 +22,7 @@ public final class LocalGroup implements Group {
   private long index;
   private boolean holding;
   private volatile boolean down;
+  private volatile Runnable catchingUp = () -> {};
 
   public LocalGroup(Machine machine) throws IOException {
     this.machine = machine;
@@ -30,6 +31,10 @@ public final class LocalGroup implements Group {
 
   public void setDown(boolean value) {
     down = value;
+  }
+
+  public void whenCatchingUp(Runnable step) {
+    catchingUp = step;
   }
 
   public synchronized void hold() {
@@ -63,6 +68,7 @@ public final class LocalGroup implements Group {
 
   @Override
   public CompletableFuture<Void> catchUp() {
+    catchingUp.run();
     return down
         ? CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException())
         : CompletableFuture.completedFuture(null);

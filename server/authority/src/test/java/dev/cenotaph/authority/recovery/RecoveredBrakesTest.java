@@ -6,8 +6,12 @@ import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.BrakePolicy;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.PolicyChange;
+import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.Token;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -82,6 +86,56 @@ class RecoveredBrakesTest {
     assertThat(policy(state).getGraceS()).isEqualTo(60);
     assertThat(state.view().controls().brakes().unapproved().size()).isOne();
     assertThat(erasedInTheEnd(state)).containsExactly("bo");
+  }
+
+  @Test
+  void eachOperatorsRequestForOneSubjectIsKept() throws IOException {
+    Timeline deposed = grace(now, 60).erase("ann").proposeKnowingly().deposed().erase("ann");
+
+    Image state = found.ofMembers(3).disk("a", deposed).recover().state();
+
+    assertThat(state.view().controls().holds().waitingFor("ann"))
+        .map(HeldRequest::getBy)
+        .containsExactly("olga", Timeline.GHOST);
+  }
+
+  @Test
+  void likeHoldsOfOneInstantAreAllKept() throws IOException {
+    Change.Builder hold =
+        Change.newBuilder()
+            .setAgreedAtMs(5)
+            .setControl(
+                Control.newBuilder()
+                    .setPlace(Hold.newBuilder().setSubject("ann").setReason("Case 1")));
+    Timeline other = now.copy().apply(hold).apply(hold);
+
+    Image state =
+        found.disk("a", now.elect().erase("bo").proposeKnowingly()).backup(other).recover().state();
+
+    assertThat(state.view().controls().holds().activeOn("ann")).hasSize(2);
+  }
+
+  @Test
+  void anOperatorWhomAnotherHistoryLeftAloneNeedsAnApproval() throws IOException {
+    List.of("olga", "pia")
+        .forEach(name -> now.control(Control.newBuilder().setCreateToken(operator(name))));
+    Timeline other =
+        grace(now, 60)
+            .erase("ann")
+            .copy()
+            .control(Control.newBuilder().setRevokeToken(operator("pia")));
+
+    Image state =
+        found.disk("a", now.elect().hold("bo").proposeKnowingly()).backup(other).recover().state();
+    confirm(state);
+
+    assertThat(erasedInTheEnd(state)).isEmpty();
+    assertThat(state.view().controls().brakes().unapproved().size()).isOne();
+  }
+
+  private static TokenChange.Builder operator(String name) {
+    return TokenChange.newBuilder()
+        .setToken(Token.newBuilder().setName(name).setRole("OPERATOR").setSha256(name));
   }
 
   private static Timeline grace(Timeline history, int seconds) {

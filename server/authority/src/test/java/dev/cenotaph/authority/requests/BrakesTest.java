@@ -3,6 +3,7 @@ package dev.cenotaph.authority.requests;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.View;
@@ -12,13 +13,16 @@ import dev.cenotaph.authority.state.v1.BrakePolicy;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.PolicyChange;
+import dev.cenotaph.authority.state.v1.RequestBatch;
 import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.levels.LevelledFields;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.EraseResult;
 import dev.cenotaph.protocol.v1.Fence;
@@ -45,6 +49,7 @@ class BrakesTest {
   private Path dir;
   private FenceMachine machine;
   private long nowMs = 1_000_000;
+  private int format = FenceState.FORMAT;
 
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
@@ -168,16 +173,16 @@ class BrakesTest {
   }
 
   @Test
-  void someoneElsesRequestForAWaitingSubjectIsOnRecord() {
+  void aRepeatUnderAnotherTicketIsOnRecord() {
     twoPeople(grace(60));
     erase("olga", "ann");
     long events = view().controls().saved().getEvents();
     erase("olga", "ann");
-    apply("pia", call(EraseRequest.newBuilder().setTicket("DSR-1"), "ann"));
+    apply("olga", call(EraseRequest.newBuilder().setTicket("DSR-1"), "ann"));
 
     assertThat(view().controls().events(Positions.range(events + 1, events + 9)))
         .map(event -> List.of(event.getType(), event.getBy(), event.getDetailsOrThrow("ticket")))
-        .containsExactly(List.of("erasure_repeated", "pia", "DSR-1"));
+        .containsExactly(List.of("erasure_repeated", "olga", "DSR-1"));
   }
 
   @Test
@@ -256,6 +261,258 @@ class BrakesTest {
     assertThat(view().controls().brakes().open().isEmpty()).isTrue();
   }
 
+  @Test
+  void eachCallPlacesAHoldOfItsOwn() {
+    long olgas = hold("ann");
+    long pias =
+        control("pia", Control.newBuilder().setPlace(Hold.newBuilder().setSubject("ann")))
+            .getNumber();
+    long renewed = hold("ann");
+    erase("olga", "ann");
+    lift(olgas);
+    lift(pias);
+    assertThat(erased()).isEmpty();
+    assertThat(events("hold_placed")).map(Event::getBy).containsExactly("olga", "pia", "olga");
+    lift(renewed);
+    assertThat(erased()).containsExactly("ann");
+  }
+
+  @Test
+  void aLogOfLevel4KeepsItsOutcomes() {
+    machine.close();
+    machine = new FenceMachine(dir.resolve("older"), "cluster");
+    Io.run(machine::reset);
+    format = 4;
+    set("olga", grace(60));
+    erase("olga", "ann");
+    assertThat(List.of(hold("ann"), hold("ann"))).containsExactly(1L, 1L);
+    nowMs += 60_000;
+    expire();
+    erase("pia", "ann");
+    set("olga", grace(0));
+    set("pia", grace(0));
+    lift(1);
+    assertThat(erased()).containsExactly("ann");
+    assertThat(events("erasure_held")).isEmpty();
+    assertThat(events("erasure_repeated")).isEmpty();
+    assertThat(LevelledFields.levelNeeded(view().controls().holds().request(1).orElseThrow()))
+        .isZero();
+  }
+
+  @Test
+  void aCancellationStopsARequestThatHasMovedToAnotherBatch() throws IOException {
+    twoPeople(limit(0));
+    long hold = hold("s5999");
+    erase("olga", IntStream.range(0, 6000).mapToObj(i -> "s" + i).toArray(String[]::new));
+    order("pia", BrakeOrder.newBuilder().setApproveRequest(6000));
+    order("olga", BrakeOrder.newBuilder().setCancelBatch(1));
+    reload();
+    lift(hold);
+    expire();
+    assertThat(erased()).isEmpty();
+    assertThat(events("erasure_cancelled")).hasSize(6000);
+  }
+
+  @Test
+  void aRepeatIsOnRecordInEveryBatchWhoseCancellationWouldEndIt() {
+    twoPeople(grace(60));
+    long hold = hold("ann");
+    erase("olga", "ann");
+    nowMs += 60_000;
+    expire();
+    apply("olga", call(EraseRequest.newBuilder().setTicket("DSR-1"), "ann"));
+    assertThat(events("erasure_repeated")).hasSize(1);
+    lift(hold);
+    erase("olga", "ann");
+    assertThat(List.of(batch(1).getRepeats(), batch(2).getRepeats())).containsExactly(2L, 2L);
+  }
+
+  @Test
+  void cancellingOneOperatorsRequestLeavesAnothers() throws IOException {
+    twoPeople(grace(60));
+    long hold = hold("ann");
+    erase("olga", "ann");
+    nowMs += 60_000;
+    expire();
+    apply("pia", call(EraseRequest.newBuilder().setTicket("DSR-1"), "ann"));
+    reload();
+    order("olga", BrakeOrder.newBuilder().setCancelBatch(1));
+    lift(hold);
+    nowMs += 60_000;
+    expire();
+    assertThat(view().history("ann")).map(Act::by).containsExactly("pia");
+    assertThat(events("erasure_delayed"))
+        .map(event -> event.getBy() + " " + event.getDetailsOrDefault("ticket", ""))
+        .containsExactly("olga ", "pia DSR-1");
+    assertThat(List.of(batch(1).getShared(), batch(2).getShared())).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void theFirstRequestToStartAnswersTheOthers() {
+    twoPeople(limit(2));
+    long hold = hold("held");
+    erase("olga", "ann", "held", "cy");
+    erase("pia", "ann", "held");
+    lift(hold);
+    approve("pia", 1);
+    assertThat(erased()).containsExactly("ann", "held", "cy");
+    assertThat(events("erasure_joined")).map(Event::getBy).containsExactly("olga", "olga");
+    assertThat(view().controls().holds().numbers().waiting().isEmpty()).isTrue();
+  }
+
+  /** The model knows of each request when it was made, and whether it has been cancelled. */
+  @Test
+  void twoOperatorsRequestsInAnyOrderEraseOnceAndOnlyWhileOneStands() throws IOException {
+    twoPeople(grace(10).setApproveAbove(40));
+    Random random = new Random(43);
+    Map<String, Long> holds = new TreeMap<>();
+    for (int step = 0; step < 2000; step++) {
+      nowMs += random.nextInt(1000);
+      String subject = "s" + (step / 20 + random.nextInt(3));
+      String by = random.nextBoolean() ? "olga" : "pia";
+      long number = view().controls().holds().requestsOf(subject).last() - random.nextInt(2);
+      long batch = view().controls().holds().request(number).map(HeldRequest::getBatch).orElse(0L);
+      switch (random.nextInt(9)) {
+        case 0, 1 -> erase(by, subject, "s" + (step / 20 + random.nextInt(3)));
+        case 2 -> holds.computeIfAbsent(subject, this::hold);
+        case 3 -> lift(requireNonNullElse(holds.remove(subject), 0L));
+        case 4 -> approve(by, batch);
+        case 5 -> order(by, BrakeOrder.newBuilder().setApproveRequest(number));
+        case 6 ->
+            control(
+                by,
+                random.nextBoolean()
+                    ? Control.newBuilder().setCancel(number)
+                    : Control.newBuilder()
+                        .setBrakes(BrakeOrder.newBuilder().setCancelBatch(batch)));
+        default -> expire();
+      }
+      holds.values().removeIf(refused -> refused == 0);
+      assertThat(erased()).noneMatch(holds::containsKey);
+      if (step % 400 == 0) {
+        reload();
+      }
+    }
+    holds.values().forEach(this::lift);
+    view().controls().brakes().unapproved().stream().forEach(batch -> approve("third", batch));
+    nowMs += 10_000;
+    expire();
+
+    HoldBook book = view().controls().holds();
+    List<HeldRequest> stood =
+        book.numbers().allRequests().minus(book.numbers().cancelled()).stream()
+            .mapToObj(number -> book.request(number).orElseThrow())
+            .toList();
+    assertThat(events("erasure_joined")).hasSizeGreaterThan(10);
+    assertThat(erased())
+        .containsExactlyInAnyOrderElementsOf(
+            stood.stream().map(HeldRequest::getSubject).distinct().toList());
+    for (String subject : erased()) {
+      Act erasure = view().history(subject).get(0);
+      assertThat(stood)
+          .anyMatch(
+              request ->
+                  request.getErasureId() == erasure.position()
+                      && request.getBy().equals(erasure.by())
+                      && request.getAtMs() <= erasure.atMs() - 10_000);
+    }
+    assertThat(book.numbers().waiting().plus(view().controls().brakes().open()))
+        .isEqualTo(Positions.NONE);
+  }
+
+  @Test
+  void aWaitingRequestsFirstHoldIsAnnounced() {
+    set("olga", grace(60));
+    erase("olga", "ann");
+    hold("ann");
+    hold("ann");
+    assertThat(events("erasure_held")).map(Event::getSubject).containsExactly("ann");
+  }
+
+  @Test
+  void aHeldRequestKeepsItsGracePeriodWhenThePolicyIsLoosened() throws IOException {
+    twoPeople(grace(60));
+    long hold = hold("ann");
+    erase("olga", "ann");
+    nowMs += 60_000;
+    expire();
+    set("olga", grace(0));
+    set("pia", grace(0));
+    reload();
+    lift(hold);
+    nowMs += 59_999;
+    expire();
+    assertThat(erased()).isEmpty();
+    nowMs++;
+    expire();
+    assertThat(erased()).containsExactly("ann");
+  }
+
+  @Test
+  void erasedSubjectsInAFilesLaterPartsDoNotCount() throws IOException {
+    erase("olga", "x", "y", "z");
+    twoPeople(limit(2));
+    part(4, "a");
+    part(2, "b", "x");
+    expire();
+    assertThat(erased()).hasSize(3);
+    reload();
+    part(0, "y", "z");
+    expire();
+    erase("olga", "over");
+    assertThat(erased()).containsExactly("x", "y", "z", "a", "b");
+  }
+
+  @Test
+  void aFileWhoseLastPartPassesTheLimitWaitsAsAWhole() {
+    erase("olga", "x");
+    twoPeople(limit(2));
+    part(3, "a");
+    part(1, "b", "x");
+    part(0, "c");
+    part(0, "x");
+    expire();
+    assertThat(erased()).containsExactly("x");
+  }
+
+  @Test
+  void whoeverRevokesEveryOtherOperatorNeedsAnApproval() throws IOException {
+    twoPeople(grace(60));
+    long hold = hold("held");
+    erase("olga", "held");
+    nowMs += 60_000;
+    expire();
+    erase("olga", "before");
+    createToken("mask", "olga");
+    revoke("pia", "mask");
+    reload();
+    erase("mask", "after");
+    lift(hold);
+    nowMs += 60_000;
+    expire();
+    approve("mask", 2);
+    expire();
+    assertThat(erased()).isEmpty();
+
+    approve("newly-configured", 2);
+    erase("olga", "later");
+    nowMs += 60_000;
+    expire();
+    assertThat(erased()).containsExactly("before", "later");
+  }
+
+  @Test
+  void aRevocationThatLocksNobodyOutNeedsNoApproval() {
+    createToken("leaver", "olga");
+    twoPeople(grace(60));
+    erase("olga", "ann");
+    revoke("leaver", "olga");
+    revoke("pia", "pia");
+    nowMs += 60_000;
+    expire();
+    assertThat(erased()).containsExactly("ann");
+  }
+
   /**
    * The model knows only, of each subject, when it was last asked for afresh and what spares it.
    */
@@ -278,7 +535,7 @@ class BrakesTest {
           erase("olga", subject, other);
           List.of(subject, other).forEach(asked -> askedAtMs.putIfAbsent(asked, nowMs));
         }
-        case 2 -> holds.put(subject, hold(subject));
+        case 2 -> holds.computeIfAbsent(subject, this::hold);
         case 3 ->
             control(
                 "olga",
@@ -350,6 +607,24 @@ class BrakesTest {
         .getNumber();
   }
 
+  private void lift(long hold) {
+    control("olga", Control.newBuilder().setLift(hold));
+  }
+
+  private void revoke(String name, String by) {
+    control(by, Control.newBuilder().setRevokeToken(token(name)));
+  }
+
+  private RequestBatch batch(long number) {
+    return view().controls().brakes().batch(number).orElseThrow();
+  }
+
+  private List<Event> events(String type) {
+    return view().controls().events(Positions.range(1, Integer.MAX_VALUE)).stream()
+        .filter(event -> event.getType().equals(type))
+        .toList();
+  }
+
   private void expire() {
     control("expiry", Control.newBuilder().setExpire(true));
   }
@@ -387,7 +662,7 @@ class BrakesTest {
   private Outcome send(String by, Change.Builder change) {
     change.setBy(by).getCallBuilder().setId(UUID.randomUUID().toString());
     Command command =
-        Command.newBuilder().setFormat(FenceState.FORMAT).setAtMs(nowMs).addChanges(change).build();
+        Command.newBuilder().setFormat(format).setAtMs(nowMs).addChanges(change).build();
     return Io.call(() -> Answer.parseFrom(machine.apply(0, command.toByteString()))).getOutcomes(0);
   }
 

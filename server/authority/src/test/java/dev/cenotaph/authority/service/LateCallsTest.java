@@ -155,6 +155,7 @@ class LateCallsTest extends AuthorityFixture {
     Control.Builder cancel = Control.newBuilder().setCancel(request);
 
     assertAbandoned(lift, () -> control(place("a"), keyed("place again")));
+    control(Control.newBuilder().setLift(hold + 1), keyed("lift the second"));
     assertAbandoned(cancel, () -> erase("a", keyed("erase again")));
     control(cancel, keyed("cancel"));
     Requester eraser = givesUpThen(() -> control(cancel, keyed("cancel again")));
