@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterables;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.v1.CheckSubjectsReply;
+import dev.cenotaph.protocol.v1.CheckSubjectsRequest;
 import dev.cenotaph.protocol.v1.EraseReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -127,7 +129,7 @@ public final class AuthorityClient {
   public ErasureBatch batch(
       int subjects, String ticket, @Nullable Instant due, boolean literalIds) {
     return new ErasureBatch(
-        this::send,
+        this,
         EraseRequest.newBuilder()
             .setTicket(ticket)
             .setLiteralIds(literalIds)
@@ -203,7 +205,14 @@ public final class AuthorityClient {
     nodes.close();
   }
 
-  private CompletableFuture<List<EraseResult>> send(EraseRequest part) {
+  CompletableFuture<CheckSubjectsReply> check(List<String> subjects) {
+    return nodes.call(
+        ErasuresGrpc.getCheckSubjectsMethod(),
+        CheckSubjectsRequest.newBuilder().addAllSubjects(subjects).build(),
+        TIME_PER_SUBJECT.multipliedBy(subjects.size()));
+  }
+
+  CompletableFuture<List<EraseResult>> send(EraseRequest part) {
     EraseRequest.Builder request = part.toBuilder().setCallId(newCallId());
     return decide(
             ErasuresGrpc.getEraseMethod(),

@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.EraseRequest;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /**
@@ -19,15 +19,12 @@ import java.util.function.ToLongFunction;
  * answered.
  */
 public final class ErasureBatch {
-  private final Function<EraseRequest, CompletableFuture<List<EraseResult>>> sender;
+  private final AuthorityClient authority;
   private final EraseRequest terms;
   private final AtomicInteger unsent;
 
-  ErasureBatch(
-      Function<EraseRequest, CompletableFuture<List<EraseResult>>> sender,
-      EraseRequest.Builder terms,
-      int subjects) {
-    this.sender = sender;
+  ErasureBatch(AuthorityClient authority, EraseRequest.Builder terms, int subjects) {
+    this.authority = authority;
     this.terms =
         terms.setBatchKey(Long.toHexString(ThreadLocalRandom.current().nextLong())).build();
     unsent = new AtomicInteger(subjects);
@@ -44,7 +41,8 @@ public final class ErasureBatch {
             .map(subject -> AuthorityClient.change(subject, expected.applyAsLong(subject)))
             .toList();
     List<EraseResult> results = new ArrayList<>();
-    CompletableFuture<List<EraseResult>> all = CompletableFuture.completedFuture(results);
+    CompletableFuture<List<EraseResult>> all =
+        checkLaterParts(subjects).thenApply(passed -> results);
     for (List<SubjectChange> part : Lists.partition(changes, Limits.SUBJECTS_PER_CALL)) {
       all =
           all.thenCompose(before -> call(part))
@@ -54,9 +52,22 @@ public final class ErasureBatch {
     return all;
   }
 
+  /** The authority may refuse an e-mail address, which must happen before anyone is erased. */
+  private CompletableFuture<?> checkLaterParts(List<String> subjects) {
+    CompletableFuture<?> checked = CompletableFuture.completedFuture(null);
+    for (List<String> part :
+        Iterables.skip(Lists.partition(subjects, Limits.SUBJECTS_PER_CALL), 1)) {
+      List<String> addresses = part.stream().filter(id -> id.contains("@")).toList();
+      if (!addresses.isEmpty() && !terms.getLiteralIds()) {
+        checked = checked.thenCompose(before -> authority.check(addresses));
+      }
+    }
+    return checked;
+  }
+
   private CompletableFuture<List<EraseResult>> call(List<SubjectChange> part) {
     int toFollow = unsent.updateAndGet(before -> Math.max(0, before - part.size()));
-    return sender.apply(
+    return authority.send(
         terms.toBuilder().addAllSubjects(part).setSubjectsToFollow(toFollow).build());
   }
 }

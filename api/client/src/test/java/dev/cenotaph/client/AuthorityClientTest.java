@@ -8,6 +8,8 @@ import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.AwaitReply;
 import dev.cenotaph.protocol.v1.AwaitRequest;
+import dev.cenotaph.protocol.v1.CheckSubjectsReply;
+import dev.cenotaph.protocol.v1.CheckSubjectsRequest;
 import dev.cenotaph.protocol.v1.EraseReply;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.EraseResult;
@@ -120,6 +122,18 @@ class AuthorityClientTest {
   }
 
   @Test
+  void anAddressInALaterPartStopsTheFirst() {
+    List<String> subjects =
+        IntStream.rangeClosed(0, 10_000)
+            .mapToObj(i -> i < 10_000 ? "s" + i : "ann@example.com")
+            .toList();
+
+    assertThatThrownBy(() -> authority.eraseAll(subjects).get())
+        .hasMessageContaining("e-mail address");
+    assertThat(generations).isEmpty();
+  }
+
+  @Test
   void noCallEndsAGenerationThatItDoesNotName() {
     generations.putAll(Map.of("ann", 4L, "bo", 3L));
 
@@ -216,6 +230,13 @@ class AuthorityClientTest {
               EraseReply.newBuilder()
                   .addAllResults(request.getSubjectsList().stream().map(this::eraseOne).toList())
                   .build());
+    }
+
+    @Override
+    public void checkSubjects(
+        CheckSubjectsRequest request, StreamObserver<CheckSubjectsReply> replies) {
+      replies.onError(
+          Status.FAILED_PRECONDITION.withDescription("An e-mail address").asException());
     }
 
     @Override

@@ -138,6 +138,30 @@ class CenotaphTest {
   }
 
   @Test
+  void aCommandThatIsRunAgainSparesWhoHasReturnedSince() throws Exception {
+    String[] command = {"erase", "again", "--yes", "--include-reopened", "--wait"};
+    run(command).expect(0);
+    run("reopen", "again").expect(0);
+
+    assertThat(run(command).expect(4).err()).contains("new --ticket");
+
+    assertThat(run("status", "again", "--json").json().get("erased").asBoolean()).isFalse();
+    run("erase", "again", "--yes", "--include-reopened", "--ticket", "DSR-2").expect(0);
+  }
+
+  @Test
+  void anAddressLateInALongFileIsNamedBeforeAnyoneIsErased() throws Exception {
+    String ids =
+        IntStream.range(0, 10_001).mapToObj(i -> "long-" + i + "\n").collect(Collectors.joining());
+    Path file = Files.writeString(dir.resolve("long.txt"), ids + "=\"ann@example.com\"\n");
+
+    assertThat(run("erase", "--file", file.toString(), "--yes").expect(4).err())
+        .contains("line 10002: An id looks like an e-mail address");
+
+    assertThat(run("status", "long-0", "--json").json().get("erased").asBoolean()).isFalse();
+  }
+
+  @Test
   void aMistypedIdIsCalledOutByTheResultAndTheCertificate() throws Exception {
     assertThat(write("cus-1")).isInstanceOf(Outcome.Accepted.class);
     assertThat(run("erase", "cus-1", "cus-l", "--yes", "--wait").expect(0).out())

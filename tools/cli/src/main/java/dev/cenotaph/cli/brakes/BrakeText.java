@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 
 /** Policies and batches in words, from the HTTP API's forms of them. */
 public final class BrakeText {
+  static final String SEND_AGAIN =
+      " Send again those that should stand. The audit trail lists those of other tokens or tickets as erasure_repeated.";
+
   private BrakeText() {}
 
   public static String policy(JsonNode policy) {
@@ -15,6 +18,9 @@ public final class BrakeText {
     if (policy.path("lacks_second_operator").asBoolean()) {
       text +=
           "\nWarning: there is only one operator. The next operator's token that is created counts as the second person, so create it now and hand it over.";
+    }
+    for (JsonNode lone : policy.path("lone_operators")) {
+      text += "\n" + lone(lone.asText());
     }
     JsonNode proposal = policy.path("proposal");
     return proposal.isObject()
@@ -27,10 +33,15 @@ public final class BrakeText {
         : text;
   }
 
+  public static String lone(String operator) {
+    return "Warning: a revocation left nobody but %s who could cancel a request, so each of their requests needs an approval. Add another operator's token to the \"grants\" in each authority node's node.json."
+        .formatted(operator);
+  }
+
   public static String batch(JsonNode batch) {
     String id = batch.path("id").asText();
     String counts =
-        Stream.of("waiting", "held", "cancelled", "erased")
+        Stream.of("waiting", "moved", "held", "cancelled", "erased")
             .filter(state -> batch.path(state).asLong() > 0)
             .map(state -> String.format(Locale.ROOT, "%,d %s", batch.path(state).asLong(), state))
             .collect(joining(", "));
@@ -50,9 +61,19 @@ public final class BrakeText {
               " Another operator must run \"cenotaph approve " + id + "\"." + grace + cancel;
           case "waiting" -> (grace.isEmpty() ? " It is starting." : grace) + cancel;
           case "cancelled" ->
-              batch.path("repeats").asLong() == 0
-                  ? ""
-                  : " Warning: later calls asked for some of these subjects too, and are cancelled with it. Send again those that should stand. The audit trail lists those of other tokens or tickets as erasure_repeated.";
+              (batch.path("erased").asLong() == 0
+                      ? ""
+                      : String.format(
+                          Locale.ROOT,
+                          " Warning: the cancellation came too late for %,d, and an erasure cannot be undone.",
+                          batch.path("erased").asLong()))
+                  + (batch.path("repeats").asLong() == 0
+                      ? ""
+                      : " Warning: later calls asked for some of these subjects too, and are cancelled with it."
+                          + SEND_AGAIN)
+                  + (batch.path("shared").asLong() == 0
+                      ? ""
+                      : " Warning: other operators have asked for some of these subjects too, and their requests are NOT cancelled with it.");
           default -> "";
         };
   }

@@ -5,6 +5,7 @@ import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** What can be approved or cancelled. The first letter of an id says which it is. */
 enum Waiting {
@@ -43,7 +44,23 @@ enum Waiting {
     String id = request.path("id").asText();
     String subject = request.path("subject").asText();
     return switch (request.path("state").asText()) {
-      case "cancelled" -> "Request " + id + " is cancelled; " + subject + " is not erased.";
+      case "cancelled" ->
+          "Request "
+              + id
+              + " is cancelled; "
+              + subject
+              + " is not erased."
+              + (request.path("repeated").asBoolean()
+                  ? " Warning: later calls asked for this subject too, and are cancelled with it."
+                      + BrakeText.SEND_AGAIN
+                  : "")
+              + request
+                  .path("other_request_ids")
+                  .valueStream()
+                  .map(
+                      other ->
+                          " Warning: request " + other.asText() + " still waits to erase them.")
+                  .collect(Collectors.joining());
       case "held" -> "Request " + id + " waits only for the legal holds on " + subject + ".";
       case "waiting" -> BrakeText.batch(request.path("batch"));
       default -> "Erasure " + id + " of " + subject + " has started.";

@@ -3,6 +3,7 @@ package dev.cenotaph.cli.controls;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
+import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
 import java.util.Locale;
@@ -155,18 +156,21 @@ public final class HoldCommands {
       JsonNode hold = api.get("/v1/holds/" + id);
       String subject = hold.path("subject").asText();
       if (!consent.given()) {
-        boolean waits =
-            !api.get("/v1/erasures" + ListCommand.query("state", "held", "subject", subject))
-                .path("items")
-                .isEmpty();
         confirm(
-            "Lift the hold on %s (%s)?%s"
+            "Lift the hold on %s (%s), which %s placed? %s"
                 .formatted(
                     subject,
                     hold.path("reason").asText(),
-                    waits
-                        ? " A request is waiting: with no other hold, it is erased at once, or after any grace period."
-                        : ""));
+                    hold.path("placed_by").asText(),
+                    hold.at("/if_lifted/detail")
+                        .asText("Any request that waits only for this hold then goes on.")));
+        JsonNode now = api.get("/v1/holds/" + id).path("if_lifted");
+        if (!now.isMissingNode() && !now.equals(hold.path("if_lifted"))) {
+          throw new Failure(
+              Failure.Kind.REFUSED,
+              "The hold is NOT lifted, because that would now have another effect. "
+                  + now.path("detail").asText());
+        }
       }
       hold = api.post("/v1/holds/" + id + "/lift", Map.of());
       String started =

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.brakes.BrakeText;
 import dev.cenotaph.cli.remote.HttpApi;
 import java.io.IOException;
 import java.util.List;
@@ -124,6 +125,9 @@ public final class TokenCommands {
       String advice =
           name.equals("operator") ? " From now on, set CENOTAPH_TOKEN to another operator's." : "";
       print(token, "The token " + name + " is revoked." + advice);
+      token
+          .path("lone_operators")
+          .forEach(lone -> progress().println(BrakeText.lone(lone.asText())));
     }
   }
 }

@@ -1,11 +1,12 @@
 package dev.cenotaph.cli.operator;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import dev.cenotaph.authority.requests.BrakeBook;
 import dev.cenotaph.cli.brakes.BrakeText;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.client.AuthorityClient;
@@ -18,8 +19,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,7 +27,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +42,8 @@ final class BatchErasure {
   private static final Duration LINGER = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  private static final Duration TIME_TO_START = Duration.ofSeconds(30);
+
   private final AuthorityClient authority;
   private final ErasureBatch parts;
   private final Batch batch;
@@ -51,6 +51,7 @@ final class BatchErasure {
   private final PrintWriter progress;
   private final List<EraseResult> answers = new ArrayList<>();
   private final GraceWait grace = new GraceWait(answers);
+  private int reported;
 
   BatchErasure(AuthorityClient authority, ErasureBatch parts, Batch batch, PrintWriter progress) {
     this.parts = parts;
@@ -61,48 +62,21 @@ final class BatchErasure {
   }
 
   void send(ToLongFunction<String> expected) throws InterruptedException, ExecutionException {
-    answers.addAll(erase(subjects, expected));
-  }
-
-  /** Erases those of the reopened subjects that are wanted, at the generations that were found. */
-  void sendReopened(Predicate<String> wanted) throws InterruptedException, ExecutionException {
-    Map<String, Integer> places = new LinkedHashMap<>();
-    for (int i = 0; i < subjects.size(); i++) {
-      EraseResult answer = answers.get(i);
-      if (answer.getErasureId() == 0
-          && answer.getHeldRequest() == 0
-          && wanted.test(subjects.get(i))) {
-        places.put(subjects.get(i), i);
-      }
-    }
-    Iterator<EraseResult> results =
-        erase(
-                List.copyOf(places.keySet()),
-                subject -> answers.get(requireNonNull(places.get(subject))).getGeneration())
-            .iterator();
-    places.values().forEach(place -> answers.set(place, results.next()));
-  }
-
-  private List<EraseResult> erase(List<String> some, ToLongFunction<String> expected)
-      throws InterruptedException, ExecutionException {
-    ProgressBar bar = new ProgressBar(progress, "requested", some.size());
-    List<EraseResult> results = new ArrayList<>();
-    for (List<String> part : Lists.partition(some, Limits.SUBJECTS_PER_CALL)) {
+    ProgressBar bar = new ProgressBar(progress, "requested", subjects.size());
+    for (List<String> part : Lists.partition(subjects, Limits.SUBJECTS_PER_CALL)) {
       try {
-        results.addAll(parts.send(part, expected).get());
+        answers.addAll(parts.send(part, expected).get());
       } catch (ExecutionException e) {
-
-        if (!results.isEmpty() || !answers.isEmpty()) {
+        if (!answers.isEmpty()) {
           progress.printf(
               Locale.ROOT,
-              "%nStopped after the first %,d subjects. Run the same command again to finish.%n",
-              results.size());
+              "%nStopped after the first %,d subjects, whose requests were made. What follows is about the rest. Once it is put right, run the same command again to finish.%n",
+              answers.size());
         }
         throw e;
       }
       bar.advance(part.size());
     }
-    return results;
   }
 
   /** Waits for grace periods and then for the stores, without end if there is no timeout. */
@@ -110,7 +84,7 @@ final class BatchErasure {
       throws IOException, InterruptedException, ExecutionException {
     Stopwatch waited = Stopwatch.createStarted();
     grace.await(
-        api, () -> timeoutS == null || waited.elapsed(TimeUnit.SECONDS) < timeoutS, progress);
+        api, waiting -> timeoutS == null || waited.elapsed(TimeUnit.SECONDS) < timeoutS, progress);
     CompletableFuture<?> all = completion();
     if (timeoutS != null) {
       all.completeOnTimeout(null, timeoutS - waited.elapsed(TimeUnit.SECONDS), TimeUnit.SECONDS);
@@ -126,33 +100,67 @@ final class BatchErasure {
 
   /**
    * Waits briefly for healthy stores, so that a mistyped id is noticed even when the command does
-   * not wait for completion.
+   * not wait for completion. A longer list's first parts may have waited for its last, and are
+   * starting now.
    */
-  void linger() throws InterruptedException, ExecutionException {
+  void linger(HttpApi api) throws IOException, InterruptedException, ExecutionException {
     if (answers.size() <= Limits.SUBJECTS_PER_CALL) {
       completion().completeOnTimeout(null, LINGER.toMillis(), TimeUnit.MILLISECONDS).get();
+    } else {
+      Stopwatch waited = Stopwatch.createStarted();
+      grace.await(
+          api,
+          waiting ->
+              !waiting.hasNonNull("starts_at") && waited.elapsed().compareTo(TIME_TO_START) < 0,
+          progress);
     }
   }
 
   void describeBatches(HttpApi api, PrintWriter out) throws IOException {
+    Multiset<String> own = HashMultiset.create();
+    answers.forEach(answer -> own.add(BrakeBook.batchId(answer.getBatch())));
     for (String path : Iterables.limit(grace.batchPaths(), BATCHES_SHOWN)) {
-      out.println(BrakeText.batch(api.get(path)));
+      JsonNode waiting = api.get(path);
+      out.println(BrakeText.batch(waiting));
+      String id = waiting.path("id").asText();
+      long others = waiting.path("waiting").asLong() - own.count(id);
+      if (others > 0) {
+        out.printf(
+            Locale.ROOT,
+            "Warning: %s is an EARLIER request's batch, and also erases %,d subject(s) whom this command did not name. If this command corrects that request, cancel %1$s and run it again.%n",
+            id,
+            others);
+      }
     }
   }
 
   void report(HttpApi api, Consumer<Verdict> verdicts) throws IOException {
-    int line = 0;
+
     for (List<EraseResult> part : Lists.partition(answers, LOOK_UPS_PER_CALL)) {
       Map<Long, JsonNode> erasures = lookUp(api, part);
       for (EraseResult answer : part) {
-        String subject = subjects.get(line++);
-        verdicts.accept(
-            answer.getHeldRequest() != 0
-                ? Verdict.ofRequest(subject, answer, grace.stateOf(answer), batch.linesOf(subject))
-                : Verdict.of(
-                    subject, answer, erasures.get(answer.getErasureId()), batch.linesOf(subject)));
+        String subject = subjects.get(reported++);
+        verdicts.accept(verdict(subject, answer, erasures.get(answer.getErasureId())));
       }
     }
+  }
+
+  /** Gives what is known of the subjects that a failure has kept out of the report. */
+  void reportRest(Consumer<Verdict> verdicts) {
+    for (; reported < subjects.size(); reported++) {
+      String subject = subjects.get(reported);
+      EraseResult answer = reported < answers.size() ? answers.get(reported) : null;
+      verdicts.accept(
+          answer == null || answer.getErasureId() != 0
+              ? Verdict.unknown(subject, answer, batch.linesOf(subject))
+              : verdict(subject, answer, null));
+    }
+  }
+
+  private Verdict verdict(String subject, EraseResult answer, @Nullable JsonNode erasure) {
+    return answer.getHeldRequest() != 0
+        ? Verdict.ofRequest(subject, answer, grace.stateOf(answer), batch.linesOf(subject))
+        : Verdict.of(subject, answer, erasure, batch.linesOf(subject));
   }
 
   private static Map<Long, JsonNode> lookUp(HttpApi api, List<EraseResult> part)

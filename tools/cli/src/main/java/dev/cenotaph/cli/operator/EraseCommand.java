@@ -16,6 +16,7 @@ import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.intake.SafeCsv;
 import dev.cenotaph.intake.SubjectFile;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.Limits;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -80,7 +82,7 @@ public final class EraseCommand extends ClusterCommand {
   @Option(
       names = "--include-reopened",
       description =
-          "Also erase subjects that were erased once and then reopened. With --file or --yes they are left alone by default, because the request may be older than their return.")
+          "Also erase subjects that were erased once and then reopened. With --file or --yes they are left alone by default, because the request may be older than their return. Run again with --yes and the same ticket, it spares those who have returned since.")
   boolean includeReopened;
 
   @Option(
@@ -125,6 +127,8 @@ public final class EraseCommand extends ClusterCommand {
   @Option(names = "--report", paramLabel = "F", description = "Write each line's result as CSV.")
   @Nullable Path report;
 
+  private boolean ticketIsMadeUp;
+
   @Override
   protected void run() throws IOException, InterruptedException, ExecutionException {
     checkArgument(timeoutS == null || timeoutS >= 0, "--timeout-s cannot be negative");
@@ -143,7 +147,13 @@ public final class EraseCommand extends ClusterCommand {
       preview(batch.subjects()).forEach(counts -> print(counts, counts.describe()));
       return;
     }
-    Map<String, Long> previewed = yes ? Map.of() : ask(batch.subjects());
+    ListCheck check = new ListCheck(httpApi(), batch);
+    boolean screened =
+        !literalIds && (file != null || batch.subjects().size() > Limits.SUBJECTS_PER_CALL);
+    if (screened) {
+      check.requireNoAddress();
+    }
+    Map<String, Long> generations = generations(batch, check);
     // The report is opened first, so that a bad path stops the command while nothing is erased.
     try (Writer out =
             report == null
@@ -155,25 +165,37 @@ public final class EraseCommand extends ClusterCommand {
       BatchErasure erasure =
           new BatchErasure(
               client.authority(),
-              client.authority().batch(batch.subjects().size(), ticket, dueAt, literalIds),
+              client
+                  .authority()
+                  .batch(batch.subjects().size(), ticket, dueAt, literalIds || screened),
               batch,
               progress());
-      erasure.send(subject -> expectedGeneration(previewed.get(subject)));
-      if (includeReopened) {
-        erasure.sendReopened(subject -> !previewed.containsKey(subject));
+      SafeCsv csv = new SafeCsv(out, Verdict.COLUMNS);
+      try {
+        erasure.send(subject -> generations.getOrDefault(subject, Generations.FIRST));
+        if (waits()) {
+          erasure.await(httpApi(), timeoutS);
+        } else {
+          erasure.linger(httpApi());
+        }
+        conclude(erasure, csv);
+      } finally {
+        if (report != null) {
+          erasure.reportRest(verdict -> Io.run(() -> verdict.writeTo(csv)));
+        }
       }
-      if (waits()) {
-        erasure.await(httpApi(), timeoutS);
-      } else {
-        erasure.linger();
-      }
-      conclude(erasure, new SafeCsv(out, Verdict.COLUMNS));
     }
   }
 
   /** A reopened subject is erased only if the operator has named and seen it, or says to. */
-  private long expectedGeneration(@Nullable Long previewed) {
-    return previewed == null || (file != null && !includeReopened) ? Generations.FIRST : previewed;
+  private Map<String, Long> generations(Batch batch, ListCheck check) throws IOException {
+    Map<String, Long> previewed = yes ? Map.of() : ask(batch.subjects());
+    if (!includeReopened) {
+      return file == null ? previewed : Map.of();
+    }
+    Map<String, Long> generations = new HashMap<>(check.reopened(ticketIsMadeUp ? "" : ticket));
+    generations.putAll(previewed);
+    return generations;
   }
 
   private Batch batch() throws IOException {
@@ -188,6 +210,7 @@ public final class EraseCommand extends ClusterCommand {
       List<String> subjects = person.subjects(httpApi(), ticket, literalIds);
       if (ticket.isEmpty() && !dryRun) {
         ticket = "request-" + UUID.randomUUID();
+        ticketIsMadeUp = true;
         progress().println("The ticket is " + ticket + ".");
       }
       return new Batch(subjects);
@@ -289,9 +312,12 @@ public final class EraseCommand extends ClusterCommand {
           Failure.Kind.REFUSED,
           String.format(
               Locale.ROOT,
-              "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, add --include-reopened.",
+              "%s %,d NOT erased, because they were reopened after an earlier erasure. If they have asked again, %s.",
               tally,
-              reopened));
+              reopened,
+              includeReopened
+                  ? "give a new --ticket, since they returned after this command was first run"
+                  : "add --include-reopened"));
     }
     if (cancelled > 0) {
       throw new Failure(Failure.Kind.REFUSED, tally + " A cancelled request erases nothing.");

@@ -15,7 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Waits for the grace periods of a command's requests, and brings their answers up to date. */
 final class GraceWait {
@@ -48,7 +48,7 @@ final class GraceWait {
   }
 
   /** It does not wait for an approval, which like the end of a hold may never come. */
-  void await(HttpApi api, BooleanSupplier patient, PrintWriter progress)
+  void await(HttpApi api, Predicate<JsonNode> patient, PrintWriter progress)
       throws IOException, InterruptedException {
     Map<Long, Integer> places = new HashMap<>();
     for (int i = 0; i < answers.size(); i++) {
@@ -56,10 +56,10 @@ final class GraceWait {
     }
     for (String path : batchPaths()) {
       JsonNode batch = api.get(path);
-      if (inGrace(batch)) {
+      if (inGrace(batch) && patient.test(batch)) {
         progress.println(BrakeText.batch(batch) + " Ctrl-C ends only the wait.");
       }
-      while (inGrace(batch) && patient.getAsBoolean()) {
+      while (inGrace(batch) && patient.test(batch)) {
         Thread.sleep(PAUSE.toMillis());
         batch = api.get(path);
       }

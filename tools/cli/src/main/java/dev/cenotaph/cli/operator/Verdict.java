@@ -104,7 +104,7 @@ record Verdict(
         answer.getGeneration(),
         erasure.path("state").asText(),
         pending,
-        answer.getCreated() ? "new" : "already_erased",
+        resultOf(answer),
         lines,
         ErasureText.names(erasure.path("unconfirmed_stores")),
         erasure.path("nothing_found").asBoolean(),
@@ -113,6 +113,32 @@ record Verdict(
         ErasureText.names(erasure.path("weaker_stores")),
         null,
         keptDueAt(answer));
+  }
+
+  /**
+   * For an erasure that could not be looked up, or with no answer, for a subject that may not have
+   * been sent.
+   */
+  static Verdict unknown(String subject, @Nullable EraseResult answer, List<Integer> lines) {
+    return new Verdict(
+        answer == null ? "" : Long.toString(answer.getErasureId()),
+        subject,
+        null,
+        "unknown",
+        List.of(),
+        answer == null ? "unconfirmed" : resultOf(answer),
+        lines,
+        List.of(),
+        false,
+        NONE,
+        NONE,
+        List.of(),
+        null,
+        null);
+  }
+
+  private static String resultOf(EraseResult erased) {
+    return erased.getCreated() ? "new" : "already_erased";
   }
 
   private static @Nullable String keptDueAt(EraseResult answer) {

@@ -1,5 +1,7 @@
 package dev.cenotaph.cli.remote;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Throwables;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -34,13 +36,25 @@ public final class Failure extends RuntimeException {
 
   private final Kind kind;
 
+  private final transient JsonNode problem;
+
   public Failure(Kind kind, @Nullable String message) {
+    this(kind, message, MissingNode.getInstance());
+  }
+
+  private Failure(Kind kind, @Nullable String message, JsonNode problem) {
     super(message);
+    this.problem = problem;
     this.kind = kind;
   }
 
   public Kind kind() {
     return kind;
+  }
+
+  /** The body of the HTTP answer that it stands for, or a missing node. */
+  public JsonNode problem() {
+    return problem;
   }
 
   /** What an exception means to an operator, or nothing if it is a bug. */
@@ -51,7 +65,7 @@ public final class Failure extends RuntimeException {
         .map(Failure::translate);
   }
 
-  static Failure ofHttp(int status, String detail) {
+  static Failure ofHttp(int status, String detail, JsonNode problem) {
     return new Failure(
         switch (status) {
           case 400, 404, 413 -> Kind.BAD_INPUT;
@@ -59,7 +73,8 @@ public final class Failure extends RuntimeException {
           case 429, 503 -> Kind.UNAVAILABLE;
           default -> Kind.FAILED;
         },
-        detail);
+        detail,
+        problem);
   }
 
   private static boolean isWrapper(Throwable e) {

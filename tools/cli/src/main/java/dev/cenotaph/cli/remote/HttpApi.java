@@ -319,10 +319,12 @@ public final class HttpApi {
       if (call.getResponseCode() < HttpURLConnection.HTTP_BAD_REQUEST) {
         return call.getInputStream();
       }
-      String detail = json(call.getErrorStream()).path("detail").asText();
+      JsonNode problem = json(call.getErrorStream());
+      String detail = problem.path("detail").asText();
       throw Failure.ofHttp(
           call.getResponseCode(),
-          detail.isEmpty() ? node.name() + " answered " + call.getResponseCode() : detail);
+          detail.isEmpty() ? node.name() + " answered " + call.getResponseCode() : detail,
+          problem);
     } catch (IOException e) {
       throw unreachable(node, e);
     }

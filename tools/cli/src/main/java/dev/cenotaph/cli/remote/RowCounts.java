@@ -40,6 +40,8 @@ public record RowCounts(
           "held up by a fault in a store",
           "uncounted",
           "not counted by every store",
+          "waiting",
+          "waiting already in an earlier batch, where the request will stay",
           "held",
           "under a legal hold, so the request will wait");
 

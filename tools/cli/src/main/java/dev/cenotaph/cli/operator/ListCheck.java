@@ -1,0 +1,75 @@
+package dev.cenotaph.cli.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Joiner;
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.protocol.Limits;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Asks the authority about all of a command's subjects, before any of them is erased. */
+record ListCheck(HttpApi api, Batch batch) {
+  private static final String PATH = "/v1/erasures/check";
+
+  /** Fails, and names the lines, if the authority would refuse an id as an e-mail address. */
+  void requireNoAddress() throws IOException {
+    SortedSet<Integer> lines = new TreeSet<>();
+    Failure refusal = null;
+    for (List<String> part : parts()) {
+      List<String> addresses = part.stream().filter(id -> id.contains("@")).toList();
+      try {
+        if (!addresses.isEmpty()) {
+          api.post(PATH, Map.of("subjects", addresses));
+        }
+      } catch (Failure failure) {
+        if (!failure.problem().has("indexes")) {
+          throw failure;
+        }
+        refusal = failure;
+        failure
+            .problem()
+            .path("indexes")
+            .forEach(index -> lines.addAll(batch.linesOf(addresses.get(index.asInt()))));
+      }
+    }
+    if (refusal != null) {
+      String where = (lines.size() == 1 ? "line " : "lines ") + Joiner.on(", ").join(lines) + ": ";
+      throw lines.isEmpty() ? refusal : new Failure(refusal.kind(), where + refusal.getMessage());
+    }
+  }
+
+  /**
+   * The generations of the reopened subjects. One who has returned since this list was first given
+   * under this ticket is left out, so that running a command again does not erase them.
+   */
+  Map<String, Long> reopened(String ticket) throws IOException {
+    Hasher list = Hashing.sha256().newHasher().putString(ticket, UTF_8);
+    batch.subjects().stream().sorted().forEach(id -> list.putChar('\n').putString(id, UTF_8));
+    String key = list.hash().toString();
+    Map<String, Long> generations = new HashMap<>();
+    for (List<String> part : parts()) {
+      for (JsonNode one :
+          api.post(PATH, Map.of("subjects", part, "literal_ids", true, "list_key", key))
+              .path("reopened")) {
+        if (!one.path("since_first_check").asBoolean()) {
+          generations.put(one.path("subject").asText(), one.path("generation").asLong());
+        }
+      }
+    }
+    return generations;
+  }
+
+  private List<List<String>> parts() {
+    return Lists.partition(batch.subjects(), Limits.SUBJECTS_PER_CALL);
+  }
+}
