@@ -67,6 +67,8 @@ export const get = (path, query) => json(request("GET", path + queryString(query
  */
 export const ask = (path, body, query) => json(request("POST", path + queryString(query), body));
 
+export const randomKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 /**
  * One decision of the operator's. The function that is returned sends it, and it takes effect at
  * most once however often that is called. Only after a refusal does it make a new call.
@@ -79,7 +81,7 @@ export function call(path, body) {
   let key = null;
   let mayHaveLanded = false;
   return async () => {
-    key ??= crypto.getRandomValues(new Uint32Array(4)).join("-");
+    key ??= randomKey();
     try {
       return await json(request("POST", path, body, { "Idempotency-Key": key }));
     } catch (error) {
@@ -94,14 +96,15 @@ export function call(path, body) {
 const unanswered = new Map();
 
 /**
- * A change that must not be made twice. Asking for it again is the same call until it is answered.
+ * A change that must not be made twice. Asking for it again is the same call until it is answered,
+ * unless that comes from another `occasion`, such as a new preview.
  *
  * @template {string} P
  * @param {P} path
  * @returns {Promise<Answer<"post", P>>}
  */
-export async function change(path, body) {
-  const name = JSON.stringify([session.token(), path, body]);
+export async function change(path, body, occasion = "") {
+  const name = JSON.stringify([session.token(), path, body, occasion]);
   const send = unanswered.get(name) ?? call(path, body);
   unanswered.set(name, send);
   if (unanswered.size > MOST_UNANSWERED) unanswered.delete(unanswered.keys().next().value);

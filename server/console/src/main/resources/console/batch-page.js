@@ -1,7 +1,8 @@
 import { change, get, listing } from "./api.js";
 import { h, update } from "./dom.js";
-import { count, moment, words } from "./format.js";
-import { button, confirmation } from "./forms.js";
+import { summaries } from "./file-list.js";
+import { count, moment, number } from "./format.js";
+import { button, confirmation, lastingToast } from "./forms.js";
 import { remoteList } from "./lists.js";
 import { live } from "./live.js";
 import {
@@ -12,8 +13,10 @@ import {
   erasureLink,
   facts,
   heading,
+  notice,
   row,
   stack,
+  stateBadge,
   table,
   tile,
 } from "./widgets.js";
@@ -25,15 +28,24 @@ const STATES = {
   cancelled: ["plain", "✕ Cancelled"],
 };
 
-/** @type {Column<Item<"/v1/batches/{id}/requests">>[]} */
+/** @type {Column<{id: string, subject: string, state: string}>[]} */
 const COLUMNS = [
   column("Subject", (r) => erasureLink(r.id, code(r.subject))),
   column("Request", (r) => r.id),
-  column("State", (r) => words(r.state)),
+  column("State", (r) => stateBadge(r.state)),
 ];
 
 export const batchLink = (id, text = id) => h("a", { href: `#/brakes/${id}` }, text);
-export const batchState = ({ state }) => badge(...STATES[state]);
+export const batchState = ({ state, growing, waiting }) => [
+  badge(...STATES[state]),
+  growing && waiting > 0 && badge("warn", "Growing"),
+];
+
+const GROWING = "Its file has not been sent to its end, so more subjects may join it.";
+export const REPEATS_END =
+  "Send again those that should stand. The audit trail lists those of other tokens or tickets as erasure_repeated.";
+const tooLate = ({ id, erased }) =>
+  `Batch ${id} was cancelled too late for ${count(erased, "subject")}. An erasure that has started cannot be undone.`;
 
 /** @param {Visit} visit */
 export function batchPage({ id, signal, operator }) {
@@ -49,6 +61,8 @@ export function batchPage({ id, signal, operator }) {
         card(
           null,
           row(batchState(batch)),
+          batch.growing && batch.waiting > 0 && notice("warn", GROWING),
+          batch.state === "cancelled" && batch.erased > 0 && notice("bad", tooLate(batch)),
           facts({
             Ticket: batch.ticket,
             "Requested by": batch.requested_by,
@@ -61,15 +75,18 @@ export function batchPage({ id, signal, operator }) {
         h(
           "div",
           { class: "tiles" },
-          ["waiting", "held", "cancelled", "erased"].map((state) =>
-            tile(words(state), batch[state]),
-          ),
+          tile("Waiting", batch.waiting),
+          batch.also_held > 0 && tile("Of those, under a legal hold", batch.also_held),
+          batch.moved > 0 && tile("Waiting in a later batch", batch.moved),
+          tile("Waiting only for a hold", batch.held),
+          tile("Cancelled", batch.cancelled),
+          tile("Started", batch.erased),
         ),
       );
     },
   });
   const requests = remoteList({
-    source: listing(`/v1/batches/${id}/requests`),
+    source: requestsOf(id),
     signal,
     pauseMs: 2000,
     draw: (items) => table(COLUMNS, items),
@@ -77,21 +94,38 @@ export function batchPage({ id, signal, operator }) {
   return stack(heading(`Batch ${id}`, controls), summary, card("Subjects", requests.element));
 }
 
-/** What an approval leads to. */
-export function approvalWords({ requested_by, starts_at }) {
+/** A request that has started has the state of its erasure, which may be partial. */
+const requestsOf = (id) => async (cursor, limit, signal) => {
+  const { items, next } = await listing(`/v1/batches/${id}/requests`)(cursor, limit, signal);
+  const erasures = await summaries(items.map((r) => r.erasure_id).filter(Boolean), signal);
+  return {
+    items: items.map((r) => ({ ...r, state: (erasures.get(r.erasure_id) ?? r).state })),
+    next,
+  };
+};
+
+/** What an approval of so many subjects leads to, of whom `held` are under a legal hold. */
+export function approvalWords({ requested_by, starts_at }, subjects, held) {
   const when = Date.parse(starts_at) > Date.now() ? "when the grace period ends" : "at once";
-  return `${requested_by} asked for this. Erasing starts ${when}, and cannot be undone.`;
+  const start =
+    held === subjects
+      ? "Erasing waits for a legal hold to end"
+      : `Erasing starts ${when}${held ? `, except for ${number(held)} under a legal hold` : ""}`;
+  return `${requested_by} asked for this. ${start}, and cannot be undone.`;
 }
 
 /** @param {Batch} batch */
 function actions(batch, refresh) {
-  const { id, state, waiting, held, repeats } = batch;
+  const { id, state, waiting, repeats } = batch;
+  const open = waiting + batch.moved + batch.held;
   async function approve() {
     const title = `Approve erasing ${count(waiting, "subject")}?`;
     if (
       !(await confirmation({
         title,
-        text: approvalWords(batch),
+        text:
+          approvalWords(batch, waiting, batch.also_held) +
+          (batch.growing ? ` ${GROWING} They will need an approval of their own.` : ""),
         typed: String(waiting),
         verb: "Approve",
       }))
@@ -102,16 +136,17 @@ function actions(batch, refresh) {
   }
   async function cancel() {
     const others = repeats
-      ? " Later calls asked for some of them too, and are cancelled with it. Send again those that should stand. The audit trail lists those of other tokens or tickets as erasure_repeated."
+      ? ` Later calls asked for some of them too, and are cancelled with it. ${REPEATS_END}`
       : "";
-    const text = `${count(waiting + held, "subject")} will not be erased.${others}`;
+    const text = `${count(open, "subject")} will not be erased, unless their wait ends first.${others}${batch.shared ? " Other operators have asked for some of them too, and those requests stand." : ""}`;
     if (!(await confirmation({ title: `Withdraw batch ${id}?`, text, verb: "Withdraw batch" })))
       return;
-    await change(`/v1/batches/${id}/cancel`);
+    const cancelled = await change(`/v1/batches/${id}/cancel`);
+    if (cancelled.erased > 0) lastingToast("bad", tooLate(cancelled));
     await refresh();
   }
   return [
     state === "needs_approval" && button("Approve batch…", approve, { class: "danger" }),
-    state !== "cancelled" && waiting + held > 0 && button("Cancel batch…", cancel),
+    state !== "cancelled" && open > 0 && button("Cancel batch…", cancel),
   ];
 }

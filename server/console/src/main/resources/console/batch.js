@@ -1,9 +1,9 @@
-import { call, chunks, session, UnknownOutcome } from "./api.js";
+import { ask, call, chunks, get, randomKey, session, UnknownOutcome } from "./api.js";
 import { batchLink } from "./batch-page.js";
 import { h, update } from "./dom.js";
 import { downloadCsv } from "./download.js";
 import { keepFileList } from "./file-list.js";
-import { count, number } from "./format.js";
+import { count, moment, number } from "./format.js";
 import { button, lastingToast } from "./forms.js";
 import { localList } from "./lists.js";
 import {
@@ -29,7 +29,7 @@ const RESULTS = {
   new: ["plain", "Acknowledged"],
   already_erased: ["plain", "Requested before"],
   held: ["hold", "Held, not erased"],
-  waiting: ["hold", "Waiting, not erased yet"],
+  waiting: ["hold", "Delayed by the brakes"],
   reopened: ["warn", "Reopened since, not erased"],
   repeat: ["plain", "Repeated line"],
   unconfirmed: ["bad", "Unconfirmed"],
@@ -38,7 +38,7 @@ const RESULTS = {
 const COLUMNS = [
   column("Line", (r) => r.line),
   column("Subject", (r) => code(r.subject)),
-  column("Result", (r) => [
+  column("Result when sent", (r) => [
     badge(...RESULTS[r.result]),
     r.keptDue && badge("warn", `Still due ${r.keptDue.slice(0, 10)}`),
   ]),
@@ -50,13 +50,55 @@ let last = null;
 
 export const lastResults = () => (last?.token === session.token() ? last.area : null);
 
+/** The lines that the authority would refuse, which must be known before any part is sent. */
+export async function refusedLines(entries) {
+  const flaws = [];
+  for (const part of chunks(entries, SUBJECTS_PER_CALL)) {
+    const addresses = part.filter(({ subject }) => subject.includes("@"));
+    if (addresses.length === 0) continue;
+    await ask("/v1/erasures/check", { subjects: addresses.map(({ subject }) => subject) }).catch(
+      (error) => {
+        if (!error.problem?.indexes) throw error;
+        flaws.push(
+          ...error.problem.indexes.map((i) => ({ line: addresses[i].line, text: error.message })),
+        );
+      },
+    );
+  }
+  return flaws;
+}
+
+/** Warns of each batch in which some of these previews or answers wait, and other subjects too. */
+export async function sharedBatches(items) {
+  const own = Map.groupBy(
+    items.filter((item) => item.batch_id),
+    (item) => item.batch_id,
+  );
+  const ids = [...own.keys()];
+  const batches = await Promise.all(
+    ids.slice(0, BATCHES_SHOWN).map((id) => get(`/v1/batches/${id}`)),
+  );
+  const warnings = batches
+    .map(({ id, waiting }) => ({ id, others: waiting - own.get(id).length }))
+    .filter(({ others }) => others > 0)
+    .map(
+      ({ id, others }) =>
+        `An earlier request keeps ${count(own.get(id).length, "subject")} in batch ${id}, which also erases ${count(others, "subject")} not named here. If this corrects that request, cancel ${id}, and then send this.`,
+    );
+  if (ids.length > BATCHES_SHOWN)
+    warnings.push(
+      `Earlier requests keep subjects in ${number(ids.length - BATCHES_SHOWN)} more batches, which may erase others too.`,
+    );
+  return warnings;
+}
+
 /**
  * Sends a file's subjects in parts. It goes on if its page is left, and can resume after a failure.
  * `generations` has the previewed generation of each reopened subject that is to be erased.
  */
 export function eraseBatch(entries, generations, terms, area) {
   const subjects = entries.filter((entry) => !entry.repeat_of).map((entry) => entry.subject);
-  const batch_key = crypto.getRandomValues(new Uint32Array(2)).join("-");
+  const batch_key = randomKey();
   const parts = [...chunks(subjects, SUBJECTS_PER_CALL)].map((part, i) =>
     call("/v1/erasures/batch", {
       subjects: part,
@@ -91,6 +133,9 @@ export function eraseBatch(entries, generations, terms, area) {
       failure = `Stopped after ${sent()} subjects${doubt}. ${error.message}`;
     }
     removeEventListener("beforeunload", warnOfLeaving);
+    const shared = await sharedBatches([...answers.values()]).catch(() => [
+      "A batch may be an earlier request's, and erase others too. Look at its subjects.",
+    ]);
     if (!area.isConnected) {
       if (failure) lastingToast("bad", `${failure} Open “New erasure” to send the rest.`);
       else lastingToast("plain", `The whole file was sent. ${tally(answers)}`);
@@ -99,7 +144,17 @@ export function eraseBatch(entries, generations, terms, area) {
       ? notice("bad", failure, " ", button("Resume", send))
       : followUp(answers);
     area.replaceChildren(
-      card("Results", outcome, report(entries.map((entry) => resultOf(entry, answers)))),
+      card(
+        "Results",
+        outcome,
+        shared.map((text) => notice("bad", text)),
+        muted(
+          "These are the answers of ",
+          moment(new Date().toISOString()),
+          ". They do not show what has happened since.",
+        ),
+        report(entries.map((entry) => resultOf(entry, answers))),
+      ),
     );
     area.querySelector("h2").focus();
   }
@@ -140,7 +195,7 @@ function followUp(answers) {
     batches
       .slice(0, BATCHES_SHOWN)
       .map((id) =>
-        notice("hold", "The brakes keep requests waiting in ", batchLink(id, `batch ${id}`), "."),
+        notice("hold", "The brakes put requests in ", batchLink(id, `batch ${id}`), "."),
       ),
     kept > 0 &&
       notice(

@@ -35,6 +35,9 @@ export function brakesPage({ signal, operator }) {
   return stack(heading("Brakes"), policy, card("Waiting batches", batches.element));
 }
 
+export const loneWords = (name) =>
+  `A revocation left nobody but ${name} who could cancel a request, so each of their requests needs an approval. Add another operator's token to the grants in each authority node's node.json.`;
+
 function inWords({ grace_s, approve_above }) {
   const grace = grace_s ? `Each request waits ${duration(grace_s)}.` : "There is no grace period.";
   const approval =
@@ -66,6 +69,7 @@ function policyCard(policy, operator, refresh) {
     muted(
       "Both brakes come before the erasure. Until then nothing is hidden or removed, and the request can be cancelled.",
     ),
+    policy.lone_operators.map((name) => notice("warn", loneWords(name))),
     policy.lacks_second_operator &&
       notice(
         "warn",

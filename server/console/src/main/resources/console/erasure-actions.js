@@ -1,5 +1,5 @@
 import { change, order } from "./api.js";
-import { approvalWords } from "./batch-page.js";
+import { approvalWords, REPEATS_END } from "./batch-page.js";
 import { endOfDay, some } from "./format.js";
 import { button, confirmation, input, toast } from "./forms.js";
 
@@ -38,12 +38,18 @@ export function erasureActions(erasure, refresh) {
   });
   const approval = () => ({
     title: `Approve erasing ${subject}?`,
-    text: approvalWords(batch),
+    text: approvalWords(batch, 1, Math.min(1, erasure.holds.length)),
     verb: "Approve",
   });
   const withdrawal = () => ({
     title: `Withdraw request ${id}?`,
-    text: `${subject} will not be erased when its ${state === "held" ? "holds end" : "wait ends"}.`,
+    text:
+      (erasure.other_request_ids.length > 0
+        ? `${subject} will still be erased, by ${some(erasure.other_request_ids)}.`
+        : `${subject} will not be erased when its ${state === "held" ? "holds end" : "wait ends"}.`) +
+      (erasure.repeated
+        ? ` Later calls asked for this subject too, and are cancelled with it. ${REPEATS_END}`
+        : ""),
     verb: "Withdraw request",
   });
   const reopening = () => ({

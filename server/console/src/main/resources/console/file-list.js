@@ -1,4 +1,4 @@
-import { get, listing } from "./api.js";
+import { chunks, get, listing } from "./api.js";
 
 /** As many ids as are sure to fit in an address. */
 const IDS_PER_CALL = 200;
@@ -25,12 +25,10 @@ export function fileListing(name) {
     if (kept !== name) throw new Error("A file's list lasts only in its tab, until the next file.");
     const from = cursor ?? 0;
     const part = ids.slice(from, from + Math.min(limit, IDS_PER_CALL));
-    const erasures = part.filter((id) => !id.startsWith("h"));
-    const { items } = erasures.length
-      ? await listing("/v1/erasures", { ids: erasures.join() })(null, erasures.length, signal)
-      : { items: [] };
-    const listed = new Map();
-    items.forEach((item) => listed.set(item.id, item));
+    const listed = await summaries(
+      part.filter((id) => !id.startsWith("h")),
+      signal,
+    );
     const to = from + part.length;
     return {
       items: await Promise.all(part.map((id) => listed.get(id) ?? lookUp(id))),
@@ -39,8 +37,30 @@ export function fileListing(name) {
   };
 }
 
+/**
+ * How these erasures stand, by id.
+ *
+ * @returns {Promise<Map<string, ErasureSummary>>}
+ */
+export async function summaries(ids, signal) {
+  const listed = new Map();
+  for (const part of chunks(ids, IDS_PER_CALL)) {
+    const { items } = await listing("/v1/erasures", { ids: part.join() })(
+      null,
+      part.length,
+      signal,
+    );
+    items.forEach((item) => listed.set(item.id, item));
+  }
+  return listed;
+}
+
 /** The id of a held request leads to its erasure once that has started. */
 async function lookUp(id) {
   const found = await get(`/v1/erasures/${id}`);
-  return { ...found, hold_reasons: found.holds.map((hold) => hold.reason) };
+  return {
+    ...found,
+    batch_id: found.batch?.id,
+    hold_reasons: found.holds.map((hold) => hold.reason),
+  };
 }

@@ -143,12 +143,13 @@ export function holdsTable(holds, operator, refresh) {
 
 /** @param {Hold} hold */
 async function lift({ id, subject }, refresh) {
-  const { items } = await get("/v1/erasures", { subject, state: "held" });
-  const text = items.length
-    ? `A request to erase ${subject} is waiting. If this is its last hold, the erasure starts at once and cannot be undone.`
-    : `No request to erase ${subject} is waiting now. One that is made meanwhile starts when the last hold is lifted.`;
+  const effect = async () =>
+    (await get(`/v1/holds/${id}`)).if_lifted?.detail ?? "The hold has ended already.";
+  const text = await effect();
   if (!(await confirmation({ title: `Lift the hold on ${subject}?`, text, verb: "Lift hold" })))
     return;
+  const now = await effect();
+  if (now !== text) throw new Error(`Nothing was done, because things have changed. ${now}`);
   const { started_erasure_id } = await change(`/v1/holds/${id}/lift`);
   if (started_erasure_id) location.hash = `#/erasures/${started_erasure_id}`;
   else await refresh();

@@ -1,5 +1,5 @@
-import { ask, change, get } from "./api.js";
-import { eraseBatch, lastResults } from "./batch.js";
+import { ask, change, get, randomKey } from "./api.js";
+import { eraseBatch, lastResults, refusedLines, sharedBatches } from "./batch.js";
 import { readChosen } from "./chosen-file.js";
 import { download } from "./download.js";
 import { h } from "./dom.js";
@@ -113,9 +113,10 @@ async function confirmed({ terms, what, previews, explain, typed = "" }) {
     Date.parse(endOfDay(due)) < Date.now()
       ? " The due date has passed, so this will count as late."
       : "";
+  const shared = (await sharedBatches(shown)).map((text) => ` ${text}`).join("");
   const yes = await confirmation({
     title: `Erase ${what} from every store?`,
-    text: `${explain(shown, inWords(ticket, due))}${passed} This cannot be undone.`,
+    text: `${explain(shown, inWords(ticket, due))}${passed}${shared} This cannot be undone.`,
     typed,
     verb: "Erase",
   });
@@ -128,13 +129,17 @@ async function confirmed({ terms, what, previews, explain, typed = "" }) {
 /** The request or erasure that asking again would lead to, if any. */
 async function earlierRequest({ subject, generation }) {
   const { items } = await get("/v1/erasures", { subject });
+  const me = await get("/v1/me");
   return items.find(
-    (item) => ["held", "waiting"].includes(item.state) || item.generation === generation,
+    (item) =>
+      (["held", "waiting"].includes(item.state) && item.requested_by === me.name) ||
+      item.generation === generation,
   );
 }
 
 async function reviewOne(subject, { area, terms }) {
   const [preview] = (await ask("/v1/previews", { subjects: [subject] })).items;
+  const occasion = randomKey();
   const exportAs = (format) =>
     download(
       `export-${subject}.${format}`,
@@ -146,14 +151,22 @@ async function reviewOne(subject, { area, terms }) {
       `${warningsInWords(previews, 1)} ${earlier ? firstTerms(earlier) : asked}`;
     const given = await confirmed({ terms, what: subject, previews: [preview], explain });
     if (!given) return;
-    const saved = await change("/v1/erasures", {
-      subject,
-      expected_generation: preview.generation,
-      ...given,
-    }).catch((error) => {
+    const saved = await change(
+      "/v1/erasures",
+      {
+        subject,
+        expected_generation: preview.generation,
+        ...given,
+      },
+      occasion,
+    ).catch((error) => {
       if (error.problem?.request) return error.problem.request;
       throw error;
     });
+    if (saved.state === "cancelled")
+      throw new Error(
+        `The request for ${subject} was made, and has been cancelled since. Press Erase again if it is still needed.`,
+      );
     const taken =
       saved.ticket === (given.ticket ?? null) && (!given.due_at || saved.due_at === given.due_at);
     if (!taken && !earlier) lastingToast("warn", `${subject}: ${firstTerms(saved)}`);
@@ -215,12 +228,15 @@ async function reviewPerson(address, { area, signal, terms }) {
 
 async function reviewFile(fields, chosen, { area, signal, terms }) {
   const { file, column, reopened, multiline_cells } = fields;
-  const { entries, notes, flaws, flaw_count } = await ask("/v1/csv/read", chosen.content, {
+  const { entries, notes, ...read } = await ask("/v1/csv/read", chosen.content, {
     column,
     multiline_cells,
   });
   const remarks = (list) => localList(list, (part) => table(REMARK_COLUMNS, part));
-  if (entries.length === 0) {
+  const firsts = entries.filter((entry) => !entry.repeat_of);
+  const flaws = read.flaw_count ? read.flaws : await refusedLines(firsts);
+  const flaw_count = read.flaw_count || flaws.length;
+  if (entries.length === 0 || flaw_count > 0) {
     const why = flaw_count
       ? `${count(flaw_count, "line")} must be fixed first.`
       : "It names no subject.";
@@ -233,7 +249,6 @@ async function reviewFile(fields, chosen, { area, signal, terms }) {
       ),
     );
   }
-  const firsts = entries.filter((entry) => !entry.repeat_of);
   const previews = await countRows(firsts, area, signal);
   if (signal.aborted) return;
   const spares = !reopened;
@@ -271,7 +286,8 @@ async function reviewFile(fields, chosen, { area, signal, terms }) {
       explain,
       typed: String(most),
     });
-    if (given && (await stillChosen())) eraseBatch(entries, generations, given, area);
+    if (given && (await stillChosen()))
+      eraseBatch(entries, generations, { ...given, literal_ids: true }, area);
   }
   const repeats = entries.length - firsts.length;
   present(

@@ -16,7 +16,7 @@ function report(source, failure) {
     first &&
       notice(
         "bad",
-        first.message,
+        first.message.replace(/\.?$/, "."),
         first.since && [" What you see is from ", moment(first.since), "."],
       ),
   );

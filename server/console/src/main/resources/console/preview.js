@@ -48,6 +48,11 @@ const WARNINGS = {
     label: "Store fault",
     advice: "A store confirms no erasure until its fault is mended.",
   },
+  waiting: {
+    tone: "warn",
+    label: "Waiting already",
+    advice: "An earlier request waits in a batch, and this one will stay in that batch.",
+  },
   held: {
     tone: "hold",
     label: "Legal hold",
@@ -149,7 +154,8 @@ export async function countRows(entries, area, signal) {
       throw error;
     });
     previews.push(
-      ...items.map(({ subject, rows, warnings, erased, generation, stores }) => ({
+      ...items.map(({ subject, rows, warnings, erased, generation, batch_id, stores }) => ({
+        batch_id,
         subject,
         rows,
         warnings,

@@ -1,15 +1,24 @@
 import { change, get, UnknownOutcome } from "./api.js";
+import { loneWords } from "./brakes.js";
 import { h, update } from "./dom.js";
 import { relative, words } from "./format.js";
-import { button, confirmation, form, input, select, submit } from "./forms.js";
+import { button, confirmation, form, input, lastingToast, select, submit } from "./forms.js";
 import { live } from "./live.js";
-import { badge, card, code, column, heading, notice, stack, table } from "./widgets.js";
+import { badge, card, code, column, heading, notice, row, stack, table } from "./widgets.js";
 
 const ROLES = [
   ["auditor", "Auditor: reads"],
   ["operator", "Operator: erases and controls"],
   ["writer", "Writer: uses the stores"],
 ];
+
+/** @param {Token} token */
+function state({ revoked_at, revoked_by, counts_as }) {
+  if (revoked_at) return badge("plain", `Revoked by ${revoked_by}`);
+  return counts_as
+    ? badge("warn", `Counts as ${counts_as} until approved`)
+    : badge("good", "Active");
+}
 
 /** @param {Visit} visit */
 export function tokensPage({ signal, operator }) {
@@ -23,15 +32,17 @@ export function tokensPage({ signal, operator }) {
     column("Created", (t) =>
       t.created_at ? [relative(t.created_at), ` by ${t.created_by}`] : "with the cluster",
     ),
-    column("State", (t) =>
-      t.revoked_at ? badge("plain", `Revoked by ${t.revoked_by}`) : badge("good", "Active"),
-    ),
+    column("State", state),
     operator &&
       column(
         "Action",
         (t) =>
           !t.revoked_at &&
-          button("Revoke", () => revoke(t.name), { "aria-label": `Revoke ${t.name}` }),
+          row(
+            t.counts_as &&
+              button("Approve", () => approve(t), { "aria-label": `Approve ${t.name}` }),
+            button("Revoke", () => revoke(t.name), { "aria-label": `Revoke ${t.name}` }),
+          ),
       ),
   ];
   const refresh = live({
@@ -59,10 +70,18 @@ export function tokensPage({ signal, operator }) {
     await refresh();
   }
 
+  async function approve({ name, counts_as }) {
+    const text = `It then counts as a person of its own, and can approve the requests of ${counts_as}. Check first that someone other than ${counts_as} has it.`;
+    if (!(await confirmation({ title: `Approve ${name}?`, text, verb: "Approve token" }))) return;
+    await change(`/v1/tokens/${name}/approve`);
+    await refresh();
+  }
+
   async function revoke(name) {
     const text = "It stops working on every node, and its name cannot be used again.";
     if (!(await confirmation({ title: `Revoke ${name}?`, text, verb: "Revoke token" }))) return;
-    await change(`/v1/tokens/${name}/revoke`);
+    const { lone_operators } = await change(`/v1/tokens/${name}/revoke`);
+    lone_operators?.forEach((lone) => lastingToast("warn", loneWords(lone)));
     await refresh();
   }
 

@@ -16,7 +16,6 @@ import org.openqa.selenium.Keys;
 
 /** What the console says is what happened, also when an answer is lost. */
 class ConsoleAnswersTest extends ConsoleFixture {
-  private static final String UNKNOWN = "It is not known whether this took effect";
 
   @Test
   void aSecondRequestIsToldThatTheFirstTermsStay() {
@@ -144,7 +143,7 @@ class ConsoleAnswersTest extends ConsoleFixture {
     cluster.erase("not-in-the-file");
     go("intake");
     browser.fill("Ticket", "NEW");
-    eraseFile("subject\nold-held\nold-gone\n" + lines("new-", 60), 62);
+    eraseFile("subject\n=\"old-held\"\n=\"old-gone\"\n" + lines("new-", 60), 62);
     browser.press("Follow them in the list");
 
     browser.awaitText("Export CSV", "old-held", "old-gone", "new-47");
@@ -301,38 +300,6 @@ class ConsoleAnswersTest extends ConsoleFixture {
 
     browser.awaitText("Stopped after 0 of 1", "Dismiss");
     assertThat(browser.text()).doesNotContain("whole file");
-  }
-
-  /** The next change whose path ends so is carried out, and the page never hears of it. */
-  private void loseAnswer(String ending) {
-    browser.run(
-        """
-        const [real, ending] = [fetch, arguments[0]];
-        window.fetch = async (path, init) => {
-          if (init.method !== "POST" || !path.endsWith(ending)) return real(path, init);
-          window.fetch = real;
-          await real(path, init);
-          throw new TypeError("Failed to fetch");
-        };
-        """,
-        ending);
-  }
-
-  private void dismissUnknown() {
-    browser.awaitText(UNKNOWN);
-    browser.press("Dismiss");
-  }
-
-  private void askToErase(String subject) {
-    browser.fill("Subject id", subject + Keys.ENTER);
-    browser.press("Erase this subject…");
-    browser.awaitText("cannot be undone");
-  }
-
-  private void eraseFile(String content, int subjects) throws IOException {
-    check("file.csv", content);
-    browser.press("Erase " + subjects + (subjects == 1 ? " subject…" : " subjects…"));
-    browser.fill("Type " + subjects, String.valueOf(subjects) + Keys.ENTER);
   }
 
   private void placeHold(String subject) {

@@ -20,6 +20,8 @@ import org.openqa.selenium.Keys;
 /** The console in a real browser, against real processes. An operator is signed in. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class ConsoleFixture {
+  static final String UNKNOWN = "It is not known whether this took effect";
+
   Path dir;
   Browser browser;
   TestCluster cluster;
@@ -96,5 +98,37 @@ abstract class ConsoleFixture {
   void check(String name, String content) throws IOException {
     browser.fill("One id a line", Files.writeString(dir.resolve(name), content).toString());
     browser.press("Check file");
+  }
+
+  /** The next change whose path ends so is carried out, and the page never hears of it. */
+  void loseAnswer(String ending) {
+    browser.run(
+        """
+        const [real, ending] = [fetch, arguments[0]];
+        window.fetch = async (path, init) => {
+          if (init.method !== "POST" || !path.endsWith(ending)) return real(path, init);
+          window.fetch = real;
+          await real(path, init);
+          throw new TypeError("Failed to fetch");
+        };
+        """,
+        ending);
+  }
+
+  void dismissUnknown() {
+    browser.awaitText(UNKNOWN);
+    browser.press("Dismiss");
+  }
+
+  void askToErase(String subject) {
+    browser.fill("Subject id", subject + Keys.ENTER);
+    browser.press("Erase this subject…");
+    browser.awaitText("cannot be undone");
+  }
+
+  void eraseFile(String content, int subjects) throws IOException {
+    check("file.csv", content);
+    browser.press("Erase " + subjects + (subjects == 1 ? " subject…" : " subjects…"));
+    browser.fill("Type " + subjects, String.valueOf(subjects) + Keys.ENTER);
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 record Run(int exitCode, String output) {
   static Run of(ProcessBuilder command) throws IOException {
     Process process = command.redirectErrorStream(true).start();
+    process.getOutputStream().close();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     return new Run(process.onExit().join().exitValue(), output);
   }
