@@ -95,12 +95,19 @@ class Authority:
         if isinstance(subjects, str):
             raise TypeError("erase_many takes a list of ids. For one id, call erase")
         ids = [checked(subject) for subject in subjects]
+        # The authority may refuse an e-mail address, which must happen before anyone is erased.
+        for start in range(_BATCH, len(ids), _BATCH):
+            addresses = [s for s in ids[start : start + _BATCH] if "@" in s]
+            if addresses and not literal_ids:
+                self._change("/v1/erasures/check", {"subjects": addresses})
+        terms = {"batch_key": uuid.uuid4().hex, "literal_ids": literal_ids, **_ticket(ticket)}
         results: list[Mapping[str, Any]] = []
         for start in range(0, len(ids), _BATCH):
             batch = ids[start : start + _BATCH]
             expected = {s: generations[s] for s in batch if generations and s in generations}
-            body = {"subjects": batch, "expected_generations": expected, **_ticket(ticket)}
-            answer = self._change("/v1/erasures/batch", {**body, "literal_ids": literal_ids})
+            body = {"subjects": batch, "expected_generations": expected, **terms}
+            to_follow = len(ids) - start - len(batch)
+            answer = self._change("/v1/erasures/batch", {**body, "subjects_to_follow": to_follow})
             results += answer["items"]
         return results
 

@@ -27,14 +27,15 @@ class Nodes(ExitStack):
     def __init__(self, case: Any) -> None:
         super().__init__()
         self.answers, self.tables, self.last = case["answers"], list(case.get("tables", [])), ""
+        self.bodies: list[bytes] = []
         self.urls = {name: self.serve(name) for name in ("authority", "a", "b", "stray")}
 
     def serve(self, name: str) -> str:
-        answer = self.answer
+        answer, bodies = self.answer, self.bodies
 
         class Handler(BaseHTTPRequestHandler):
             def respond(self) -> None:
-                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
                 call = f"{name} {self.command} {self.path}"
                 status, body = answer(call, self.headers.get("Cenotaph-Store"))
                 self.send_response(status)
@@ -93,6 +94,20 @@ def test_case(case: Any, tmp_path: Path) -> None:
             outcome = type(error).__name__
         assert outcome == case["gives"]
         assert nodes.last == case.get("last", nodes.last)
+
+
+def test_a_long_list_is_checked_first_and_sent_as_one_batch(tmp_path: Path) -> None:
+    done: Any = {"body": {"items": []}}
+    answers = {f"authority POST /v1/erasures/{call}": done for call in ("check", "batch")}
+    with Nodes({"answers": answers}) as nodes:
+        member = {"store": None, "http": nodes.urls["authority"]}
+        (tmp_path / "app.json").write_text(json.dumps({"format": 1, "nodes": [member]}))
+        cluster = nodes.enter_context(cenotaph.Cluster(tmp_path / "app.json", "any"))
+        cluster.authority.erase_many([*(f"s{i}" for i in range(10_000)), "ann@example.com"])
+        check, first, last = map(json.loads, nodes.bodies)
+    assert check == {"subjects": ["ann@example.com"]}
+    assert (first["subjects_to_follow"], last["subjects_to_follow"]) == (1, 0)
+    assert first["batch_key"] == last["batch_key"]
 
 
 def test_a_companys_intermediate_ca_is_trusted(tmp_path: Path) -> None:

@@ -88,6 +88,12 @@ export class Authority {
       throw new TypeError("eraseMany takes a list of ids. For one id, call erase");
     }
     const ids = Array.from(subjects, checked);
+    // The authority may refuse an e-mail address, which must happen before anyone is erased.
+    for (let start = BATCH; start < ids.length && !literalIds; start += BATCH) {
+      const addresses = ids.slice(start, start + BATCH).filter((id) => id.includes("@"));
+      if (addresses.length > 0) await this.#change("/v1/erasures/check", { subjects: addresses });
+    }
+    const key = randomUUID();
     const results: BatchResult[][] = [];
     for (let start = 0; start < ids.length; start += BATCH) {
       const batch = ids.slice(start, start + BATCH);
@@ -95,6 +101,8 @@ export class Authority {
       const body = {
         subjects: batch,
         expected_generations: expected,
+        batch_key: key,
+        subjects_to_follow: ids.length - start - batch.length,
         ticket,
         literal_ids: literalIds,
       };

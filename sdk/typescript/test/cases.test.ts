@@ -42,6 +42,7 @@ function scratch(t: TestContext): string {
 async function scripted(t: TestContext, { tables = [], answers, timeout_s = 20 }: Script) {
   const urls: Record<string, string> = {};
   const calls: string[] = [];
+  const bodies: Buffer[] = [];
   async function answer(call: string, store: unknown): Promise<[number, unknown]> {
     calls.push(call);
     if (call.startsWith("authority GET /v1/shards")) {
@@ -61,7 +62,7 @@ async function scripted(t: TestContext, { tables = [], answers, timeout_s = 20 }
   }
   for (const node of ["authority", "a", "b", "stray"]) {
     const server = createServer(async (request, response) => {
-      await buffer(request).catch(() => {});
+      bodies.push(await buffer(request).catch(() => Buffer.alloc(0)));
       const call = `${node} ${request.method} ${request.url}`;
       const [status, body] = await answer(call, request.headers["cenotaph-store"]);
       response.writeHead(status).end(Buffer.isBuffer(body) ? body : JSON.stringify(body));
@@ -73,7 +74,8 @@ async function scripted(t: TestContext, { tables = [], answers, timeout_s = 20 }
     file,
     JSON.stringify({ format: 1, nodes: [{ store: null, http: urls.authority }] }),
   );
-  return { calls, cluster: new Cluster(file, { token: "any", timeoutMs: 1000 * timeout_s }) };
+  const cluster = new Cluster(file, { token: "any", timeoutMs: 1000 * timeout_s });
+  return { calls, bodies, cluster };
 }
 
 for (const one of JSON.parse(readFileSync("../client-cases.json", "utf8")) as Case[]) {
@@ -100,6 +102,20 @@ for (const one of JSON.parse(readFileSync("../client-cases.json", "utf8")) as Ca
     if (one.last) assert.equal(calls.at(-1), one.last);
   });
 }
+
+test("a long list is checked first, and sent as one batch", async (t) => {
+  const answers = {
+    "authority POST /v1/erasures/check": {},
+    "authority POST /v1/erasures/batch": { body: { items: [] } },
+  };
+  const { cluster, bodies } = await scripted(t, { answers });
+  const ids = Array.from({ length: 10_000 }, (_, i) => `s${i}`);
+  await cluster.authority.eraseMany([...ids, "ann@example.com"]);
+  const [check, first, last] = bodies.map((body) => JSON.parse(body.toString()));
+  assert.deepEqual(check, { subjects: ["ann@example.com"] });
+  assert.deepEqual([first.subjects_to_follow, last.subjects_to_follow], [1, 0]);
+  assert.ok(first.batch_key && first.batch_key === last.batch_key);
+});
 
 test("an export may be longer than the longest string", async (t) => {
   const value = Buffer.alloc(16 << 20).toString("base64");
