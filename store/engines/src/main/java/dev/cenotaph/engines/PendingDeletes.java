@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,7 @@ public final class PendingDeletes implements AutoCloseable {
   private final Remover remover;
   private final ThreadLoop thread = new ThreadLoop("deletes");
   private final Set<Change.Delete> unfinished = new HashSet<>();
+  private final Map<Key, Change.Delete> queued = new ConcurrentHashMap<>();
   private final Multiset<String> subjects = ConcurrentHashMultiset.create();
   private volatile View view = new View();
   private volatile CompletableFuture<Boolean> newestRemoved =
@@ -141,14 +143,26 @@ public final class PendingDeletes implements AutoCloseable {
     thread.close();
   }
 
-  private void defer(Change.Delete delete) {
+  /** A delete covers its key's earlier ones, so it takes the place of one that has not begun. */
+  private void defer(Change.Delete deferred) {
+    Key key = new Key(deferred.subject(), deferred.key());
+    Change.Delete waiting = queued.get(key);
+    if (waiting != null && waiting.offset() >= deferred.offset()) {
+      return;
+    }
+    begin(deferred);
+    Change.Delete covered = queued.put(key, deferred);
+    if (covered != null) {
+      finish(covered);
+      return;
+    }
     CompletableFuture<Boolean> removed = new CompletableFuture<>();
     newestRemoved = removed;
-    begin(delete);
     thread.execute(
         () -> {
           try {
             requireOpen();
+            Change.Delete delete = Objects.requireNonNull(queued.remove(key));
             Io.run(() -> remover.remove(delete, WorkBudget.inSteps(this::requireOpen)));
             finish(delete);
             removed.complete(true);

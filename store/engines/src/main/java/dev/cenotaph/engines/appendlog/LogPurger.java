@@ -58,7 +58,7 @@ final class LogPurger {
     while (first > 0) {
       long before = all.get(first - 1).end();
       boolean small = Place.position(before) <= Math.max(SMALL_BYTES, Place.position(size));
-      if (!small || segments.isFull(size + before)) {
+      if (!small || !segments.mayJoinUpTo(size + before)) {
         break;
       }
       size += before;

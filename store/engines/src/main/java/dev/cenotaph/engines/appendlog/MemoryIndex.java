@@ -14,6 +14,9 @@ import java.util.stream.Stream;
  * for each subject would have to be copied by every young collection.
  */
 final class MemoryIndex implements Index {
+  /** For a row that is the only one of a subject with the longest id. */
+  static final int MOST_BYTES_PER_ROW = 80 + 2 * Ids.MAX_LENGTH;
+
   // The words of a run, which takes half a cache line of the array.
   private static final int HASH = 0;
   private static final int GENERATION = 1;
@@ -86,6 +89,12 @@ final class MemoryIndex implements Index {
     }
     pendingCount = 0;
     keys.settle();
+  }
+
+  /** About how much heap it takes. Only for the thread that adds. */
+  long heapBytes() {
+    long words = (long) slots.length + runs.length() + places.length() + marks.length();
+    return Long.BYTES * words + names.length;
   }
 
   MemoryKeyIndex keys() {

@@ -180,6 +180,11 @@ final class Segment implements Closeable {
     end = next;
   }
 
+  /** About how much heap the index takes until it is sealed. */
+  long indexHeapBytes() {
+    return index instanceof MemoryIndex open ? open.heapBytes() : 0;
+  }
+
   /** Syncs the records and moves the indexes to disk. No append may follow. */
   void seal() throws IOException {
     MemoryIndex full = (MemoryIndex) index;

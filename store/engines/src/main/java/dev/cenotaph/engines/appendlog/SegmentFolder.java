@@ -48,6 +48,7 @@ final class SegmentFolder implements Closeable {
 
   private final Path folder;
   private final int maxRows;
+  private final HeapShare heap;
   private final ThreadLoop sealer = new ThreadLoop("append-log-sealer");
   private final ByteBuffer unwritten = ByteBuffer.allocate(WRITE_BYTES + RecordReader.MAX_BYTES);
   private final AtomicBoolean syncing = new AtomicBoolean();
@@ -95,6 +96,7 @@ final class SegmentFolder implements Closeable {
     if (MoreFiles.listFiles(folder).stream().allMatch(SegmentFolder::isDraft)) {
       Manifest.write(folder, List.of());
     }
+    heap = new HeapShare();
     try {
       open(Manifest.read(folder));
     } catch (IOException e) {
@@ -126,7 +128,7 @@ final class SegmentFolder implements Closeable {
       publish();
     }
     Segment last = view.newest();
-    if (last == null || isFull(last.next())) {
+    if (last == null || isFull(last.next()) || last.indexHeapBytes() >= heap.bytes()) {
       roll(put.offset);
     }
     last().append(put, unwritten);
@@ -242,6 +244,7 @@ final class SegmentFolder implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
+    heap.close();
     sealer.close();
     try (Closer closer = Closer.create()) {
       all().forEach(closer::register);
@@ -318,8 +321,13 @@ final class SegmentFolder implements Closeable {
     return view.last();
   }
 
+  /** Whether a purge may join segments into one that ends here, whatever subjects they have. */
+  boolean mayJoinUpTo(long end) {
+    return !isFull(end) && Place.ordinal(end) < heap.bytes() / MemoryIndex.MOST_BYTES_PER_ROW;
+  }
+
   /** Whether a segment that ends at this place takes no more. */
-  boolean isFull(long end) {
+  private boolean isFull(long end) {
     return Place.ordinal(end) >= maxRows || Place.position(end) >= MAX_BYTES;
   }
 

@@ -131,12 +131,17 @@ final class TextIndex implements Closeable {
   /** The rows that match best, among those that the filter shows. */
   List<Documents.Source> search(String text, Queries.Wanted wanted) throws IOException {
     Query query = Queries.parse(text, analyzer);
+    if (text.contains("*")) {
+      // Lucene walks all of a prefix's terms before the first match can be paid for.
+      wanted.budget().nextStep();
+    }
     queries.incrementAndGet();
     try {
       List<Documents.Source> best = search(query, wanted, () -> searchBuffers(query));
       if (best != null) {
         return best;
       }
+      wanted.budget().nextStep();
       // What the buffers take in from now on was written after the query began.
       catchUp();
       return requireNonNull(search(query, wanted, List::of));

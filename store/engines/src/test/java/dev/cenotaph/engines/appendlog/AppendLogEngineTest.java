@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.Room;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +53,23 @@ class AppendLogEngineTest extends RowEngineContract {
   @Override
   protected boolean appends() {
     return true;
+  }
+
+  @Test
+  void aSegmentIsSealedWhenItsIndexHasItsShareOfTheHeap() throws IOException {
+    List<HeapShare> others = Stream.generate(HeapShare::new).limit(10_000).toList();
+    try (RowEngine log = openForManyRows(root)) {
+      for (List<Integer> batch :
+          Lists.partition(IntStream.rangeClosed(1, 60_000).boxed().toList(), 1000)) {
+        log.apply(
+            batch.stream().<Change>map(i -> put(i, "s".repeat(100) + i, 1, "k", "")).toList());
+      }
+      log.flush();
+
+      assertThat(root.resolve("1.index")).exists();
+    } finally {
+      others.forEach(HeapShare::close);
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static dev.cenotaph.engines.Rows.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import dev.cenotaph.engines.Change;
@@ -16,6 +17,7 @@ import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.Rows;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.TextSearch;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.Throttle;
@@ -48,6 +50,17 @@ class SearchEngineTest extends RowEngineContract {
   @Override
   protected boolean appends() {
     return false;
+  }
+
+  @Test
+  void aPrefixSearchLeavesTheSharedThreads() throws IOException {
+    try (TextSearch engine = new SearchEngine(root)) {
+      engine.apply(List.of(put(1, "ann", 1, "a", "Overdue invoice")));
+
+      assertThatThrownBy(() -> engine.search("inv*", "", 1, SHOW_ALL, WorkBudget.oneStep()))
+          .isInstanceOf(WorkBudget.Overrun.class);
+      assertThat(engine.search("invoice", "", 1, SHOW_ALL, WorkBudget.oneStep()).rows()).hasSize(1);
+    }
   }
 
   @ParameterizedTest
