@@ -60,6 +60,12 @@ public final class ResourcePool {
     }
   }
 
+  /** An owner that is one of a token's connections. */
+  public record Client(String token, ClientConnection connection) {}
+
+  /** A token's connections get large calls in while they hold less than this together. */
+  private static final int TOKEN_SIXTEENTHS = 7;
+
   private record Line(Object owner, Size size) {}
 
   private record Waiter(Claim claim, long amount, long sinceNanos, CompletableFuture<Void> turn) {}
@@ -70,6 +76,7 @@ public final class ResourcePool {
 
   // Guarded by this, as are the claims' amounts.
   private final Map<Object, Long> heldBy = new HashMap<>();
+  private final Map<Object, Long> heldByToken = new HashMap<>();
   private final Set<Claim> holders = new HashSet<>();
   private final Map<Line, Deque<Waiter>> lines = new HashMap<>();
   private long held;
@@ -270,7 +277,8 @@ public final class ResourcePool {
       long more = amount() - before;
       if (more != 0) {
         held += more;
-        heldBy.merge(owner, more, (old, added) -> old + added == 0 ? null : old + added);
+        heldBy.merge(owner, more, ResourcePool::sumOrNone);
+        heldByToken.merge(tokenOf(owner), more, ResourcePool::sumOrNone);
         if (before == 0) {
           holders.add(this);
         } else if (amount() == 0) {
@@ -288,7 +296,18 @@ public final class ResourcePool {
 
   private boolean hasRoom(Object owner, Size size, long replaced) {
     return held - replaced < capacity * size.poolSixteenths / 16
-        && heldBy.getOrDefault(owner, 0L) - replaced < capacity * size.ownerSixteenths / 16;
+        && heldBy.getOrDefault(owner, 0L) - replaced < capacity * size.ownerSixteenths / 16
+        && (size == Size.SMALL
+            || heldByToken.getOrDefault(tokenOf(owner), 0L) - replaced
+                < capacity * TOKEN_SIXTEENTHS / 16);
+  }
+
+  private static Object tokenOf(Object owner) {
+    return owner instanceof Client client ? client.token : owner;
+  }
+
+  private static @Nullable Long sumOrNone(long old, long added) {
+    return old + added == 0 ? null : old + added;
   }
 
   private void admitWaiters() {

@@ -74,7 +74,11 @@ public final class CallCosts implements ServerInterceptor {
         return next.startCall(call, headers);
       }
     }
-    Charged<Q, R> charged = new Charged<>(call, connection);
+    Object owner =
+        caller.role() == Role.NODE
+            ? connection
+            : new ResourcePool.Client(caller.name(), connection);
+    Charged<Q, R> charged = new Charged<>(call, memory.claim(connection, owner));
     if (!charged.hasOneRequest() && !charged.tryHoldRequest(CALL_BYTES, Size.SMALL)) {
       call.close(NO_ROOM, new Metadata());
       return new ServerCall.Listener<>() {};
@@ -108,9 +112,9 @@ public final class CallCosts implements ServerInterceptor {
     private @Nullable Claim request;
     private long unsentBytes;
 
-    Charged(ServerCall<Q, R> call, ClientConnection connection) {
+    Charged(ServerCall<Q, R> call, Claim answer) {
       super(call);
-      answer = memory.claim(connection, connection);
+      this.answer = answer;
     }
 
     /** Most calls never need this claim. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.capacity.Capacity;
+import dev.cenotaph.protocol.capacity.ResourcePool;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
@@ -15,6 +16,8 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.CountEachReply;
 import dev.cenotaph.protocol.v1.CountEachRequest;
+import dev.cenotaph.protocol.v1.CountReply;
+import dev.cenotaph.protocol.v1.CountRequest;
 import dev.cenotaph.protocol.v1.ListRequest;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
@@ -78,6 +81,19 @@ class RpcLimitsTest {
     server.shutdownNow().awaitTermination();
     until(() -> capacity.memory().held() + capacity.buffers().held() == 0);
     until(() -> capacity.connections().size() == 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTokenHasOneShareHoweverManyConnectionsItOpens(Port port) throws Exception {
+    CountRequest large = CountRequest.getDefaultInstance();
+    for (int connection = 0; connection < 2; connection++) {
+      assertThat(rows(port).count(large)).isNotNull();
+      searches.acquire();
+    }
+
+    assertThat(failure(rows(port).count(large)).getCode())
+        .isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
   }
 
   @ParameterizedTest
@@ -279,6 +295,15 @@ class RpcLimitsTest {
       Row.Builder row = Row.newBuilder().setValue(ByteString.copyFrom(new byte[10 * MIB]));
       client.onNext(RowPage.newBuilder().addRows(row).build());
       client.onCompleted();
+    }
+
+    /** Holds a quarter of the memory if it may, and then never answers. */
+    @Override
+    public void count(CountRequest request, StreamObserver<CountReply> client) {
+      if (!CallCosts.claim().tryHold(8 * MIB, ResourcePool.Size.LARGE)) {
+        throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
+      }
+      searches.release();
     }
 
     /** Never answers. */
