@@ -6,6 +6,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.protocol.config.ClusterMap;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -110,7 +112,25 @@ final class HostChooser {
                           node.name() + " is on " + address + ", which is not among the hosts"));
       assign(node.name(), host, 1);
     }
+    if (store.copies() > 1) {
+      checkNoneMovesInWithAnother(Lists.transform(store.nodeNumbers(), store::nodeName));
+    }
     return store;
+  }
+
+  private void checkNoneMovesInWithAnother(List<String> nodes) {
+    for (String node : nodes) {
+      for (String other : nodes) {
+        Host host = requireNonNull(chosen.get(node));
+        checkArgument(
+            !host.equals(chosen.get(other))
+                || Objects.equals(earlierAddresses.get(node), earlierAddresses.get(other)),
+            "%s and %s may hold copies of one shard, so neither can move in with the other on %s; choose another host, or add a node there and drain this one",
+            node,
+            other,
+            host.address());
+      }
+    }
   }
 
   /** Five, if each can have a host of its own. A file that places them by name keeps its number. */
@@ -191,8 +211,20 @@ final class HostChooser {
           return store;
         }
       }
+      checkArgument(
+          !needsAZoneForEachCopy(asked),
+          "found no way to place the %s nodes of %s without two copies of a shard in one zone; leave it out of \"nodes\", or name each of its nodes on a host",
+          asked.nodeCount(),
+          asked.name());
     }
     throw whyNot(shapes.get(0));
+  }
+
+  /** With enough zones, only the operator may put two copies in one. */
+  private boolean needsAZoneForEachCopy(StoreSpec store) {
+    StoreSpec smallest = shapes(store).get(0);
+    return fixedHosts(smallest).size() < smallest.nodeCount()
+        && open.stream().map(Host::zone).distinct().count() >= StoreSpec.REPLICATED;
   }
 
   /**

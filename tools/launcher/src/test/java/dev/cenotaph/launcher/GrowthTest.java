@@ -1,6 +1,7 @@
 package dev.cenotaph.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Lease;
@@ -95,6 +96,25 @@ class GrowthTest {
 
     Deployment.withNode(office, topology, "notes", "127.0.0.1").write();
     assertThat(Layout.readClusterFile(office).map().node("notes-1").http()).isNotEqualTo(drained);
+  }
+
+  @Test
+  void twoNodesOfAStoreThatHasGrownCannotMoveToOneHost(@TempDir Path root) throws IOException {
+    Path office = root.resolve("office");
+    String three =
+        """
+        {"stores": [{"name": "ledger", "kind": "key-value"}], "copies": 3,
+         "hosts": [{"address": "127.0.0.2"}, {"address": "127.0.0.3"}, {"address": "127.0.0.4"}""";
+    Path topology = Files.writeString(root.resolve("topology.json"), three + "]}");
+    new Deployment(office, topology, false).write();
+    Deployment.withNode(office, topology, "ledger", "127.0.0.2").write();
+
+    Files.writeString(
+        topology,
+        three + ", {\"address\": \"127.0.0.5\", \"nodes\": [\"ledger-0\", \"ledger-1\"]}]}");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Deployment(office, topology, false))
+        .withMessageContaining("may hold copies of one shard");
   }
 
   @Test

@@ -91,6 +91,17 @@ class HostChooserTest {
   }
 
   @Test
+  void aNumberOfNodesThatPutsTwoCopiesInAZoneIsRefused() {
+    refused(
+        ledger(10) + "`nodes`: {`ledger`: 15}, " + hosts(30, 3),
+        "two copies of a shard in one zone");
+    ClusterMap map = init(ledger(10) + hosts(30, 3), NEW);
+    for (int shard = 0; shard < 10; shard++) {
+      assertThat(map.copiesOf("ledger", shard)).map(this::zone).hasSize(3).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void noZoneHoldsAMajorityOfTheAuthority() {
     String lopsided =
         hosts(7, 1)
