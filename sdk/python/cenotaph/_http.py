@@ -27,13 +27,16 @@ _PATIENCE_S = 20.0
 
 @dataclass(frozen=True)
 class Request:
-    """Only for a call that is safe to send twice. A `slow` one may be silent until the timeout."""
+    """Only for a call that is safe to send twice.
+
+    `patience` is the share of the time left for which a node may be silent, if not the usual time.
+    """
 
     method: str
     path: str
     body: bytes | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
-    slow: bool = False
+    patience: float | None = None
 
     @staticmethod
     def post(path: str, body: object, headers: Mapping[str, str] | None = None) -> "Request":
@@ -82,6 +85,12 @@ class Transport:
             rounds.rest()
         return response
 
+    def once(self, urls: Sequence[str], request: Request) -> Response:
+        """Like `call`, but gives up after one round."""
+        if response := Rounds(self).ask(urls, request):
+            return response
+        raise Unavailable("No node answered")
+
     def close(self) -> None:
         with self._lock:
             idle, self._idle = self._idle, {}
@@ -115,6 +124,9 @@ class Transport:
                     request.method, request.path, io.BytesIO(body), {**own, **request.headers}
                 )
             answer = connection.getresponse()
+            # http.client takes the end of the stream for the end of the headers.
+            if answer.length is None and not answer.chunked:
+                raise http.client.HTTPException("The answer was cut off before its length")
             response = Response(answer.status, answer.read())
         except BaseException as error:
             connection.close()
@@ -157,10 +169,10 @@ class Rounds:
             left_s = self._deadline - time.monotonic()
             if left_s <= 0:
                 break
-            if not request.slow:
-                left_s = min(left_s, _PATIENCE_S if self.failed else _FIRST_PATIENCE_S)
+            usual_s = min(left_s, _PATIENCE_S if self.failed else _FIRST_PATIENCE_S)
+            patience_s = left_s * request.patience if request.patience else usual_s
             try:
-                response = transport._send(url, request, left_s)
+                response = transport._send(url, request, patience_s)
                 if response.status not in _TRY_AGAIN:
                     return response
                 self._trouble = f"{url} answered {Problem(response.status, response.details())}"

@@ -139,7 +139,7 @@ class Authority:
         """Every store's rows of the subject. An export that is cut short is begun again."""
         # A node may be silent while it reads slow stores, so a quick call finds those that hang.
         self.subject(subject)
-        request = Request("GET", f"/v1/subjects/{segment(subject)}/export", slow=True)
+        request = Request("GET", f"/v1/subjects/{segment(subject)}/export", patience=1)
         lines = self._transport.call(lambda failed: self._urls, request).ok().splitlines()
         rows = [json.loads(line) for line in lines]
         return [ExportedRow(r["store"], r["key"], base64.b64decode(r["value"])) for r in rows]

@@ -113,7 +113,7 @@ class Store:
 
     def put(self, subject: str, generation: int, key: str, value: bytes) -> None:
         """Returns once the row is durable, or raises Refused. A resent write is stored once."""
-        self._change(subject, generation, key, value or b"", uuid.uuid4().hex)
+        self._change(subject, generation, key, _whole(value), uuid.uuid4().hex)
 
     def delete(self, subject: str, generation: int, key: str) -> None:
         self._change(subject, generation, key, None, uuid.uuid4().hex)
@@ -129,6 +129,7 @@ class Store:
         counts: Counter[str] = Counter()
         for index, write in enumerate(writes):
             checked(write.key)
+            _whole(write.value)
             counts[checked(write.subject)] += 1
             waves.setdefault(counts[write.subject], []).append(index)
         pending = [_Pending(write) for write in writes]
@@ -174,7 +175,8 @@ class Store:
             for shard in (shards[(first + step) % len(shards)] for step in range(len(shards))):
                 path = f"/v1/jobs/take?shard={shard.number}&modulus={shard.modulus}"
                 request = Request.post(path, {"max": most, "visibility_s": visibility_s})
-                response = rounds.ask(shard.urls, self._named(request))
+                # A take that is given up hides its jobs, so no repeat may be more patient.
+                response = rounds.ask(shard.urls, replace(self._named(request), patience=0.5))
                 if response is None:
                     silent = self._doubted = True
                 elif jobs := response.json()["items"]:
@@ -262,16 +264,28 @@ class Store:
         return next(one for one in self._shards(afresh) if crc % one.modulus == one.residue)
 
     def _shards(self, afresh: bool = False) -> list[_Shard]:
-        if afresh or not self._table:
-            path = f"/v1/shards?store={segment(self._name)}"
-            ask = partial(self._transport.call, lambda failed: self._members)
-            self._doubted = False
-            table = [_shard(one) for one in items(ask, path)]
-            if not table:
-                raise ValueError(f"{self._name} is no built-in store")
-            # Part-way through a split, a shard may serve no subject yet.
-            self._table = [shard for shard in table if shard.modulus]
+        if not self._table:
+            self._read_table(partial(self._transport.call, lambda failed: self._members))
+        elif afresh:
+            # A store with a lease serves while the authority is away.
+            with suppress(Unavailable):
+                self._read_table(partial(self._transport.once, self._members))
         return self._table
+
+    def _read_table(self, ask: Callable[[Request], Response]) -> None:
+        self._doubted = False
+        table = [_shard(one) for one in items(ask, f"/v1/shards?store={segment(self._name)}")]
+        if not table:
+            raise ValueError(f"{self._name} is no built-in store")
+        # Part-way through a split, a shard may serve no subject yet.
+        self._table = [shard for shard in table if shard.modulus]
+
+
+def _whole(value: object) -> bytes:
+    """A file or an iterator would be partly used up when its write is sent again."""
+    if not isinstance(value, bytes | bytearray | memoryview):
+        raise TypeError(f"A value is bytes, not {type(value).__name__}")
+    return bytes(value)
 
 
 def _refused(details: Any) -> Refused:

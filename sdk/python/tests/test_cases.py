@@ -1,9 +1,11 @@
 """Runs sdk/client-cases.json, as the TypeScript library's tests do, against scripted nodes.
 
-Each reading of the shard table gets the next of `tables`. A call that `answers` lacks gets 503.
+Each reading of the shard table gets the next of `tables`. A call that `answers` lacks gets 503,
+as does a table that is null. An answer may differ the `first` time.
 The node "stray" is another store's, and takes any call that does not name its store.
 """
 
+import io
 import json
 import ssl
 import subprocess
@@ -18,6 +20,7 @@ from typing import Any
 import pytest
 
 import cenotaph
+from cenotaph._http import Request, Transport
 
 SDK = Path(__file__).parents[2]
 CASES = json.loads((SDK / "client-cases.json").read_bytes())
@@ -39,8 +42,9 @@ class Nodes(ExitStack):
                 call = f"{name} {self.command} {self.path}"
                 status, body = answer(call, self.headers.get("Cenotaph-Store"))
                 self.send_response(status)
+                self.send_header("Content-Length", str(len(text := json.dumps(body))))
                 self.end_headers()
-                self.wfile.write(json.dumps(body).encode())
+                self.wfile.write(text.encode())
 
         for method in "GET", "PUT", "POST":
             setattr(Handler, f"do_{method}", Handler.respond)
@@ -53,13 +57,16 @@ class Nodes(ExitStack):
         self.last = call
         if call.startswith("authority GET /v1/shards"):
             table = self.tables.pop(0) if len(self.tables) > 1 else self.tables[0]
+            if table is None:
+                return 503, {}
             return 200, {"items": [self.described(shard) for shard in table], "next": None}
         if call.startswith("stray"):
             return (421 if store == "jobs" else 200), {}
         if call not in self.answers:
             return 503, {}
-        time.sleep(self.answers[call].get("after_s", 0))
-        return 200, self.answers[call].get("body", {})
+        answer = self.answers[call].pop("first", self.answers[call])
+        time.sleep(answer.get("after_s", 0))
+        return answer.get("status", 200), answer.get("body", {})
 
     def described(self, shard: Any) -> Any:
         copy = {"node": shard["node"], "http": self.urls[shard["node"]]}
@@ -122,3 +129,36 @@ def test_a_companys_intermediate_ca_is_trusted(tmp_path: Path) -> None:
         (tmp_path / "app.json").write_text(json.dumps(described))
         with pytest.raises(cenotaph.Problem, match="501"):
             cenotaph.Cluster(tmp_path / "app.json", "any").authority.subject("ann")
+
+
+def test_an_answer_that_is_cut_within_its_headers_is_no_answer() -> None:
+    class Cut(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Ty")
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Cut) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        with pytest.raises(cenotaph.Unavailable):
+            Transport("any", None, 20).once(
+                [f"http://127.0.0.1:{server.server_port}"], Request("GET", "/")
+            )
+
+
+def test_a_file_is_no_value() -> None:
+    file: Any = io.BytesIO(b"read only once")
+    with pytest.raises(TypeError, match="bytes"):
+        cenotaph.Store("jobs", Transport("any", None, 0.1), []).put("ann", 1, "k", file)
+
+
+def test_a_value_may_take_longer_to_send_than_a_node_may_be_silent() -> None:
+    class Slow(BaseHTTPRequestHandler):
+        def do_PUT(self) -> None:
+            for mib in range(64):
+                self.rfile.read(1 << 20)
+                time.sleep(0.2 if mib < 32 else 0)
+            self.send_error(418)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Slow) as server:
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        url, large = f"http://127.0.0.1:{server.server_port}", Request("PUT", "/", bytes(64 << 20))
+        assert Transport("any", None, 100)._send(url, large, 5).status == 418

@@ -146,7 +146,7 @@ export class Authority {
   async export(subject: string): Promise<ExportedRow[]> {
     // A node may be silent while it reads slow stores, so a quick call finds those that hang.
     await this.subject(subject);
-    const request = { method: "GET", path: `/v1/subjects/${segment(subject)}/export`, slow: true };
+    const request = { method: "GET", path: `/v1/subjects/${segment(subject)}/export`, patience: 1 };
     // The whole answer may be longer than the longest string.
     let left = (await this.transport.call(() => this.urls, request)).ok();
     const rows: ExportedRow[] = [];

@@ -20,8 +20,8 @@ export interface Request {
   path: string;
   body?: Uint8Array;
   headers?: Record<string, string>;
-  /** It may be silent until the timeout. */
-  slow?: boolean;
+  /** The share of the time left for which a node may be silent, if not the usual time. */
+  patience?: number;
 }
 
 /** One call's attempts, which share its timeout. */
@@ -107,6 +107,13 @@ export class Transport {
     }
   }
 
+  /** Like `call`, but gives up after one round. */
+  async once(urls: readonly string[], request: Request): Promise<Response> {
+    const response = await this.rounds().ask(urls, request);
+    if (!response) throw new Unavailable("No node answered");
+    return response;
+  }
+
   rounds(): Rounds {
     const deadline = performance.now() + this.timeoutMs;
     let trouble = "there is no such node";
@@ -115,11 +122,12 @@ export class Transport {
       failed: () => ended > 0,
       ask: async (urls, request) => {
         for (const url of this.#inOrder(urls)) {
-          let leftMs = Math.floor(deadline - performance.now());
+          const leftMs = Math.floor(deadline - performance.now());
           if (leftMs <= 0) break;
-          if (!request.slow) leftMs = Math.min(leftMs, ended > 0 ? PATIENCE_MS : FIRST_PATIENCE_MS);
+          const usualMs = Math.min(leftMs, ended > 0 ? PATIENCE_MS : FIRST_PATIENCE_MS);
+          const patienceMs = request.patience ? Math.ceil(leftMs * request.patience) : usualMs;
           try {
-            const response = await this.#send(url, request, leftMs);
+            const response = await this.#send(url, request, patienceMs);
             if (!TRY_AGAIN.has(response.status)) return response;
             trouble = `${url} answered ${response.problem().message}`;
             if (response.status === 421) continue;

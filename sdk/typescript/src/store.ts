@@ -166,7 +166,11 @@ export class Store {
       for (let step = 0; step < shards.length; step++) {
         const shard = shards[(first + step) % shards.length]!;
         const request = post(`/v1/jobs/take?shard=${shard.shard}&modulus=${shard.modulus}`, body);
-        const response = await rounds.ask(urlsOf(shard), this.#named(request));
+        // A take that is given up hides its jobs, so no repeat may be more patient.
+        const response = await rounds.ask(urlsOf(shard), {
+          ...this.#named(request),
+          patience: 0.5,
+        });
         if (!response) silent = this.#doubted = true;
         const jobs = response?.json<{ items: (Omit<Job, "value"> & { value: string })[] }>().items;
         if (jobs?.length) {
@@ -279,17 +283,28 @@ export class Store {
   }
 
   async #shards(afresh = false): Promise<Shard[]> {
-    if (afresh || this.#table.length === 0) {
-      const table: Shard[] = [];
-      const path = `/v1/shards?store=${segment(this.name)}`;
-      const ask = (request: Request) => this.transport.call(() => this.members, request);
-      this.#doubted = false;
-      for await (const one of items<Shard>(ask, path)) table.push(one);
-      if (table.length === 0) throw new RangeError(`${this.name} is no built-in store`);
-      // Part-way through a split, a shard may serve no subject yet.
-      this.#table = table.filter((one) => one.modulus > 0);
+    if (this.#table.length === 0) {
+      await this.#readTable((request) => this.transport.call(() => this.members, request));
+    } else if (afresh) {
+      await this.#readTable((request) => this.transport.once(this.members, request)).catch(
+        (error) => {
+          // A store with a lease serves while the authority is away.
+          if (!(error instanceof Unavailable)) throw error;
+        },
+      );
     }
     return this.#table;
+  }
+
+  async #readTable(ask: (request: Request) => Promise<Response>): Promise<void> {
+    this.#doubted = false;
+    const table: Shard[] = [];
+    for await (const one of items<Shard>(ask, `/v1/shards?store=${segment(this.name)}`)) {
+      table.push(one);
+    }
+    if (table.length === 0) throw new RangeError(`${this.name} is no built-in store`);
+    // Part-way through a split, a shard may serve no subject yet.
+    this.#table = table.filter((one) => one.modulus > 0);
   }
 }
 

@@ -14,10 +14,17 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "cenotaph";
 
+interface Answer {
+  after_s?: number;
+  status?: number;
+  body?: unknown;
+  first?: Answer;
+}
+
 interface Script {
   timeout_s?: number;
-  tables?: { shard: number; modulus: number; node: string }[][];
-  answers: Record<string, { after_s?: number; body?: unknown }>;
+  tables?: ({ shard: number; modulus: number; node: string }[] | null)[];
+  answers: Record<string, Answer>;
 }
 
 interface Case extends Script {
@@ -54,11 +61,13 @@ async function scripted(t: TestContext, { tables = [], answers, timeout_s = 20 }
           copies: [{ node, http: urls[node] }],
         };
       });
-      return [200, { items, next: null }];
+      return [items ? 200 : 503, { items, next: null }];
     }
     if (call.startsWith("stray")) return [store === "jobs" ? 421 : 200, {}];
-    await sleep(1000 * (answers[call]?.after_s ?? 0));
-    return [answers[call] ? 200 : 503, answers[call]?.body ?? {}];
+    const first = calls.indexOf(call) === calls.length - 1 ? answers[call]?.first : undefined;
+    const { after_s = 0, status = 200, body = {} } = first ?? answers[call] ?? { status: 503 };
+    await sleep(1000 * after_s);
+    return [status, body];
   }
   for (const node of ["authority", "a", "b", "stray"]) {
     const server = createServer(async (request, response) => {
