@@ -8,7 +8,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import dev.cenotaph.protocol.v1.Row;
@@ -24,6 +26,19 @@ import redis.clients.jedis.Jedis;
 import redis.clients.jedis.RedisClient;
 
 class FenceTest extends CacheFixture {
+  @Test
+  void aKeyThatAnotherClientWroteAfterAReopeningIsNotTakenForAnErasedOne() throws Exception {
+    fence("ann", 2);
+    sweep("ann");
+    fence("ann", 3);
+    pool.set("user:ann:cart", "new");
+
+    store.engine().sweep(List.of(new Target("ann", 1)), 100);
+
+    KnownBug.expectedToFail(
+        "wires-2", () -> assertThat(pool.get("user:ann:cart")).isEqualTo("new"));
+  }
+
   @Test
   void tombstoneHidesRowsBeforeTheSweepAndSparesOthers() throws Exception {
     assertThat(cache.get("ann", "k")).contains(new RedisCache.Entry(1, VALUE));

@@ -2,7 +2,9 @@ package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.Json;
@@ -93,7 +95,7 @@ public final class Deployment {
     before =
         earlier == null
             ? new ClusterMap(UUID.randomUUID().toString(), List.of(), List.of())
-            : edit.apply(earlier.map());
+            : LeftOutStores.in(dir).addedTo(edit.apply(earlier.map()));
     placement = TopologyFile.read(topologyFile, file -> file.placement(before));
     relays = new Relays(placement.topology(), placement.hosts());
     map = placement.after(before, GivenPorts.in(dir));
@@ -182,7 +184,7 @@ public final class Deployment {
       throws IOException {
     Map<String, String> known = earlier == null ? Map.of() : earlier.nodeTokens();
     Map<String, String> nodeTokens = new LinkedHashMap<>();
-    map.nodes()
+    Iterables.concat(map.nodes(), LeftOutStores.between(before, map).nodes())
         .forEach(
             n -> nodeTokens.put(n.identity(), known.getOrDefault(n.identity(), Secrets.token())));
     if (earlier == null) {
@@ -217,6 +219,7 @@ public final class Deployment {
   /** Writes everything. Each node gets a new certificate, and its older ones stay valid. */
   public List<Bundle> write() throws IOException {
     Secrets.createFolder(dir.resolve("hosts"));
+    LeftOutStores.between(before, map).write(dir);
     Secrets.writeCluster(dir, clusterFile(tokens));
     Secrets.write(KeysFile.in(dir), keys);
     List<Bundle> bundles = new ArrayList<>();
@@ -243,7 +246,10 @@ public final class Deployment {
         }
       }
     }
-    List<Grant> grants = Secrets.grants(tokens, keys.nodeTokens());
+    Set<String> inService =
+        map.nodes().stream().map(NodeSpec::identity).collect(Collectors.toSet());
+    List<Grant> grants =
+        Secrets.grants(tokens, Maps.filterKeys(keys.nodeTokens(), inService::contains));
     for (String name : nodes) {
       NodeFolder folder = NodeFolder.of(bundle, name);
       DurableFiles.createFolder(folder.path());

@@ -3,6 +3,8 @@ package dev.cenotaph.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -115,6 +117,35 @@ class GrowthTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Deployment(office, topology, false))
         .withMessageContaining("may hold copies of one shard");
+  }
+
+  @Test
+  void aStoreThatOneInitLeftOutComesBackAsItWas(@TempDir Path root) throws IOException {
+    Path office = root.resolve("office");
+    Path topology = root.resolve("topology.json");
+    String ledger =
+        """
+        {"hosts": [{"address": "127.0.0.1"}], "stores": [{"name": "ledger", "kind": "key-value"}""";
+    String both = ledger + ", {\"name\": \"notes\", \"kind\": \"blob\"}]}";
+    new Deployment(office, Files.writeString(topology, both), false).write();
+    Deployment.withNode(office, topology, "notes", "127.0.0.1").write();
+    ClusterFile cluster = Layout.readClusterFile(office);
+    KeysFile keys = Json.read(KeysFile.in(office), KeysFile.class);
+
+    new Deployment(office, Files.writeString(topology, ledger + "]}"), false).write();
+    new Deployment(office, Files.writeString(topology, both), false).write();
+
+    assertThat(Layout.readClusterFile(office)).isEqualTo(cluster);
+    assertThat(Json.read(KeysFile.in(office), KeysFile.class).nodeTokens())
+        .isEqualTo(keys.nodeTokens());
+  }
+
+  @Test
+  void theAppsFileHasNoFieldThatTheOldestClientRefuses() throws IOException {
+    ClusterEdits.prepareNode(layout, "ledger").commit();
+    String forApps = Files.readString(dir.resolve("app.json"));
+
+    KnownBug.expectedToFail("deploy-7", () -> assertThat(forApps).doesNotContain("roster"));
   }
 
   @Test
