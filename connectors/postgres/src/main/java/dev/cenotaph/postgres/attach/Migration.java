@@ -101,10 +101,11 @@ final class Migration {
       sql.script(loosen(entry));
     }
     if (!statements.isBlank()) {
-      sql.run("SELECT cenotaph_private.use_teams_path()");
+      sql.script(ChangedIds.WATCH);
+sql.run("SELECT cenotaph_private.use_teams_path()");
       // Inside a function, a COMMIT is an error, and cannot leave the tables unfenced.
       sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(statements) + "; END"));
-      sql.script("SET LOCAL search_path = pg_catalog, pg_temp");
+      sql.script("SET LOCAL search_path = pg_catalog, pg_temp;" + ChangedIds.STOP_WATCHING);
     }
     List<Schema.Entry> earlier = renames.in(attached);
     Change change =
@@ -134,20 +135,20 @@ final class Migration {
     session.run(steps);
     for (PersonalTable table : change.schema().tables) {
       if (!change.accepts(table)) {
-        before.requireNoneLostOrShown(sql, table);
-      }
+        before.requireNoneLostOrShown(sql, table); }
+if (changed.contains(table)) {ChangedIds.requireNoneAhead(sql, table);}
     }
     sql.script(Quote.join(outdated, "", table -> Switch.verifyAgain(table, "true")));
     sql.script(Switch.script(sql, change));
+sql.script(statements.isBlank() ? "" : ChangedIds.TAKE_STAMPS_ALONG);
     return true;
   }
 
   /** Whether the statements name the table, or the file gives it other links. */
-  private boolean mayChange(Schema.Entry entry) {
-    PostgresConfig.Listed was = entry.rule().listed();
-    String bare = entry.name().substring(entry.name().lastIndexOf('.') + 1).replace("\"", "");
-    return statements.toLowerCase(Locale.ROOT).contains(bare.toLowerCase(Locale.ROOT))
-        || config.tables().stream().noneMatch(was::equals);
+private boolean mayChange(Schema.Entry entry) {
+PostgresConfig.Listed was = entry.rule().listed();
+String bare = entry.name().substring(entry.name().lastIndexOf('.') + 1).replace("\"", "");
+    return statements.toLowerCase(Locale.ROOT).contains(bare.toLowerCase(Locale.ROOT)) || config.tables().stream().noneMatch(was::equals);
   }
 
   private static Trace trace(Sql sql, long oid) throws SQLException {

@@ -17,7 +17,7 @@ final class Trial {
 
   private static final String REPORT =
       """
-      SELECT coalesce(relation, 'cenotaph.rename'), format('would have refused writes with %s (%s): %s so far, the last at %s, by %s',
+      SELECT coalesce(relation, 'The database'), format('would have refused writes with %s (%s): %s so far, the last at %s, by %s',
         sqlstate, reason, count(*), date_trunc('second', max(at)), left(string_agg(DISTINCT rtrim(role || ' ' || application), ', '), 200))
       FROM cenotaph.trial GROUP BY relation, sqlstate, reason ORDER BY relation, sqlstate, reason""";
 

@@ -51,7 +51,7 @@ public final class Subscriptions {
           + " cenotaph.swept alone, and refresh the subscription";
 
   /**
-   * A move or a rename arrives as changed rows of the publisher's tables, and reaches no others.
+   * A move arrives as changed rows of the publisher's tables, and reaches no others.
    */
   private static final String JOINING_A_FED_TABLE =
       """

@@ -47,7 +47,7 @@ class AwkwardNamesTest extends AttachedBank {
         INSERT INTO pots VALUES (1, 'cy', 'ed', 1, 'fay', 'of cy'), (2, 'gus', NULL, NULL, 'cy', NULL);
         INSERT INTO bills VALUES (1, 1, 'of cy'); INSERT INTO checks VALUES (1, 2);
         UPDATE pots SET b = 'dee' WHERE id = 1""");
-    sql(app, "SELECT cenotaph.rename('dee', 'di'); UPDATE pots SET b = 'di' WHERE id = 1");
+    sql(app, "UPDATE pots SET b = 'di' WHERE id = 1");
     assertThat(server.sql("SELECT cenotaph.restamp('lines')")).containsExactly("0");
     assertThat(export("di")).hasSize(4);
     assertThat(preview("cy")).hasSize(4);

@@ -25,15 +25,14 @@ class KeyActionsTest extends AttachedBank {
   void aRowThatFollowsAChangedIdGetsThatSubjectsGeneration() throws Exception {
     reopenAnn();
     fence("cy", 2);
-    String rename = "PERFORM cenotaph.rename('%1$s', '%2$s'); UPDATE people SET id = '%2$s'";
-    sql(app, "DELETE FROM orders");
+    Attachment attachment = new Attachment(config);
+sql(app, "DELETE FROM orders");
 
-    assertFails("CE001", app, CARRYING.formatted(3, rename.formatted("ann", "cy")));
-    sql(app, CARRYING.formatted(3, rename.formatted("ann", "anna")));
-    assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExactly("anna1");
-    assertFails("CE001", app, CARRYING.formatted(1, rename.formatted("anna", "ann")));
-    sql(app, CARRYING.formatted(3, rename.formatted("anna", "ann")));
-    assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExactly("ann3");
+assertThatIOException().isThrownBy(() -> attachment.attachAfter("UPDATE people SET id = 'cy'")).withMessageContaining("who is erased");
+attachment.attachAfter("UPDATE people SET id = 'anna'");
+assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExactly("anna1");
+attachment.attachAfter("UPDATE people SET id = 'ann'");
+assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExactly("ann3");
   }
 
   @Test
@@ -42,11 +41,7 @@ class KeyActionsTest extends AttachedBank {
     fence("ann", 5);
     behindTheFence("UPDATE people SET cenotaph_generation = 5");
 
-    assertFails(
-        "CE001",
-        app,
-        CARRYING.formatted(
-            5, "PERFORM cenotaph.rename('ann', 'anna'); UPDATE people SET id = 'anna'"));
+    assertThatIllegalArgumentException().isThrownBy(() -> new Attachment(config).attachAfter("UPDATE people SET id = 'anna'")).withMessageContaining("public.cards has rows of a generation");
   }
 
   private void reopenAnn() throws Exception {

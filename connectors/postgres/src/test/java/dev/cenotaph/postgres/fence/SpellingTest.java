@@ -81,9 +81,7 @@ class SpellingTest extends AttachedBank {
     assertThat(store.verifier().survey().getFaultsList())
         .extracting(StoreFault::getKind, StoreFault::getName)
         .containsExactly(tuple(StoreFault.Kind.UNNAMEABLE_OWNER, "public.notes"));
-    sql(
-        app,
-        "SELECT cenotaph.rename('two words', 'two-words'); UPDATE notes SET customer = 'two-words' WHERE customer = 'two words'");
+    new Attachment(config).attachAfter("UPDATE notes SET customer = 'two-words' WHERE customer = 'two words'");
     patrol("ann");
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
   }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Cy gets a new id, and has a mail under an address that she has left. */
 class ChangedIdsTest extends AttachedBank {
   private static final String UPDATE = "UPDATE people SET id = 'cyan' WHERE id = 'cy'";
-  private static final String RENAME = "SELECT cenotaph.rename('cy', 'cyan');";
+  
 
   @BeforeEach
   void leaveAnAddress() throws Exception {
@@ -32,13 +32,13 @@ class ChangedIdsTest extends AttachedBank {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void aRenameTakesEveryRowAlong(int generation) throws Exception {
+  void aMigrationTakesEveryRowAlong(int generation) throws Exception {
     if (generation > 1) {
       fence("cyan", generation);
     }
     assertFails("CE006", app, "SELECT cenotaph.carry('cyan', " + generation + ");" + UPDATE);
 
-    sql(app, "SELECT cenotaph.carry('cyan', " + generation + ");" + RENAME + UPDATE);
+    new Attachment(config).attachAfter(UPDATE);
 
     assertThat(erase("cy")).isZero();
     assertThat(export("cyan")).hasSize(2);
@@ -51,7 +51,8 @@ class ChangedIdsTest extends AttachedBank {
   void neitherIdMayBeErased(String erased) throws Exception {
     fence(erased, 2);
 
-    assertFails("CE001", app, RENAME + UPDATE);
+    assertThatThrownBy(() -> new Attachment(config).attachAfter(UPDATE)).hasMessageMatching("(?s).*(hidden rows|who is erased).*");
+assertThat(server.sql("SELECT id FROM people")).containsExactly("cy");
   }
 
   @Test
@@ -62,41 +63,23 @@ class ChangedIdsTest extends AttachedBank {
   }
 
   @Test
-  void aRowThatIsWrittenDuringTheRenameGoesAlongOrIsRefused() throws Exception {
-    Connection writer = connect("app");
-    sql(writer, "BEGIN; SELECT cenotaph.carry('cy', 1); INSERT INTO mails VALUES ('new@x')");
+void noAppCanTakeHerRowsOutFromUnderTheIdThatHoldsAndBackupsKnow() throws Exception {
+assertFails("0A000", app, "SELECT cenotaph.rename('cy', 'cyan');" + UPDATE);
+assertFails("CE006", app, UPDATE);
 
-    Future<?> rename = waiting(app, RENAME + UPDATE);
-    sql(writer, "COMMIT");
-    rename.get();
+assertThat(erase("cyan")).isZero();
+assertThat(erase("cy")).isEqualTo(2);
+}
 
-    assertThat(List.of(erase("cy"), erase("cyan"))).containsExactly(0L, 3L);
-  }
+@Test
+void aReopenedSubjectsRowsTakeTheGenerationOfTheirNewId() throws Exception {
+erase("di");
+fence("di", 3);
+sql(app, "SELECT cenotaph.carry('di', 3); INSERT INTO people VALUES ('di', 'd@x'); INSERT INTO mails VALUES ('d@x')");
 
-  @Test
-  void aRoleThatCannotUpdateTheTablesCannotRename() throws Exception {
-    server.sql("REVOKE ALL ON ALL TABLES IN SCHEMA public FROM app");
+new Attachment(config).attachAfter("UPDATE people SET id = 'dee' WHERE id = 'di'");
 
-    assertFails("42501", app, RENAME);
-
-    assertThat(export("cy")).hasSize(2);
-  }
-
-  @Test
-  void aRenameThatLeavesTheOldIdInASubjectColumnDoesNotCommit() throws Exception {
-    sql(app, "INSERT INTO lockers VALUES ('cy')");
-
-    assertFails("CE006", app, RENAME);
-    assertFails("CE006", app, RENAME + UPDATE);
-    assertFails("CE006", app, RENAME + UPDATE + "; SELECT cenotaph.rename('di', 'cy')");
-    assertThat(export("cy")).hasSize(3);
-
-    sql(
-        app,
-        "BEGIN; SET CONSTRAINTS ALL IMMEDIATE;"
-            + RENAME
-            + UPDATE
-            + "; UPDATE lockers SET who = 'cyan'; COMMIT");
-    assertThat(export("cyan")).hasSize(3);
-  }
+assertThat(sql(app, "SELECT email FROM mails")).contains("d@x");
+assertThat(erase("dee")).isEqualTo(2);
+}
 }

@@ -52,10 +52,8 @@ class OwnedColumnsTest extends AttachedBank {
 
   @Test
   void aNewIdTakesThemAlong() throws Exception {
-    sql(
-        app,
-        """
-        SELECT cenotaph.rename('di', 'dee'), cenotaph.rename('pat', 'patty'); UPDATE pots SET who = 'patty';
+    new Attachment(config).attachAfter("""
+        UPDATE pots SET who = 'patty';
         UPDATE people SET id = 'dee' WHERE id = 'di'; UPDATE loans SET guarantor = 'dee'""");
 
     erase("dee");

@@ -185,27 +185,6 @@ final class OwnershipModel {
     leaveWhatItPointedAt(row);
   }
 
-  /** Gives a subject a new id, in every stamp and in every column that names them. */
-  void rename(int subject, int newId) {
-    Owner from = new Owner(subject, generation(subject));
-    admit(subject);
-    Owner to = admit(newId);
-    for (Row row : rows) {
-      for (Link link : row.table.links) {
-        if (row.owners(link).contains(from)) {
-          row.stamp(link, union(difference(row.owners(link), Set.of(from)), Set.of(to)));
-          if (link.kind() == Kind.SUBJECT && row.key(link) != null) {
-            row.values.put(link.column(), newId);
-          }
-        }
-      }
-      if (from.equals(row.mentioned) && visible(row)) {
-        row.values.put("friend", newId);
-        row.mentioned = to;
-      }
-    }
-  }
-
   private void relink(Row row, Link link, boolean hadAKey) {
     Set<Owner> old = row.owners(link);
     boolean owesAnErasure = !dead(old).isEmpty();

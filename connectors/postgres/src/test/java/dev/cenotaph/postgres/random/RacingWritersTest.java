@@ -91,7 +91,7 @@ class RacingWritersTest extends RandomHistory {
           "BEGIN ISOLATION LEVEL "
               + level
               + pause
-              + withWholeRenames(write.statements())
+              + String.join(";", write.statements())
               + pause
               + "COMMIT";
       List<Row> added =
@@ -107,25 +107,6 @@ class RacingWritersTest extends RandomHistory {
         model = write.outcome();
       }
     }
-  }
-
-  /** The plan may be wrong about which rows have the old id, and a rename must update them all. */
-  private String withWholeRenames(List<String> statements) {
-    List<String> whole = new ArrayList<>(statements);
-    Matcher rename =
-        Pattern.compile("rename\\(('.*?'), ('.*?')\\)").matcher(String.join(";", statements));
-    if (rename.find()) {
-      for (Shape table : schema.tables) {
-        table.links.stream()
-            .filter(link -> link.kind() == Shape.Kind.SUBJECT)
-            .map(
-                link ->
-                    "UPDATE %1$s SET %2$s = %3$s WHERE %2$s = %4$s"
-                        .formatted(table, link.column(), rename.group(2), rename.group(1)))
-            .forEach(whole::add);
-      }
-    }
-    return String.join(";", whole);
   }
 
   private void race() throws Exception {

@@ -70,13 +70,11 @@ final class RandomWrites {
       kind = insert(model, any(schema.tables), statements);
     } else if (choice < 17) {
       kind = update(model, any(seen), statements);
-    } else if (choice < 19) {
+    } else {
       Row row = any(seen);
       statements.add("DELETE FROM %s WHERE id = %s".formatted(row.table, row.id()));
       model.delete(row.id());
       kind = "delete";
-    } else {
-      kind = rename(model, statements);
     }
     return new Write(kind, statements, model);
   }
@@ -123,27 +121,7 @@ final class RandomWrites {
     return owners.equals(row.owners()) ? "update" : "move";
   }
 
-  private String rename(OwnershipModel model, List<String> statements) {
-    int subject = 1 + random.nextInt(subjects);
-    if (!model.isLive(subject) || subjects == MOST_SUBJECTS) {
-      model.unpredictable = true;
-      return "nothing";
-    }
-    int newId = ++subjects;
-    statements.add(
-        "SELECT cenotaph.rename('%s', '%s')"
-            .formatted(schema.subject(subject), schema.subject(newId)));
-    List<Row> before = model.rows.stream().map(Row::copy).toList();
-    model.rename(subject, newId);
-    for (Row was : before) {
-      for (String column : new TreeSet<>(was.values.keySet())) {
-        if (!Objects.equals(was.values.get(column), model.row(was.id()).values.get(column))) {
-          statements.add(sql.update(was, column, newId));
-        }
-      }
-    }
-    return "rename";
-  }
+  
 
   /** Mostly a value that leads somewhere, or that did before an erasure. */
   private @Nullable Integer value(OwnershipModel model, Shape table, String column) {
