@@ -52,4 +52,9 @@ A warning left the wrong answer to the operator, and its position was one inside
 checkpoints itself, compares with a position after the commit, and confirms nothing until each replica has passed it. It notes that in the database, so
 a replica that is down later holds up nothing. Making `attach` wait was rejected, because the agent attaches declared tables with nobody watching.
 
+That still left a window between an erasure's acknowledgement and the checkpoints. Without `pg_checkpoint` it lasted about ten minutes, and it never closed for
+an unlisted replica. The checkpoints are now gone. A replica moves its minimum recovery point when it replays a commit that deletes a file, so each
+transaction that fences a table also creates and drops a sequence. That needs no right and no connection to the replica. The agent only waits until each listed replica has
+replayed the attach. `StandbysTest` crashes a replica and holds it at its first consistent point with `recovery_min_apply_delay`.
+
 A replica's cost is not measured.

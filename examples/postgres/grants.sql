@@ -5,4 +5,3 @@ CREATE EXTENSION dblink;
 CREATE ROLE cenotaph LOGIN BYPASSRLS CREATEROLE IN ROLE ledger;
 GRANT CREATE ON DATABASE bank TO cenotaph;
 GRANT SET ON PARAMETER session_replication_role TO cenotaph;
-GRANT pg_checkpoint TO cenotaph;

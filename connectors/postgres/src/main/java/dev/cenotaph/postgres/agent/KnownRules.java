@@ -22,8 +22,15 @@ final class KnownRules {
   private static final String FILE = "postgres-rules";
   private static final String FORMAT = "postgres rules";
 
+  /**
+   * A description's digest is of the file, which need not list the tables that their comments
+   * declare.
+   */
   private static final String NEWEST =
-      "SELECT digest, attached_at_ms FROM cenotaph.description ORDER BY 2 DESC LIMIT 1";
+      """
+      SELECT concat(digest, (SELECT encode(sha256(convert_to(jsonb_agg(listed ORDER BY listed)::text, 'UTF8')), 'hex')
+        FROM cenotaph.attached, jsonb_extract_path(rule, 'listed') listed)), attached_at_ms
+      FROM cenotaph.description ORDER BY 2 DESC LIMIT 1""";
 
   record Attached(String digest, long atMs) {}
 

@@ -112,13 +112,14 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
     link = database.patientLink("sweeper");
     fences = database.yieldingLink("fences");
     this.record = record;
-    sweeps = new Sweeps(link::acrossTables, Sweeps.Reach.ALL);
+    SweepGate gate = new SweepGate(link);
+    sweeps = new Sweeps(gate::batch, Sweeps.Reach.ALL);
     drain = new Drain(link, published::get);
     unsharing =
         new Unsharing(
             link,
             new Drain(link, published::get),
-            new Sweeps(link::acrossTables, Sweeps.Reach.SHARED),
+            gate,
             inspector,
             () -> Positions.range(1, published.get()).minus(progress));
   }

@@ -72,7 +72,7 @@ public final class PostgresStore implements SharedStore {
             unnameable,
             rules,
             parts.register(new DeclaredTables(config)),
-            parts.register(new StandbyCheckpoints(config)));
+            parts.register(new LaggingStandbys(config)));
     engine =
         new PostgresEngine(
             database, record, verifier, parts.register(new Standbys(config.standbys())));

@@ -2,8 +2,8 @@ package dev.cenotaph.postgres.agent;
 
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.attach.Drift;
 import dev.cenotaph.postgres.catalog.CatalogCache;
-import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
@@ -42,13 +42,12 @@ public final class PostgresVerifier implements Inspector {
       Unnameable unnameable,
       KnownRules rules,
       DeclaredTables declared,
-      StandbyCheckpoints checkpoints)
+      LaggingStandbys lagging)
       throws IOException {
     checks = database.patientLink("verifier");
     questions = database.link("previews");
     surveyor =
-        new Surveyor(
-            database.yieldingLink("survey"), config, unnameable, rules, declared, checkpoints);
+        new Surveyor(database.yieldingLink("survey"), config, unnameable, rules, declared, lagging);
   }
 
   @Override
@@ -72,7 +71,7 @@ public final class PostgresVerifier implements Inspector {
   }
 
   private Sql intact(Sql sql) throws SQLException, IOException {
-    List<StoreFault> faults = fenceFaults.get(sql, Faults::ofTheFence);
+    List<StoreFault> faults = fenceFaults.get(sql, Drift::faults);
     if (!faults.isEmpty()) {
       throw new IOException("The fence is broken: " + faults.get(0).getDetail());
     }

@@ -17,12 +17,12 @@ final class StandbyWatch implements Closeable {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
   private static final String LOOK =
-      "SELECT cenotaph.epoch(), cenotaph.now_ms(), pg_sequence_last_value('cenotaph.standby_ticket')";
+      "SELECT cenotaph.epoch() + cenotaph_private.recovery_epoch(), cenotaph.now_ms(), pg_sequence_last_value('cenotaph.standby_ticket')";
 
   /**
    * One answer.
    *
-   * @param epoch tells this start of this server from all others
+   * @param epoch tells this start or crash recovery of this server from all others
    * @param ticket the last that it has replayed
    * @param heardAtNanos by the agent's clock, which is no earlier than the standby read its own
    */

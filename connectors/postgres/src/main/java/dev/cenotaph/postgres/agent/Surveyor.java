@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres.agent;
 
 import com.google.common.util.concurrent.RateLimiter;
+import dev.cenotaph.postgres.attach.Drift;
 import dev.cenotaph.postgres.catalog.CatalogCache;
 import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Faults;
@@ -9,6 +10,7 @@ import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Subscriptions;
 import dev.cenotaph.postgres.catalog.UndatedRows;
+import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.sweep.Unnameable;
 import dev.cenotaph.protocol.v1.CoveredTable;
@@ -16,6 +18,7 @@ import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,13 +52,17 @@ final class Surveyor {
       """
       DELETE FROM cenotaph.listed WHERE ctid <= (SELECT max(ctid) FROM (SELECT ctid FROM cenotaph.listed LIMIT 500000) l)""";
 
+  private static final String OUTDATED =
+      "has changed, and gets a fence to match as soon as the agent can lock it for a moment";
+
   private final RateLimiter tidying = RateLimiter.create(1);
   private final Database.Link link;
   private final PostgresConfig config;
   private final Unnameable unnameable;
   private final KnownRules rules;
   private final DeclaredTables declared;
-  private final StandbyCheckpoints checkpoints;
+  private final LaggingStandbys lagging;
+  private volatile List<String> outdated = List.of();
   private volatile Map<String, String> awaitingAttach = Map.of();
   private final CatalogCache<List<String>> mended = new CatalogCache<>();
   private final CatalogCache<List<String>> repaired = new CatalogCache<>();
@@ -67,8 +74,8 @@ final class Surveyor {
       Unnameable unnameable,
       KnownRules rules,
       DeclaredTables declared,
-      StandbyCheckpoints checkpoints) {
-    this.checkpoints = checkpoints;
+      LaggingStandbys lagging) {
+    this.lagging = lagging;
     this.declared = declared;
     this.rules = rules;
     this.link = link;
@@ -90,6 +97,7 @@ final class Surveyor {
     for (String table : follow(repaired, "SELECT cenotaph_private.repair_all()::text")) {
       LOG.warn("The fence of {} was broken, and has been repaired", table);
     }
+    renewFences();
     link.transaction(
         sql -> {
           sql.script(Database.INSISTS);
@@ -97,6 +105,21 @@ final class Surveyor {
           return true;
         });
     return link.transaction(sql -> complete(sql, catalog.get(sql, this::tablesAndFaults)));
+  }
+
+  private void renewFences() throws IOException {
+    List<String> left = new ArrayList<>();
+    for (PersonalTable table : link.transaction(Drift::outdated)) {
+      try {
+        if (left.isEmpty() && link.transaction(sql -> Drift.renew(sql, table))) {
+          continue;
+        }
+      } catch (IOException e) {
+        LOG.debug("Cannot yet renew the fence of {}: {}", table.name, e.getMessage());
+      }
+      left.add(table.name);
+    }
+    outdated = left;
   }
 
   private void dropListed() throws IOException {
@@ -113,7 +136,8 @@ final class Surveyor {
   private Optional<Survey> ifUnchanged(Sql sql) throws SQLException, IOException {
     String version = CatalogCache.version(sql);
     Optional<Survey> known = catalog.at(version);
-    boolean followed = mended.at(version).isPresent() && repaired.at(version).isPresent();
+    boolean followed =
+        mended.at(version).isPresent() && repaired.at(version).isPresent() && outdated.isEmpty();
     return known.isPresent() && followed && !sql.holds("SELECT EXISTS (TABLE cenotaph.taken_in)")
         ? Optional.of(complete(sql, known.get()))
         : Optional.empty();
@@ -143,7 +167,10 @@ final class Surveyor {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNDATED_ROWS, table.getKey(), table.getValue(), false));
     }
-    survey.addAllFaults(checkpoints.follow(sql));
+    for (String table : outdated) {
+      survey.addFaults(Faults.of(StoreFault.Kind.BROKEN_FENCE, table, OUTDATED, false));
+    }
+    survey.addAllFaults(lagging.follow(sql));
     declared.follow(awaitingAttach, survey);
     // This comes last, so that a survey which misses a mended fault sees its repair.
     return sql.one(
@@ -163,7 +190,8 @@ final class Surveyor {
     for (String table : sql.texts(IMPERSONAL)) {
       survey.addTablesBuilder().setTable(table).setRule(CoveredTable.Rule.IMPERSONAL);
     }
-    return survey.addAllFaults(Faults.ofTheStore(sql, config)).build();
+
+    return survey.addAllFaults(Faults.ofTheStore(sql, config, Drift.faults(sql))).build();
   }
 
   private static CoveredTable covered(PostgresConfig.Listed table) {

@@ -93,6 +93,7 @@ final class Unsharing implements Closeable {
 
   private final Database.Link link;
   private final Drain drain;
+  private final SweepGate gate;
   private final Sweeps sweeps;
   private final Inspector inspector;
   private final Supplier<Positions> unswept;
@@ -125,12 +126,13 @@ final class Unsharing implements Closeable {
   Unsharing(
       Database.Link link,
       Drain drain,
-      Sweeps sweeps,
+      SweepGate gate,
       Inspector inspector,
       Supplier<Positions> unswept) {
     this.link = link;
     this.drain = drain;
-    this.sweeps = sweeps;
+    this.gate = gate;
+    sweeps = new Sweeps(gate::batch, Sweeps.Reach.SHARED);
     this.inspector = inspector;
     this.unswept = unswept;
   }
@@ -256,7 +258,9 @@ final class Unsharing implements Closeable {
     Positions fresh = todo.minus(stuck).highest(SUBJECTS_PER_PASS);
     boolean retrying = !stuck.isEmpty() && sinceRetry.elapsed().compareTo(BETWEEN_RETRIES) >= 0;
     try {
-      if ((fresh.isEmpty() && !retrying) || mayGainATable(inspector.survey().getFaultsList())) {
+      if ((fresh.isEmpty() && !retrying)
+          || mayGainATable(inspector.survey().getFaultsList())
+          || !gate.isOpen()) {
         return 0;
       }
     } catch (IOException | RuntimeException e) {

@@ -6,9 +6,11 @@ import static java.util.stream.Collectors.toMap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import dev.cenotaph.postgres.catalog.Declarations;
+import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Unclassified;
+import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.ForeignKey;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -43,6 +45,8 @@ record Change(
   private static final String ANY_ERASED =
       "SELECT EXISTS (SELECT FROM cenotaph.fence WHERE generation > 1)";
 
+  private static final String PUT_ASIDE =
+      "SELECT name, renamed_to FROM cenotaph_private.rule_column WHERE id = ? AND replaced AND renamed_to IS NOT NULL";
   private static final String IS_A_PART =
       "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = ?::bigint)";
 
@@ -67,7 +71,8 @@ record Change(
             format > 0 && sql.holds(ANY_ERASED));
     change.requireSameTables(sql);
     change.requireClassified(sql);
-    LinkCheck.require(sql, change);
+    change.requireNoColumnPutAside(sql);
+    LinkCheck.require(sql, change.schema, config.accept());
     RuleCheck.require(sql, change.schema);
     return change;
   }
@@ -170,6 +175,35 @@ record Change(
           "%s is attached, so it must stay listed",
           was.name());
     }
+  }
+
+  /** The first half of a change of type leaves the values under a name that no rule clears. */
+  private void requireNoColumnPutAside(Sql sql) throws SQLException {
+    for (PersonalTable table : schema.tables) {
+      if (format < Format.CURRENT) {
+        continue;
+      }
+      List<String> cleared =
+          Stream.concat(
+                  table.links.stream().flatMap(link -> link.cleared().stream()),
+                  table.blanked().stream())
+              .map(Column::name)
+              .toList();
+      for (var column :
+          sql.list(PUT_ASIDE, row -> Map.entry(row.getString(1), row.getString(2)), table.id)) {
+        checkArgument(
+            !cleared.contains(column.getKey()) || cleared.contains(column.getValue()),
+            "The former %s of %s is now %s, which no erasure would clear. List that column too, or drop it",
+            column.getKey(),
+            table.name,
+            column.getValue());
+      }
+    }
+  }
+
+  /** The same change, by the erasures that there have been until now. */
+  Change now(Sql sql) throws SQLException {
+    return new Change(config, format, earlier, choice, schema, impersonal, sql.holds(ANY_ERASED));
   }
 
   /** A table may be declared before it is created, so that no erasure has to wait for that. */

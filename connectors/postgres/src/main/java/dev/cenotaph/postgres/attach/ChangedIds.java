@@ -1,5 +1,13 @@
 package dev.cenotaph.postgres.attach;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.online.Pages;
+import java.sql.SQLException;
+import java.util.Optional;
 
 /**
  * The ids that a {@link Migration} changes, while no judge looks. A live subject's row takes the
@@ -43,7 +51,10 @@ final class ChangedIds {
   static void requireNoneAhead(Sql sql, PersonalTable table) throws SQLException {
     for (Link.Subject link : table.subjectLinks()) {
       Optional<String> row =
-          Pages.anyRow(sql, AHEAD.formatted(table.name, link.present("t"), link.generation().in("t"), link.subject("t")));
+          Pages.anyRow(
+              sql,
+              AHEAD.formatted(
+                  table.name, link.present("t"), link.generation().in("t"), link.subject("t")));
       checkArgument(
           row.isEmpty(),
           "%s has rows of a generation that their subject has never had, such as %s. Leave an erased subject's rows under their id",

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.attach;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.ForeignKey;
@@ -28,15 +29,15 @@ final class LinkCheck {
 
   private LinkCheck() {}
 
-  static void require(Sql sql, Change change) throws SQLException {
-    for (PersonalTable table : change.schema().tables) {
+  static void require(Sql sql, Schema schema, List<String> accept) throws SQLException {
+    for (PersonalTable table : schema.tables) {
       checkArgument(
           !Boolean.FALSE.equals(table.rule.listed().generationColumn()),
           "%s has \"generation_column\": false, but every personal table gets columns. Take that out,"
               + " and have any trigger that copies its whole rows name their columns",
           table.name);
-      if (!change.accepts(table)) {
-        requireDeclared(change, table);
+      if (!accept.contains(table.name)) {
+        requireDeclared(schema, table);
       }
       requireOwnedColumns(table);
       List<String> keys = sql.texts(WITH_ACTION, table.oid, columns(table.links), "default");
@@ -61,10 +62,10 @@ final class LinkCheck {
   }
 
   /** A column that refers to a subject's id makes that subject an owner, or only mentions them. */
-  private static void requireDeclared(Change change, PersonalTable table) {
+  private static void requireDeclared(Schema schema, PersonalTable table) {
     Set<String> declared = new HashSet<>();
     table.links.forEach(link -> link.columns().forEach(column -> declared.add(column.name())));
-    for (ForeignKey key : change.schema().foreignKeys) {
+    for (ForeignKey key : schema.foreignKeys) {
       for (Link.Subject id : key.parent().subjectLinks()) {
         int at = key.parentColumns().indexOf(id.name());
         checkArgument(

@@ -102,7 +102,7 @@ final class Migration {
     }
     if (!statements.isBlank()) {
       sql.script(ChangedIds.WATCH);
-sql.run("SELECT cenotaph_private.use_teams_path()");
+      sql.run("SELECT cenotaph_private.use_teams_path()");
       // Inside a function, a COMMIT is an error, and cannot leave the tables unfenced.
       sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(statements) + "; END"));
       sql.script("SET LOCAL search_path = pg_catalog, pg_temp;" + ChangedIds.STOP_WATCHING);
@@ -123,7 +123,7 @@ sql.run("SELECT cenotaph_private.use_teams_path()");
     }
     List<PersonalTable> outdated = change.withThoseBelow(changed);
     sql.script(SharedScripts.functions());
-    List<Step> steps = new ArrayList<>(Planner.eventTriggers(change.schema()));
+    List<Step> steps = new ArrayList<>(List.of(EventTriggers.require()));
     for (PersonalTable table : change.schema().tables) {
       Preparation preparation = new Preparation(sql, change, table);
       preparation.rows().requireFit();
@@ -135,20 +135,24 @@ sql.run("SELECT cenotaph_private.use_teams_path()");
     session.run(steps);
     for (PersonalTable table : change.schema().tables) {
       if (!change.accepts(table)) {
-        before.requireNoneLostOrShown(sql, table); }
-if (changed.contains(table)) {ChangedIds.requireNoneAhead(sql, table);}
+        before.requireNoneLostOrShown(sql, table);
+      }
+      if (changed.contains(table)) {
+        ChangedIds.requireNoneAhead(sql, table);
+      }
     }
     sql.script(Quote.join(outdated, "", table -> Switch.verifyAgain(table, "true")));
     sql.script(Switch.script(sql, change));
-sql.script(statements.isBlank() ? "" : ChangedIds.TAKE_STAMPS_ALONG);
+    sql.script(statements.isBlank() ? "" : ChangedIds.TAKE_STAMPS_ALONG);
     return true;
   }
 
   /** Whether the statements name the table, or the file gives it other links. */
-private boolean mayChange(Schema.Entry entry) {
-PostgresConfig.Listed was = entry.rule().listed();
-String bare = entry.name().substring(entry.name().lastIndexOf('.') + 1).replace("\"", "");
-    return statements.toLowerCase(Locale.ROOT).contains(bare.toLowerCase(Locale.ROOT)) || config.tables().stream().noneMatch(was::equals);
+  private boolean mayChange(Schema.Entry entry) {
+    PostgresConfig.Listed was = entry.rule().listed();
+    String bare = entry.name().substring(entry.name().lastIndexOf('.') + 1).replace("\"", "");
+    return statements.toLowerCase(Locale.ROOT).contains(bare.toLowerCase(Locale.ROOT))
+        || config.tables().stream().noneMatch(was::equals);
   }
 
   private static Trace trace(Sql sql, long oid) throws SQLException {

@@ -31,10 +31,6 @@ final class Planner {
   /** About 4 MB, which is stamped again within a second. */
   private static final int MOST_PAGES_UNDER_LOCK = 500;
 
-  private static final String NEEDS_EVENT_TRIGGERS =
-      "\"keep\" needs event triggers, which stop a DROP from destroying kept rows. Have an"
-          + " administrator run SELECT cenotaph.watch_ddl(), and attach again";
-
   enum Goal {
     EVERY_TABLE,
     /** For a fence that is whole. It locks no table that the new ones leave as it is. */
@@ -71,6 +67,9 @@ final class Planner {
     }
     if (Preparing.isForOtherRules(sql, change.schema())
         || (goal != Goal.TRIAL && Trial.isOn(sql))) {
+      for (PersonalTable table : change.schema().tables) {
+        new Preparation(sql, change, table).rowsAfterUndo().requireFit();
+      }
       return undo(change, Switch.again(sql, Preparing.UNDO + Trial.END));
     }
     List<PersonalTable> relinked = change.relinked();
@@ -100,23 +99,33 @@ final class Planner {
     if (goal == Goal.TRIAL) {
       steps.add(Step.plain("Beginning the trial", Trial.BEGIN));
     }
-    steps.addAll(eventTriggers(change.schema()));
     for (PersonalTable table : change.schema().tables) {
       Preparation preparation = new Preparation(sql, change, table);
       preparation.rows().requireFit();
       steps.addAll(preparation.steps());
     }
-    if (steps.size() > eventTriggers(change.schema()).size()) {
+    if (!steps.isEmpty()) {
       steps.add(outlastSnapshots());
     }
-    return new Plan(
-        steps,
-        withProofs(
+    List<Step> enforce =
+        new ArrayList<>(
             Switch.steps(
                 sql,
                 change,
-                goal == Goal.NEW_TABLES ? change.newTablesAndThoseAbove() : change.schema().tables),
-            change.schema()),
+                goal == Goal.NEW_TABLES
+                    ? change.newTablesAndThoseAbove()
+                    : change.schema().tables));
+    // With nothing to prepare, sweeps need not stop for an attach that only prepares.
+    (steps.isEmpty() ? enforce : steps).addAll(0, SweepHold.steps(sql, change));
+    if (Format.isUpToDate(sql)) {
+      steps.add(0, EventTriggers.require());
+    } else {
+      // An administrator has until a first attach's last step.
+      enforce.add(enforce.size() - 1, EventTriggers.require());
+    }
+    return new Plan(
+        steps,
+        withProofs(enforce, change.schema()),
         Stream.of(
                 unkept(change.schema()),
                 unblanked(change.schema()),
@@ -145,7 +154,7 @@ final class Planner {
     }
     Upgrade upgrade = new Upgrade(sql, format, schema, config.accept(), change.anyErased());
     upgrade.requireNoDoubt(sql);
-    List<Step> steps = new ArrayList<>(eventTriggers(schema));
+    List<Step> steps = new ArrayList<>();
     Set<NewIndex> indexes = new LinkedHashSet<>();
     for (PersonalTable table : schema.tables) {
       Preparation preparation = new Preparation(sql, change, table);
@@ -236,21 +245,6 @@ final class Planner {
     String title = "Taking back a trial, or an unfinished attach of other rules";
     return new Plan(
         List.of(Step.locked(title, change.lockedTables(sql), script)), List.of(), List.of(), false);
-  }
-
-  /** The function that creates them is there only once Cenotaph's own tables are. */
-  static List<Step> eventTriggers(Schema schema) {
-    if (schema.tables.stream().allMatch(table -> table.keep() == null)) {
-      return List.of();
-    }
-    String query = "SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph')";
-    return List.of(
-        new Step(
-            "Looking for the event triggers",
-            query + ";",
-            session ->
-                checkArgument(
-                    session.<Boolean>transaction(sql -> sql.holds(query)), NEEDS_EVENT_TRIGGERS)));
   }
 
   /** They would take the rows for nobody's, and show them after an erasure. */

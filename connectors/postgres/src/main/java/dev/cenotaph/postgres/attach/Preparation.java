@@ -76,14 +76,25 @@ final class Preparation {
         sql, change, table, missing, unproven(sql, change.schema(), table).isEmpty());
   }
 
+  /** The same for the rows as they will be once an unfinished attach has been taken back. */
+  RowCheck rowsAfterUndo() throws SQLException {
+    List<String> added = Preparing.added(sql, table);
+    return added.isEmpty()
+        ? rows()
+        : new RowCheck(
+            sql, change, table, Stream.concat(missing.stream(), added.stream()).toList(), false);
+  }
+
+  String note() {
+    return Preparing.note(table, missing);
+  }
+
   List<Step> columns() {
     return missing.isEmpty()
         ? List.of()
         : List.of(
             Step.locked(
-                "Adding columns to " + table.name,
-                List.of(table.name),
-                Preparing.note(table, missing) + fence.columns()));
+                "Adding columns to " + table.name, List.of(table.name), note() + fence.columns()));
   }
 
   /** While apps write. */
@@ -125,13 +136,13 @@ final class Preparation {
           Step.locked(
               "Following the owners of " + target + " for " + table.name,
               List.of(target),
-              Preparing.note(table, missing) + fence.following(link) + SharedScripts.privileges()));
+              note() + fence.following(link) + SharedScripts.privileges()));
     }
     steps.add(
         Step.locked(
             "Stamping new writes to " + table.name,
             List.of(table.name),
-            Preparing.note(table, missing) + fence.stamping() + SharedScripts.privileges()));
+            note() + fence.stamping() + SharedScripts.privileges()));
     return steps;
   }
 
@@ -148,7 +159,7 @@ final class Preparation {
     }
     return List.of(
         // Sweeps stop while it is noted, so none anonymizes a row behind this by the earlier rule.
-        Step.plain("Holding back sweeps of " + table.name, Preparing.note(table, missing)),
+        Step.plain("Holding back sweeps of " + table.name, note()),
         BackFill.rewriting(
             "Clearing more columns in the anonymized rows of " + table.name,
             table,

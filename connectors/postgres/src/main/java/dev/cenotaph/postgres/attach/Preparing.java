@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.attach;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.Link;
@@ -30,6 +31,23 @@ final class Preparing {
     return TABLE
         + "INSERT INTO cenotaph.preparing VALUES (%s, %s, %s) ON CONFLICT DO NOTHING;\n"
             .formatted(Quote.text(table.name), Quote.text(outline(table)), Switch.array(added));
+  }
+
+  static String forget(PersonalTable table) {
+    return "DELETE FROM cenotaph.preparing WHERE relation = %s::regclass;\n"
+        .formatted(Quote.text(table.name));
+  }
+
+  /** The id that each of those tables was given, by its name. Its triggers and indexes have it. */
+  static Map<String, Integer> ids(Sql sql) throws SQLException {
+    return Maps.transformValues(
+        outlines(sql), outline -> Integer.valueOf(outline.replaceFirst("(?s)\\D.*", "")));
+  }
+
+  /** The columns that {@link #UNDO} would take from the table. */
+  static List<String> added(Sql sql, PersonalTable table) throws SQLException {
+    return sql.texts(
+        "SELECT unnest(added) FROM cenotaph.preparing WHERE relation = ?::bigint::oid", table.oid);
   }
 
   static boolean has(Sql sql, PersonalTable table) throws SQLException {

@@ -10,6 +10,7 @@ import dev.cenotaph.postgres.online.NewIndex;
 import dev.cenotaph.postgres.online.Step;
 import dev.cenotaph.postgres.upgrade.Upgrade;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +40,11 @@ final class Refit {
             + SharedScripts.privileges()
             + Repairs.NOTE
             + ";\n";
+    List<Step> steps = new ArrayList<>(NewIndex.steps(sql, indexes));
+    steps.add(Step.plain("Renewing the event triggers", EventTriggers.OFFER));
+    steps.add(EventTriggers.require());
     return new Plan(
-        NewIndex.steps(sql, indexes),
+        steps,
         List.of(Step.locked("Replacing the fence", change.lockedTables(sql), script)),
         List.of(),
         false);

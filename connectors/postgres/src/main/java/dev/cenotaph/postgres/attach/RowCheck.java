@@ -37,6 +37,17 @@ final class RowCheck {
       "%s has rows with no %s that still have the columns which it owns, such as %s. An earlier erasure"
           + " may have left those. Set them to null. If they are no erased subject's, name the table in \"accept\"";
 
+  private static final String NOT_FILLED_IN =
+      "%s has a new column in the place of %s, and rows that would become nobody's, such as %s. They may be hidden rows, which"
+          + " an app's update cannot reach. Mend them with attach --after. If they are no erased subject's,"
+          + " name the table in \"accept\"";
+
+  /** If the old column was only renamed, the {@link Census} compares the two. */
+  private static final String IS_REPLACED =
+      """
+      SELECT EXISTS (SELECT FROM cenotaph_private.rule_column JOIN pg_attribute ON attrelid = relation AND attnum = was
+        WHERE replaced AND attisdropped AND id = ? AND name = ?)""";
+
   private final Sql sql;
   private final Change change;
   private final PersonalTable table;
@@ -113,6 +124,9 @@ final class RowCheck {
       return;
     }
     for (Link link : table.owningLinks()) {
+      if (link instanceof Link.Subject && sql.holds(IS_REPLACED, table.id, link.name())) {
+        refuseAny("NOT " + link.present("t"), NOT_FILLED_IN, link);
+      }
       if (!missing.contains(link.stamp().name())) {
         continue;
       }

@@ -45,13 +45,15 @@ final class RuleChoice {
   /** The attached tables that have become partitions, by the oids of their new parents. */
   private final Map<Long, Schema.Entry> parts = new HashMap<>();
 
+  private final Map<String, Integer> begun;
   private int lastId;
 
   /** The ids up to {@code lastId} have been used. */
   RuleChoice(Sql sql, List<Schema.Entry> earlier, int lastId) throws SQLException {
     this.sql = sql;
     this.earlier = earlier;
-    this.lastId = lastId;
+    begun = Preparing.ids(sql);
+    this.lastId = begun.values().stream().reduce(lastId, Math::max);
     catalog = new Catalog(sql);
     for (Schema.Entry entry : earlier) {
       sql.list(ANCESTORS, row -> row.getLong(1), entry.oid())
@@ -77,13 +79,18 @@ final class RuleChoice {
       List<Rule.Choice> links = withColumns(kinds.of(table.name()), earlierLinks(table.name()));
       entries.add(
           new Schema.Entry(
-              was == null ? ++lastId : was.id(),
+              was == null ? newId(table.name()) : was.id(),
               oid,
               table.name(),
               new Rule(table, links, Map.of())));
     }
     Schema draft = new Schema(sql, entries);
     return new Schema(sql, draft.tables.stream().map(table -> withTypes(draft, table)).toList());
+  }
+
+  private int newId(String table) {
+    Integer given = begun.get(table);
+    return given == null ? ++lastId : given;
   }
 
   /** The entry of this table, of one that it has replaced, or of one of its partitions. */

@@ -19,8 +19,8 @@ public final class StandbyCheck {
         AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical') ORDER BY pid""";
 
   /**
-   * The last attach, unless every standby has written it out. A dump can bring the position of
-   * another server's WAL.
+   * The last attach, unless every standby has replayed it. A dump can bring the position of another
+   * server's WAL.
    */
   public static final String FENCED_AT =
       "SELECT fenced_at::text FROM cenotaph.state WHERE fenced_at <= pg_current_wal_insert_lsn()";
@@ -29,7 +29,7 @@ public final class StandbyCheck {
 
   static List<Doctor.Finding> unsettled(Sql primary, PostgresConfig config) throws SQLException {
     String problem =
-        "could lose a new table's fence in a crash. No erasure completes until the agent has seen a checkpoint on each";
+        "may not have replayed a new table's fence. No erasure completes until the agent has seen that each has";
     return config.standbys().isEmpty() || primary.texts(FENCED_AT).isEmpty()
         ? List.of()
         : List.of(new Doctor.Finding(false, "standbys", problem));

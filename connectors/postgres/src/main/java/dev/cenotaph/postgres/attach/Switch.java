@@ -35,6 +35,8 @@ final class Switch {
           + """
           ;
           SELECT cenotaph_private.take_in(relation, id) FROM cenotaph_private.damaged;
+          INSERT INTO cenotaph.dating (attached)
+            SELECT id FROM cenotaph_private.rule_column WHERE replaced AND name ~ '^cenotaph_generation';
           SELECT cenotaph_private.take_in(relation, id) FROM cenotaph.member JOIN pg_class c ON c.oid = relation
             WHERE relation <> root AND relkind <> 'f' AND relation NOT IN (SELECT j.relation FROM cenotaph.judged j);
           """;
@@ -47,7 +49,7 @@ final class Switch {
       DELETE FROM cenotaph.preparing;
       DELETE FROM cenotaph.dating WHERE attached NOT IN (SELECT id FROM cenotaph.attached);
       UPDATE cenotaph.state SET attaching = false WHERE attaching;
-      SELECT cenotaph_private.bind_views(), cenotaph.renew_link();
+      SELECT cenotaph_private.bind_views(), cenotaph.renew_link(), cenotaph_private.pin_standbys();
       """;
 
   /** Nothing says which generation the rows of such a table are of. */
@@ -121,8 +123,8 @@ final class Switch {
               tidy(change, table)
                   + takeInRows(change, table)
                   + new FenceScript(change.schema(), table).enforceAlone()
-                  + "DELETE FROM cenotaph.preparing WHERE relation = %s::regclass;\n"
-                      .formatted(Quote.text(table.name))
+                  + "SELECT cenotaph_private.number_columns(), cenotaph_private.pin_standbys();\n"
+                  + Preparing.forget(table)
                   + SharedScripts.privileges()));
     }
     steps.add(new Step("Watching the tables whose triggers a sweep would run", "", Switch::watch));
@@ -133,6 +135,7 @@ final class Switch {
             declarations(change)
                 + "SELECT cenotaph.pad(), cenotaph_private.mend();\n"
                 + Descriptions.noteAttached(change.config())
+                + Drift.note(sql, change.schema(), tables)
                 + FINISH));
     return steps;
   }
@@ -160,6 +163,7 @@ final class Switch {
     return script
         + FenceScript.enforce(schema)
         + Descriptions.noteAttached(change.config())
+        + Drift.note(sql, schema, schema.tables)
         + SharedScripts.privileges()
         + FINISH;
   }

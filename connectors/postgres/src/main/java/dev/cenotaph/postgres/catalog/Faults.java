@@ -41,8 +41,8 @@ public final class Faults {
   private Faults() {}
 
   /** One for each name, and at most {@link #MOST}. Mending those shows the rest. */
-  public static List<StoreFault> all(Sql sql) throws SQLException {
-    List<StoreFault> faults = new ArrayList<>(ofTheFence(sql));
+  private static List<StoreFault> all(Sql sql, List<StoreFault> ofTheFence) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>(ofTheFence);
     faults.addAll(
         sql.list(
             LEAKS,
@@ -65,9 +65,13 @@ public final class Faults {
     return distinct.values().stream().limit(MOST).toList();
   }
 
-  /** The same, with the tables that the file lists and that are not attached. */
-  public static List<StoreFault> ofTheStore(Sql sql, PostgresConfig config) throws SQLException {
-    List<StoreFault> faults = new ArrayList<>(all(sql));
+  /**
+   * Those faults of the fence and all others, with the tables that the file lists and that are not
+   * attached.
+   */
+  public static List<StoreFault> ofTheStore(
+      Sql sql, PostgresConfig config, List<StoreFault> ofTheFence) throws SQLException {
+    List<StoreFault> faults = new ArrayList<>(all(sql, ofTheFence));
     Object listed =
         config.tables().stream().map(PostgresConfig.Listed::name).toArray(String[]::new);
     for (String table : sql.texts(UNATTACHED, listed)) {

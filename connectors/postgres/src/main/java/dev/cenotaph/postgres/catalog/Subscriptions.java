@@ -50,9 +50,7 @@ public final class Subscriptions {
       "feeds %s, which only this database's agent may write; publish your own tables and"
           + " cenotaph.swept alone, and refresh the subscription";
 
-  /**
-   * A move arrives as changed rows of the publisher's tables, and reaches no others.
-   */
+  /** A move arrives as changed rows of the publisher's tables, and reaches no others. */
   private static final String JOINING_A_FED_TABLE =
       """
       WITH fed AS (SELECT id, relation FROM cenotaph.member WHERE id IN (

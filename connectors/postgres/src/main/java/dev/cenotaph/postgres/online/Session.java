@@ -10,6 +10,7 @@ import dev.cenotaph.postgres.model.Template;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** The connection on which steps run. */
 public final class Session implements Closeable {
+  /** The key of the advisory lock that whoever changes the fence holds. */
+  public static final String TURN = "hashtextextended('cenotaph attach', 0)";
+
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(2);
   private static final Duration PAUSE = Duration.ofMillis(50);
@@ -76,9 +80,7 @@ public final class Session implements Closeable {
   /** Keeps every other attach and detach out, until this session is closed. */
   public void takeTurn() throws IOException {
     for (int tries = 0; tries < TRIES_FOR_THE_TURN; tries++) {
-      if (transaction(
-          sql ->
-              sql.holds("SELECT pg_try_advisory_lock(hashtextextended('cenotaph attach', 0))"))) {
+      if (transaction(sql -> sql.holds("SELECT pg_try_advisory_lock(" + TURN + ")"))) {
         return;
       }
       pause();
@@ -238,12 +240,15 @@ public final class Session implements Closeable {
   }
 
   private PSQLException requireConflict(IOException failure) throws IOException {
-    if (!atomic
-        && failure.getCause() instanceof PSQLException cause
-        && CONFLICTS.contains(String.valueOf(cause.getSQLState()))) {
+    if (!atomic && failure.getCause() instanceof PSQLException cause && isConflict(cause)) {
       return cause;
     }
     throw failure;
+  }
+
+  /** Whether the statement failed only because of another transaction. */
+  public static boolean isConflict(SQLException failure) {
+    return CONFLICTS.contains(String.valueOf(failure.getSQLState()));
   }
 
   private static void pause() throws IOException {

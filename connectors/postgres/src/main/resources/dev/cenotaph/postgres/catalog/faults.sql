@@ -34,7 +34,7 @@ UNION ALL
 -- A query meets only the policies of the table that it names.
 SELECT inhparent::regclass::text, format('is a parent of %s, and leads to its rows past the fence; list it in '
   '"tables" in place of its parts and attach again, or take that table out of it', min(inhrelid::regclass::text)), true
-FROM pg_inherits WHERE inhrelid IN (SELECT oid FROM member) AND inhparent NOT IN (SELECT oid FROM member)
+FROM pg_inherits WHERE inhrelid IN (TABLE cenotaph_private.hiding) AND inhparent NOT IN (TABLE cenotaph_private.hiding)
 GROUP BY inhparent
 UNION ALL
 SELECT oid::regclass::text, format('is a foreign table, which cannot be fenced; take it out of %s, and make '
@@ -70,6 +70,17 @@ SELECT DISTINCT relation::text, format('is fenced by a column that was renamed t
 FROM cenotaph.attached JOIN cenotaph_private.fenced_columns USING (id), unnest(names, fenced_by) c (attname, was)
 WHERE attname <> ALL (columns) OR (attname <> was AND cardinality(names) = cardinality(fenced_by))
 UNION ALL
+SELECT relation::text, format('has a new column in the place of %I, which was renamed or dropped; check the file, and attach again', name), true
+FROM cenotaph_private.rule_column WHERE replaced
+UNION ALL
+-- A query of its parent leaves it out.
+SELECT inhrelid::regclass::text, format('is half detached; if no statement is still at that, run ALTER TABLE %s DETACH PARTITION %s FINALIZE',
+  inhparent::regclass, inhrelid::regclass), false
+FROM pg_inherits WHERE inhdetachpending AND inhrelid IN (SELECT oid FROM member)
+UNION ALL
+SELECT relation::text, format('has a new owner, whose rights the agent lacks; run GRANT %s TO %I', owner, current_user), false
+FROM cenotaph_private.new_owner
+UNION ALL
 SELECT oid::regclass::text, 'has row-level security disabled or not forced; attach again', true
 FROM member WHERE relkind <> 'f' AND NOT (relrowsecurity AND relforcerowsecurity)
 UNION ALL
@@ -100,15 +111,9 @@ FROM door WHERE EXISTS (
       THEN pg_relation_is_updatable(door.oid, false) <> 0
         OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = door.oid AND ev_type <> '1') END)
 UNION ALL
-SELECT 'cenotaph', 'has a disabled event trigger, which must fence new partitions; '
-  'have an administrator run SELECT cenotaph.watch_ddl()', false
-WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtname ~ '^cenotaph(_start|_drop|_views|_views_start)?$'
-  AND evtenabled NOT IN ('A', 'O'))
-UNION ALL
-SELECT 'cenotaph', 'lacks this release''s event triggers, so nothing stops a DROP from losing kept rows; '
-  'have an administrator run SELECT cenotaph.watch_ddl()', false
-WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cenotaph_start' AND 'DROP SCHEMA' = ANY (evttags))
-  AND EXISTS (SELECT FROM cenotaph.attached WHERE rule #> '{listed,keep}' <> 'null')
+SELECT 'cenotaph', 'lacks an event trigger, or has it disabled, so nothing keeps a migration from opening the fence; '
+  'have an administrator run SELECT cenotaph.watch_ddl()', true
+WHERE NOT cenotaph_private.watches_ddl()
 UNION ALL
 SELECT DISTINCT relation::text, 'shows erased rows, because its owner bypasses row-level security; '
   'attach again, set security_invoker on it, or change its owner', false

@@ -1,12 +1,10 @@
 -- Following the team's changes to its tables, inside the statements that make them.
 
--- Every word that follows these keywords in a statement, as a name with its schema, which may be empty.
-CREATE OR REPLACE FUNCTION cenotaph_private.names_after(keywords text, statements text)
-RETURNS TABLE (schema text, name text) ROWS 3 LANGUAGE sql SET standard_conforming_strings = on AS $$
-  SELECT concat(replace(word[1], '""', '"'), lower(word[2])), concat(replace(word[3], '""', '"'), lower(word[4]))
-  FROM regexp_matches(statements, '(?:' || keywords || ')\s([^;]*)', 'gi') statement,
-    regexp_matches(statement[1], '(?:(?:"((?:[^"]|"")+)"|([\w$]+))\s*\.\s*)?(?:"((?:[^"]|"")+)"|([\w$]+))', 'g') word
-$$;
+-- All the SQL that the running statement may be a part of. A context quotes no statement of a function that is written in SQL.
+CREATE OR REPLACE FUNCTION cenotaph_private.running_sql(context text) RETURNS text STABLE
+RETURN concat_ws(';', context, current_query(), (SELECT string_agg(prosrc, ';') FROM pg_proc
+  WHERE strpos(context, chr(10)) > 0 AND oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')
+    AND strpos(context, '"' || proname || '"') > 0));
 
 -- The fence has already turned row-level security on, so the team's own ALTER TABLE changes nothing
 -- in the catalogue. Only the statement's text shows what was meant.
@@ -21,18 +19,28 @@ BEGIN
   ELSIF TG_EVENT = 'sql_drop' THEN
     PERFORM cenotaph_private.require_kept();
     -- Apps may drop temporary tables all the time, so only a cascade that reaches the fence costs anything.
-    IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects()
-        WHERE object_type IN ('policy', 'trigger') AND address_names[3] ~ '^(cenotaph_|aaa_cen|zzz_cen)') THEN
+    IF TG_TAG <> 'ALTER TABLE' AND EXISTS (SELECT FROM pg_event_trigger_dropped_objects()
+        WHERE object_type IN ('policy', 'trigger') AND 
+          (starts_with(address_names[3], 'cenotaph_') OR address_names[3] ~ '^((aaa|zzz)_cen|(!|PK_|RI_|Unique_)[cC]enotaph)')) THEN
       PERFORM cenotaph_private.repair_all();
     END IF;
     RETURN;
+  ELSIF TG_TAG = 'ALTER TYPE' THEN
+    FOR item IN SELECT l.* FROM cenotaph_private.missing_label l JOIN pg_event_trigger_ddl_commands() ON objid IN (type, base_type) LOOP
+      RAISE 'cenotaph: % is linked where % is %, so its new rows would be nobody''s', item.relation, item.tested, quote_literal(item.label)
+        USING ERRCODE = 'dependent_objects_still_exist',
+          HINT = 'Put the new value in the file, and run this statement with "cenotaph postgres attach --after".';
+    END LOOP;
+    RETURN;
   END IF;
   GET DIAGNOSTICS statements = PG_CONTEXT;
-  statements := statements || ';' || current_query();
+  statements := cenotaph_private.running_sql(statements);
   IF TG_EVENT = 'ddl_command_start' THEN
-    IF TG_TAG IN ('DROP TABLE', 'DROP SCHEMA', 'DROP OWNED') THEN
+    IF TG_TAG !~ 'POLICY|TRIGGER' THEN
       -- This reads whole tables, so it comes before any lock that would keep apps waiting.
       PERFORM cenotaph_private.note_kept(TG_TAG, statements);
+    END IF;
+    IF TG_TAG !~ 'ALTER TABLE|POLICY|TRIGGER' THEN
       RETURN;
     END IF;
     -- Turning it on again for these only repairs the fence.
@@ -49,7 +57,12 @@ BEGIN
   END IF;
   PERFORM cenotaph_private.seal_strays();
   PERFORM cenotaph_private.mend();
-  statements := replace(statements, '"', '');
+  FOR item IN SELECT o.* FROM cenotaph_private.new_owner o JOIN pg_event_trigger_ddl_commands() ON objid = relation LOOP
+    RAISE 'cenotaph: the agent needs the rights of the new owner of %', item.relation
+      USING ERRCODE = 'insufficient_privilege', HINT = format('First run GRANT %s TO %I.', item.owner, current_user);
+  END LOOP;
+  -- What looks like a comment may be part of a string, so the text is searched both with and without them.
+  statements := replace(statements || ';' || regexp_replace(statements, '--[^\n]*|/\*([^*]|\*(?!/))*\*/', ' ', 'g'), '"', '');
   FOR item IN SELECT DISTINCT relation, '\malter\s+table\s+(if\s+exists\s+)?(only\s+)?([^\s;]+\.)?'
         || regexp_replace(replace(relname, '"', ''), '(\W)', '\\\1', 'g') || '\s([^;]*,)?\s*' AS prefix
       FROM pg_event_trigger_ddl_commands() JOIN cenotaph.member ON relation = objid
@@ -64,44 +77,4 @@ BEGIN
     END IF;
   END LOOP;
   PERFORM set_config('cenotaph.changing', '', true);
-END $$;
-
--- Only a superuser, or a hosted database's administrator, may create event triggers.
-CREATE OR REPLACE FUNCTION cenotaph.watch_ddl() RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  DROP EVENT TRIGGER IF EXISTS cenotaph;
-  DROP EVENT TRIGGER IF EXISTS cenotaph_start;
-  DROP EVENT TRIGGER IF EXISTS cenotaph_drop;
-  DROP EVENT TRIGGER IF EXISTS cenotaph_views;
-  DROP EVENT TRIGGER IF EXISTS cenotaph_views_start;
-  CREATE EVENT TRIGGER cenotaph_views_start ON ddl_command_start
-  WHEN TAG IN ('CREATE VIEW', 'ALTER VIEW', 'ALTER TABLE', 'CREATE RULE', 'CREATE SCHEMA', 'GRANT')
-  EXECUTE FUNCTION cenotaph_private.follow_views();
-  CREATE EVENT TRIGGER cenotaph_views ON ddl_command_end
-  WHEN TAG IN ('CREATE VIEW', 'ALTER VIEW', 'ALTER TABLE', 'CREATE RULE', 'CREATE SCHEMA', 'GRANT')
-  EXECUTE FUNCTION cenotaph_private.follow_views();
-  CREATE EVENT TRIGGER cenotaph_drop ON sql_drop
-  WHEN TAG IN ('DROP TABLE', 'DROP VIEW', 'DROP FUNCTION', 'DROP SCHEMA', 'DROP OWNED')
-  EXECUTE FUNCTION cenotaph_private.follow_ddl();
-  CREATE EVENT TRIGGER cenotaph_start ON ddl_command_start
-  WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER',
-    'DROP TABLE', 'DROP SCHEMA', 'DROP OWNED')
-  EXECUTE FUNCTION cenotaph_private.follow_ddl();
-  CREATE EVENT TRIGGER cenotaph ON ddl_command_end
-  WHEN TAG IN ('ALTER TABLE', 'ALTER POLICY', 'DROP POLICY', 'CREATE TRIGGER', 'ALTER TRIGGER', 'DROP TRIGGER',
-    'CREATE TABLE', 'CREATE SCHEMA', 'CREATE POLICY', 'CREATE RULE')
-  EXECUTE FUNCTION cenotaph_private.follow_ddl();
-  ALTER EVENT TRIGGER cenotaph_views_start ENABLE ALWAYS;
-  ALTER EVENT TRIGGER cenotaph_views ENABLE ALWAYS;
-  ALTER EVENT TRIGGER cenotaph_drop ENABLE ALWAYS;
-  ALTER EVENT TRIGGER cenotaph_start ENABLE ALWAYS;
-  ALTER EVENT TRIGGER cenotaph ENABLE ALWAYS;
-END $$;
-
-DO $$
-BEGIN
-  PERFORM cenotaph.watch_ddl();
-EXCEPTION WHEN insufficient_privilege THEN
-  -- The agent follows changes by itself, within a second.
 END $$;

@@ -2,3 +2,9 @@
 UPDATE cenotaph.state SET format = 5;
 
 DROP TABLE IF EXISTS cenotaph.renaming;
+
+-- The number that each of a rule's "columns" has in the catalogue, and the table in which it has it.
+ALTER TABLE cenotaph.attached ADD column_numbers smallint[] NOT NULL DEFAULT '{}', ADD numbered_in oid;
+
+-- A hash of the SQL that each table's fence was made by. See Drift.java.
+CREATE TABLE cenotaph.made_by (attached integer PRIMARY KEY, digest text NOT NULL);

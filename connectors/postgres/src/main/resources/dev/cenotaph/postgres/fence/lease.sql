@@ -17,13 +17,20 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph.is_running(lease bigint) RETURNS boolean
 RETURN ((lease - (cenotaph.planned_epoch() + 1) - cenotaph.now_ms()) >> 16 = 0) IS TRUE;
 
+-- A backend's crash leaves the epoch as it is, and has a standby replay its older leases again. The server sets this
+-- time whenever it sets up its shared memory.
+CREATE OR REPLACE FUNCTION cenotaph_private.recovery_epoch() RETURNS bigint
+RETURN (SELECT hashint8extended((date_part('epoch', stats_reset) * 1000000)::bigint, 0) >> 3 FROM pg_stat_get_recovery_prefetch());
+
 -- A standby gets no unlogged sequence, so its lease comes in one of these. Each means something to one start of one
 -- server only. See Standbys.java.
 CREATE OR REPLACE FUNCTION cenotaph.leased_as_standby() RETURNS boolean LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  recovery bigint := cenotaph_private.recovery_epoch();
 BEGIN
   FOR slot IN 0..7 LOOP
-    IF cenotaph.is_running(pg_sequence_last_value(('cenotaph.standby_lease_' || slot)::regclass)) THEN
+    IF cenotaph.is_running(pg_sequence_last_value(('cenotaph.standby_lease_' || slot)::regclass) - recovery) THEN
       RETURN true;
     END IF;
   END LOOP;
@@ -64,6 +71,14 @@ BEGIN
   PERFORM pg_advisory_xact_lock('cenotaph.installed_by'::regclass::oid::integer, 0);
   PERFORM setval('cenotaph.installed_by', installed_by::text::bigint),
     setval('cenotaph.standby_installed_by', installed_by::text::bigint) FROM cenotaph.state;
+END $$;
+
+-- A standby that crashes serves while it replays its WAL again, which could take it back to before a table was fenced.
+-- It never goes back past a commit that deletes a file, so this has the transaction delete one.
+CREATE OR REPLACE FUNCTION cenotaph_private.pin_standbys() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  CREATE SEQUENCE cenotaph_private.pin;
+  DROP SEQUENCE cenotaph_private.pin;
 END $$;
 
 -- Whether no later agent has claimed the database, which none can until this transaction ends.

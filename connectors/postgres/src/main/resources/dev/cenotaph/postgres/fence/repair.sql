@@ -18,14 +18,15 @@ SELECT * FROM (
 WHERE unsecured OR lacks_policy OR lacks_trigger;
 
 -- Tables that lead to personal rows, and have no rule: one that has taken an attached table's name,
--- with its partitions, and the new parents of an attached table.
+-- with its partitions, and the new parents of an attached table or of a detached partition.
 CREATE OR REPLACE VIEW cenotaph_private.stray AS
 WITH RECURSIVE replacement (relation) AS (
   SELECT to_regclass(rule #>> '{listed,name}')::oid FROM cenotaph.attached
   WHERE to_regclass(rule #>> '{listed,name}') <> relation
   UNION SELECT inhrelid FROM replacement JOIN pg_inherits ON inhparent = relation),
 parent (relation) AS (
-  SELECT relation::oid FROM cenotaph.attached
+  SELECT inhparent FROM pg_inherits
+  WHERE inhrelid IN (TABLE cenotaph_private.hiding) AND inhparent NOT IN (TABLE cenotaph_private.hiding)
   UNION SELECT inhparent FROM parent JOIN pg_inherits ON inhrelid = relation)
 SELECT oid::regclass AS relation, relowner FROM pg_class
 WHERE oid IN (TABLE replacement UNION TABLE parent) AND relkind IN ('r', 'p')
@@ -38,7 +39,7 @@ BEGIN
     USING ERRCODE = 'CE002', HINT = 'Retrying is safe. It opens after "cenotaph postgres attach".';
 END $$;
 
--- A second guard, for a server with no event trigger: a policy refuses writes while the trigger that
+-- A second guard, for when the event triggers are off: a policy refuses writes while the trigger that
 -- judges them is off. The first function is worked out once for each plan, which a change to the
 -- table's triggers ends. The second looks again, since that plan's snapshot may have been old.
 CREATE OR REPLACE FUNCTION cenotaph_private.has_judge(relation regclass) RETURNS boolean IMMUTABLE LANGUAGE plpgsql
@@ -123,6 +124,9 @@ LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
   name name;
 BEGIN
+  IF EXISTS (SELECT FROM cenotaph_private.rule_column c WHERE c.id = damage.id AND replaced) THEN
+    RAISE undefined_column;
+  END IF;
   PERFORM cenotaph_private.unseal(damage.relation);
   PERFORM cenotaph_private.secure(damage.relation, damage.id);
   IF damage.lacks_trigger THEN

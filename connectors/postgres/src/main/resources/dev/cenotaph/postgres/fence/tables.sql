@@ -9,12 +9,14 @@ WITH RECURSIVE tree (id, root, relation) AS (
   SELECT id, root, inhrelid::regclass FROM tree JOIN pg_inherits ON inhparent = relation)
 SELECT * FROM tree;
 
--- The team's own policies. Those that lay unused when the table was fenced are named in a comment.
-CREATE OR REPLACE VIEW cenotaph_private.team_policy AS
-SELECT polrelid::regclass AS relation, polname, coalesce((
-  SELECT obj_description(a.oid, 'pg_policy')::jsonb ? p.polname FROM pg_policy a
-  WHERE a.polrelid = p.polrelid AND a.polname = 'cenotaph_anyone'), false) AS dormant
-FROM pg_policy p WHERE polname !~ '^cenotaph_';
+-- Those, and the partitions that were detached from them. These keep their policies, and may have hidden rows.
+CREATE OR REPLACE VIEW cenotaph_private.hiding AS
+SELECT relation::oid FROM cenotaph.member UNION SELECT polrelid FROM pg_policy WHERE polname = 'cenotaph_fence';
+
+-- The tables that still exempt a former owner from the team's own policies.
+CREATE OR REPLACE VIEW cenotaph_private.new_owner AS
+SELECT polrelid::regclass AS relation, relowner::regrole AS owner FROM pg_policy JOIN pg_class c ON c.oid = polrelid
+WHERE polname = 'cenotaph_owner' AND polroles <> ARRAY[relowner];
 
 -- Views that read fenced rows with the rights of an owner who bypasses row-level security, and the
 -- roles which it binds that can use them, directly or through other views.
@@ -25,7 +27,7 @@ WITH RECURSIVE reads AS NOT MATERIALIZED (
   JOIN pg_class v ON v.oid = r.ev_class AND v.oid <> d.refobjid AND v.relkind = 'v'
   WHERE d.refclassid = 'pg_class'::regclass AND r.ev_type = '1'),
 entrance (open, entrance) AS (
-  SELECT v.oid, v.oid FROM cenotaph.member m JOIN reads v ON v.source = m.relation
+  SELECT v.oid, v.oid FROM cenotaph_private.hiding m JOIN reads v ON v.source = m.relation
   JOIN pg_roles o ON o.oid = v.relowner AND (rolsuper OR rolbypassrls)
   WHERE v.relnamespace::regnamespace::text <> 'cenotaph_rules' AND NOT EXISTS (
     SELECT FROM pg_options_to_table(v.reloptions)
@@ -92,9 +94,7 @@ BEGIN
   -- Whoever was exempt from the table's own policies stays exempt from them.
   IF NOT was.relrowsecurity AND 'cenotaph_anyone' <> ALL (policies) THEN
     script := script || format('DROP POLICY IF EXISTS cenotaph_owner ON %1$s;
-      CREATE POLICY cenotaph_anyone ON %1$s USING (true);
-      COMMENT ON POLICY cenotaph_anyone ON %1$s IS %2$L', relation,
-      (SELECT jsonb_agg(polname) FROM cenotaph_private.team_policy p WHERE p.relation = secure.relation));
+      CREATE POLICY cenotaph_anyone ON %1$s USING (true)', relation);
   ELSIF NOT was.relforcerowsecurity AND NOT policies && '{cenotaph_anyone, cenotaph_owner}' THEN
     script := script || format('CREATE POLICY cenotaph_owner ON %s TO %s USING (true)', relation, was.relowner::regrole);
   END IF;
@@ -156,8 +156,6 @@ DECLARE
   policy name;
 BEGIN
   PERFORM cenotaph_private.unseal(polrelid) FROM pg_policy WHERE polname = 'cenotaph_seal';
-  PERFORM cenotaph_private.hand_over(relation) FROM (
-    SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
   FOR item IN SELECT polrelid::regclass AS relation, array_agg(polname) AS ours FROM pg_policy
       WHERE polname IN ('cenotaph_fence', 'cenotaph_twin', 'cenotaph_insert', 'cenotaph_conflict', 'cenotaph_shared',
         'cenotaph_anyone', 'cenotaph_owner')
@@ -236,6 +234,7 @@ DECLARE
   changing text := current_setting('cenotaph.changing', true);
 BEGIN
   PERFORM set_config('cenotaph.changing', 'on', true);
+  PERFORM cenotaph_private.number_columns();
   -- Row-level security is not inherited, so each new partition needs its own.
   FOR member IN SELECT m.*, fenced FROM cenotaph.member m JOIN pg_class c ON c.oid = relation, LATERAL (
         SELECT EXISTS (SELECT FROM pg_policy
@@ -255,8 +254,8 @@ BEGIN
     END IF;
   END LOOP;
   DELETE FROM cenotaph.judged WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
-  PERFORM cenotaph_private.hand_over(relation) FROM (
-    SELECT DISTINCT relation FROM cenotaph_private.team_policy WHERE NOT dormant) secured;
+  PERFORM cenotaph_private.change(format('ALTER POLICY cenotaph_owner ON %s TO %s', relation, owner))
+  FROM cenotaph_private.new_owner WHERE pg_has_role(owner, 'USAGE');
   -- This trigger costs each update and delete a little, so it is added only where it is needed.
   FOR member IN SELECT * FROM cenotaph_private.unwatched ORDER BY relispartition LOOP
     EXECUTE format(CASE WHEN member.relispartition THEN 'ALTER TABLE %1$s ENABLE ALWAYS TRIGGER zzz_cen_sweep'

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.agent;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
@@ -41,6 +42,11 @@ class OperatingTest extends AttachedBank {
         listing(
             """
             {"name": "public.lines", "via": {"table": "public.notes", "on": {"note": "body"}}}""");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Attachment(config).attach())
+        .withMessageContaining("watch_ddl");
+    assertThatIOException().isThrownBy(this::open).withMessageContaining("not attached");
+    server.sql("SELECT cenotaph.watch_ddl()");
     new Attachment(config).attach();
     new Attachment(config).attach();
     open();
@@ -48,14 +54,15 @@ class OperatingTest extends AttachedBank {
     server.sql(
         """
         SET ROLE owner; CREATE TABLE payments_next PARTITION OF payments DEFAULT;
-        GRANT ALL ON payments_next TO app; CREATE POLICY none ON accounts USING (false)""");
+        GRANT ALL ON payments_next TO app; CREATE POLICY none ON accounts USING (false);
+        ALTER TABLE accounts ENABLE ROW LEVEL SECURITY""");
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
     assertThat(sql(app, "TABLE accounts")).isEmpty();
     assertThat(erase("ann")).isEqualTo(63);
     assertFails("CE005", app, "INSERT INTO lines VALUES ('note on ann')");
     assertFails("CE001", app, "INSERT INTO payments_next VALUES ('ann', 2000000000)");
 
-    server.sql("SELECT cenotaph.watch_ddl(); ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
+    server.sql("ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
     assertThat(sql(app, "TABLE notes")).isEmpty();
     new Attachment(config).attach();
     new Attachment(config).detach();

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** Read replicas of an attached database. */
 class StandbysTest extends AttachedBank {
   private static final String NOTES = "SELECT customer FROM notes ORDER BY 1";
+  private static final String CARDS = "{\"name\": \"public.cards\", \"subject\": \"who\"}";
   private static final Duration LONG = Duration.ofMinutes(1);
   private static final Duration SHORT = Duration.ofSeconds(5);
 
@@ -74,26 +75,47 @@ class StandbysTest extends AttachedBank {
   }
 
   @Test
-  void aNewTableIsAFaultUntilNoCrashCanTakeAStandbyBackToBeforeItsFence() throws Exception {
+  void aNewTableIsAFaultUntilEachListedOneHasReplayedItsFence() throws Exception {
     try (TestServer standby = server.newStandby()) {
       list(standby);
       await().atMost(LONG).until(() -> faultDetails().isEmpty());
       pause(standby);
 
-      add("CREATE TABLE cards (who text)", "{\"name\": \"public.cards\", \"subject\": \"who\"}");
-      String fencedAt = server.sql("SELECT fenced_at FROM cenotaph.state").get(0);
+      add("CREATE TABLE cards (who text)", CARDS);
 
-      await().atMost(LONG).until(() -> faultDetails().toString().contains("has had none yet"));
-      assertThat(new Doctor(config).examine().toString()).contains("a checkpoint on each");
+      await().atMost(LONG).until(() -> faultDetails().toString().contains("has yet to catch up"));
+      assertThat(new Doctor(config).examine().toString()).contains("may not have replayed");
 
       standby.sql("SELECT pg_wal_replay_resume()");
       await().atMost(LONG).until(() -> faultDetails().isEmpty());
 
-      assertThat(
-              standby.sql(
-                  "SELECT min_recovery_end_lsn > '" + fencedAt + "' FROM pg_control_recovery()"))
+      assertThat(standby.sql("SELECT relrowsecurity FROM pg_class WHERE relname = 'cards'"))
           .containsExactly("t");
-      assertThat(new Doctor(config).examine().toString()).doesNotContain("a checkpoint on each");
+      assertThat(new Doctor(config).examine().toString()).doesNotContain("may not have replayed");
+    }
+  }
+
+  @Test
+  void noCrashTakesOneBackToBeforeAnAttachThoughItIsNotListed() throws Exception {
+    server.sql(
+        "CREATE TABLE cards (who text); INSERT INTO cards VALUES ('ann'); GRANT ALL ON cards TO app");
+    try (TestServer standby = server.newStandby()) {
+      add("", CARDS);
+      report("ann");
+      String end = server.sql("SELECT pg_current_wal_flush_lsn()").get(0);
+      await()
+          .atMost(LONG)
+          .until(
+              () -> standby.sql("SELECT pg_last_wal_replay_lsn() >= '" + end + "'").contains("t"));
+
+      // The delay holds it at the first point at which it serves.
+      standby.sql("ALTER SYSTEM SET recovery_min_apply_delay = '1h'");
+      standby.kill();
+      standby.boot();
+
+      try (Connection reader = standby.connect("app")) {
+        assertFails("CE002", reader, "TABLE cards");
+      }
     }
   }
 

@@ -146,14 +146,13 @@ class InvalidIdsTest extends AttachedBank {
   @ParameterizedTest
   @ValueSource(strings = {"invalid:a+b", "invalid:zo%C3%AB", "invalid:"})
   void noRoleCanStoreAnEscapedName(String name) throws Exception {
-add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"moves\": true}");
+    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"moves\": true}");
     for (Connection client : List.of(app, connect("postgres"))) {
       assertFails("23514", client, "INSERT INTO notes VALUES ('" + name + "')");
       assertFails(
           "23514",
           client,
-          "UPDATE notes SET customer = '%1$s' WHERE customer = 'bo'"
-              .formatted(name));
+          "UPDATE notes SET customer = '%1$s' WHERE customer = 'bo'".formatted(name));
     }
     sql(app, "INSERT INTO notes VALUES ('invalid:unknown'), ('a+b')");
     assertThat(erase("invalid:unknown")).isOne();

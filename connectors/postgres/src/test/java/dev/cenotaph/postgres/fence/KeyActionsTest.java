@@ -2,8 +2,11 @@ package dev.cenotaph.postgres.fence;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.attach.Attachment;
 import org.junit.jupiter.api.Test;
 
 /** Writes that a foreign key's action makes or sets off, for ann, who is reopened. */
@@ -26,13 +29,15 @@ class KeyActionsTest extends AttachedBank {
     reopenAnn();
     fence("cy", 2);
     Attachment attachment = new Attachment(config);
-sql(app, "DELETE FROM orders");
+    sql(app, "DELETE FROM orders");
 
-assertThatIOException().isThrownBy(() -> attachment.attachAfter("UPDATE people SET id = 'cy'")).withMessageContaining("who is erased");
-attachment.attachAfter("UPDATE people SET id = 'anna'");
-assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExactly("anna1");
-attachment.attachAfter("UPDATE people SET id = 'ann'");
-assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExactly("ann3");
+    assertThatIOException()
+        .isThrownBy(() -> attachment.attachAfter("UPDATE people SET id = 'cy'"))
+        .withMessageContaining("who is erased");
+    attachment.attachAfter("UPDATE people SET id = 'anna'");
+    assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExactly("anna1");
+    attachment.attachAfter("UPDATE people SET id = 'ann'");
+    assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExactly("ann3");
   }
 
   @Test
@@ -41,7 +46,9 @@ assertThat(sql(app, "SELECT who || cenotaph_generation FROM cards")).containsExa
     fence("ann", 5);
     behindTheFence("UPDATE people SET cenotaph_generation = 5");
 
-    assertThatIllegalArgumentException().isThrownBy(() -> new Attachment(config).attachAfter("UPDATE people SET id = 'anna'")).withMessageContaining("public.cards has rows of a generation");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Attachment(config).attachAfter("UPDATE people SET id = 'anna'"))
+        .withMessageContaining("public.cards has rows of a generation");
   }
 
   private void reopenAnn() throws Exception {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.attach.Doctor;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +83,8 @@ class SpellingTest extends AttachedBank {
     assertThat(store.verifier().survey().getFaultsList())
         .extracting(StoreFault::getKind, StoreFault::getName)
         .containsExactly(tuple(StoreFault.Kind.UNNAMEABLE_OWNER, "public.notes"));
-    new Attachment(config).attachAfter("UPDATE notes SET customer = 'two-words' WHERE customer = 'two words'");
+    new Attachment(config)
+        .attachAfter("UPDATE notes SET customer = 'two-words' WHERE customer = 'two words'");
     patrol("ann");
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
   }

@@ -2,11 +2,11 @@ package dev.cenotaph.postgres.owners;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.postgres.AttachedBank;
-import java.sql.Connection;
+import dev.cenotaph.postgres.attach.Attachment;
 import java.util.List;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Cy gets a new id, and has a mail under an address that she has left. */
 class ChangedIdsTest extends AttachedBank {
   private static final String UPDATE = "UPDATE people SET id = 'cyan' WHERE id = 'cy'";
-  
 
   @BeforeEach
   void leaveAnAddress() throws Exception {
@@ -51,8 +50,9 @@ class ChangedIdsTest extends AttachedBank {
   void neitherIdMayBeErased(String erased) throws Exception {
     fence(erased, 2);
 
-    assertThatThrownBy(() -> new Attachment(config).attachAfter(UPDATE)).hasMessageMatching("(?s).*(hidden rows|who is erased).*");
-assertThat(server.sql("SELECT id FROM people")).containsExactly("cy");
+    assertThatThrownBy(() -> new Attachment(config).attachAfter(UPDATE))
+        .hasMessageMatching("(?s).*(hidden rows|who is erased).*");
+    assertThat(server.sql("SELECT id FROM people")).containsExactly("cy");
   }
 
   @Test
@@ -63,23 +63,25 @@ assertThat(server.sql("SELECT id FROM people")).containsExactly("cy");
   }
 
   @Test
-void noAppCanTakeHerRowsOutFromUnderTheIdThatHoldsAndBackupsKnow() throws Exception {
-assertFails("0A000", app, "SELECT cenotaph.rename('cy', 'cyan');" + UPDATE);
-assertFails("CE006", app, UPDATE);
+  void noAppCanTakeHerRowsOutFromUnderTheIdThatHoldsAndBackupsKnow() throws Exception {
+    assertFails("0A000", app, "SELECT cenotaph.rename('cy', 'cyan');" + UPDATE);
+    assertFails("CE006", app, UPDATE);
 
-assertThat(erase("cyan")).isZero();
-assertThat(erase("cy")).isEqualTo(2);
-}
+    assertThat(erase("cyan")).isZero();
+    assertThat(erase("cy")).isEqualTo(2);
+  }
 
-@Test
-void aReopenedSubjectsRowsTakeTheGenerationOfTheirNewId() throws Exception {
-erase("di");
-fence("di", 3);
-sql(app, "SELECT cenotaph.carry('di', 3); INSERT INTO people VALUES ('di', 'd@x'); INSERT INTO mails VALUES ('d@x')");
+  @Test
+  void aReopenedSubjectsRowsTakeTheGenerationOfTheirNewId() throws Exception {
+    erase("di");
+    fence("di", 3);
+    sql(
+        app,
+        "SELECT cenotaph.carry('di', 3); INSERT INTO people VALUES ('di', 'd@x'); INSERT INTO mails VALUES ('d@x')");
 
-new Attachment(config).attachAfter("UPDATE people SET id = 'dee' WHERE id = 'di'");
+    new Attachment(config).attachAfter("UPDATE people SET id = 'dee' WHERE id = 'di'");
 
-assertThat(sql(app, "SELECT email FROM mails")).contains("d@x");
-assertThat(erase("dee")).isEqualTo(2);
-}
+    assertThat(sql(app, "SELECT email FROM mails")).contains("d@x");
+    assertThat(erase("dee")).isEqualTo(2);
+  }
 }

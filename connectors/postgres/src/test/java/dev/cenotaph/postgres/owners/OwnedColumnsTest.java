@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.attach.Attachment;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,9 @@ class OwnedColumnsTest extends AttachedBank {
 
   @Test
   void aNewIdTakesThemAlong() throws Exception {
-    new Attachment(config).attachAfter("""
+    new Attachment(config)
+        .attachAfter(
+            """
         UPDATE pots SET who = 'patty';
         UPDATE people SET id = 'dee' WHERE id = 'di'; UPDATE loans SET guarantor = 'dee'""");
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** An app's transactions, right and wrong, each as SQL and as what the model makes of it. */
@@ -120,8 +119,6 @@ final class RandomWrites {
     model.update(row.id(), column, value);
     return owners.equals(row.owners()) ? "update" : "move";
   }
-
-  
 
   /** Mostly a value that leads somewhere, or that did before an erasure. */
   private @Nullable Integer value(OwnershipModel model, Shape table, String column) {

@@ -1,0 +1,52 @@
+package dev.cenotaph.postgres.agent;
+
+import dev.cenotaph.postgres.attach.Drift;
+import dev.cenotaph.postgres.attach.SweepHold;
+import dev.cenotaph.postgres.catalog.CatalogCache;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps a sweep from changing rows by rules that no longer fit, or that are about to change. What
+ * it took off a row could be all that leads from the subject to the rest. A survey comes too early
+ * for that, so each batch asks while it has the tables locked. Any thread may call.
+ */
+final class SweepGate {
+  private static final String PREPARING =
+      "SELECT relation || ' is being attached' FROM cenotaph.preparing JOIN pg_class c ON c.oid = relation";
+  private static final String REPLACED =
+      "SELECT format('%s has a new column in the place of %I', relation, name) FROM cenotaph_private.rule_column WHERE replaced";
+
+  private final Database.Link link;
+  private final CatalogCache<List<String>> obstacles = new CatalogCache<>();
+
+  SweepGate(Database.Link link) {
+    this.link = link;
+  }
+
+  boolean isOpen() throws IOException {
+    return link.acrossTables(sql -> obstacles.get(sql, SweepGate::find)).isEmpty();
+  }
+
+  <T> T batch(Sql.Work<T> work) throws IOException {
+    return link.acrossTables(
+        sql -> {
+          sql.run(SweepHold.BEGIN_BATCH);
+          List<String> found = obstacles.get(sql, SweepGate::find);
+          if (!found.isEmpty()) {
+            throw new IOException("The fence is broken: " + found.get(0));
+          }
+          return work.run(sql);
+        });
+  }
+
+  private static List<String> find(Sql sql) throws SQLException {
+    List<String> found = new ArrayList<>(sql.texts(PREPARING + " UNION ALL " + REPLACED));
+    Drift.misfit(sql).map(StoreFault::getDetail).ifPresent(found::add);
+    return found;
+  }
+}
