@@ -172,8 +172,11 @@ public final class TestServer implements AutoCloseable {
     run("pg_ctl", "-D", "data", "-m", "fast", "stop");
   }
 
-  public void dump() throws IOException {
-    run("pg_dump", "-Fc", "-f", "dump", "bank");
+  public void dump(String... options) throws IOException {
+    run(
+        "pg_dump",
+        Stream.concat(Stream.of(options), Stream.of("-Fc", "-f", "dump", "bank"))
+            .toArray(String[]::new));
   }
 
   public void restoreDump() throws IOException {
@@ -187,6 +190,11 @@ public final class TestServer implements AutoCloseable {
 
   public void restoreIntoDatabase() throws IOException {
     run("pg_restore", "--single-transaction", "-d", "bank", "dump");
+  }
+
+  /** Leaves out the indexes, triggers and policies, which a partition gets from its parent. */
+  public void restorePartition() throws IOException {
+    run("pg_restore", "-1", "--section=pre-data", "--section=data", "-d", "bank", "dump");
   }
 
   /** Replaces the database with a plain dump that is a gzipped resource. */

@@ -126,13 +126,16 @@ final class Database implements Closeable {
   private final List<Sql> connections = new ArrayList<>();
   private final String node;
   private final ErasureRecord record;
+  private final KnownKeys keys;
   private final Link control;
   private volatile long epoch;
   private volatile long owner;
   private volatile String lineage = "";
 
   /** It changes nothing until it is claimed. The node is named with its cluster's id. */
-  Database(PostgresConfig config, String node, ErasureRecord record) throws IOException {
+  Database(PostgresConfig config, String node, ErasureRecord record, KnownKeys keys)
+      throws IOException {
+    this.keys = keys;
     this.record = record;
     this.config = config;
     this.node = node;
@@ -175,6 +178,7 @@ final class Database implements Closeable {
                   + HAS_ITS_FENCES);
           sql.run(DROP_INHERITED_PURGE);
           record.recall(sql);
+          keys.recall(sql);
           epoch = sql.number("SELECT cenotaph.epoch()");
           lineage = sql.texts(LINEAGE).get(0);
           return true;

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,18 +54,25 @@ public final class PostgresStore implements SharedStore {
   private final Custody custody;
   private final String address;
   private final KnownRules rules;
+  private final KnownKeys keys;
+  private final Primaries primaries;
   private final ErasureRecord record;
   private final Closer parts;
 
-  private PostgresStore(PostgresConfig config, String node, Disk disk, Closer parts)
+  private PostgresStore(PostgresConfig file, String node, Disk disk, Closer parts)
       throws IOException {
     this.parts = parts;
+    primaries = parts.register(new Primaries(file));
+    PostgresConfig config = primaries.choose();
+    keys = new KnownKeys(disk);
     record = parts.register(new ErasureRecord(disk));
-    database = parts.register(new Database(config, node, record));
-    address = address(config);
+    database = parts.register(new Database(config, node, record, keys));
+    database.control().stepwise(primaries::serve);
+    address = address(file);
     rules = new KnownRules(disk, config);
     database.control().stepwise(rules::follow);
     Unnameable unnameable = new Unnameable();
+    LaggingStandbys lagging = parts.register(new LaggingStandbys(config));
     verifier =
         new PostgresVerifier(
             database,
@@ -72,7 +80,8 @@ public final class PostgresStore implements SharedStore {
             unnameable,
             rules,
             parts.register(new DeclaredTables(config)),
-            parts.register(new LaggingStandbys(config)));
+            sql ->
+                Stream.concat(lagging.follow(sql).stream(), primaries.faults().stream()).toList());
     engine =
         new PostgresEngine(
             database, record, verifier, parts.register(new Standbys(config.standbys())));
@@ -139,6 +148,8 @@ public final class PostgresStore implements SharedStore {
     try {
       database.check();
       database.control().stepwise(rules::follow);
+      primaries.requireNewest();
+      followKeys();
       reader.dropAbandoned();
     } finally {
       if (database.rewound()) {
@@ -200,7 +211,17 @@ public final class PostgresStore implements SharedStore {
     String read = "SELECT concat(pg_sequence_last_value('cenotaph.heartbeat'))";
     database.control().stepwise(rules::follow);
     followErasures();
+    followKeys();
     return database.control().stepwise(sql -> sql.texts(read)).get(0);
+  }
+
+  /** A migration may have a sequence locked. */
+  private void followKeys() {
+    try {
+      database.control().stepwise(keys::follow);
+    } catch (IOException e) {
+      LOG.debug("Cannot yet note how far the sequences have got: {}", e.getMessage());
+    }
   }
 
   /** A broken fence must not keep a standby from taking over. */

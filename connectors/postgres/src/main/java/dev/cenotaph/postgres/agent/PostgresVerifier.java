@@ -42,12 +42,13 @@ public final class PostgresVerifier implements Inspector {
       Unnameable unnameable,
       KnownRules rules,
       DeclaredTables declared,
-      LaggingStandbys lagging)
+      Sql.Work<List<StoreFault>> otherServers)
       throws IOException {
     checks = database.patientLink("verifier");
     questions = database.link("previews");
     surveyor =
-        new Surveyor(database.yieldingLink("survey"), config, unnameable, rules, declared, lagging);
+        new Surveyor(
+            database.yieldingLink("survey"), config, unnameable, rules, declared, otherServers);
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The purge. A plain VACUUM leaves a dead row's bytes in its page, so this rewrites every fenced
@@ -54,6 +55,14 @@ final class Rewrite implements Purger {
   private final RowReader reader;
   private boolean reminded;
 
+  /**
+   * A purge that has rewritten the tables, and waits for this WAL segment and those before it to
+   * go.
+   */
+  private record Rewritten(Positions swept, String lastSegment) {}
+
+  private @Nullable Rewritten unfinished;
+
   Rewrite(Database database, boolean allowed, RowReader reader) throws IOException {
     this.reader = reader;
     control = database.control();
@@ -69,9 +78,21 @@ final class Rewrite implements Purger {
     if (!link.transaction(sql -> sql.holds("SELECT current_setting('is_superuser')::boolean"))) {
       throw new IOException("A purge rewrites the catalogue's statistics, so it needs a superuser");
     }
+    Rewritten done;
+    do {
+      Rewritten work = unfinished == null ? rewrite(swept, throttle) : unfinished;
+      unfinished = work;
+      link.stepwise(sql -> overwriteLog(sql, work.lastSegment, throttle));
+      unfinished = null;
+      done = work;
+    } while (!done.swept.equals(swept));
+    link.save("purged = ?", Database.encode(swept));
+  }
+
+  private Rewritten rewrite(Positions swept, Throttle throttle) throws IOException {
     reader.dropErased();
     List<Table> tables = link.transaction(Rewrite::resample);
-    link.stepwise(
+    return link.stepwise(
         sql -> {
           awaitOldSnapshots(sql, throttle);
           for (Table table : tables) {
@@ -79,10 +100,8 @@ final class Rewrite implements Purger {
             sql.script("VACUUM (FULL) " + table.name());
           }
           sql.script("VACUUM (FULL) pg_statistic, pg_statistic_ext_data");
-          overwriteLog(sql, throttle);
-          return true;
+          return new Rewritten(swept, finishSegment(sql));
         });
-    link.save("purged = ?", Database.encode(swept));
   }
 
   private void decline(Throttle throttle) throws IOException {
@@ -115,17 +134,29 @@ final class Rewrite implements Purger {
   }
 
   /** A checkpoint keeps old segments for reuse, bytes and all. A switch fills one with zeros. */
-  private static void overwriteLog(Sql sql, Throttle throttle) throws SQLException, IOException {
-    String tainted = finishSegment(sql);
-    sql.script("CHECKPOINT");
-    List<String> segments = sql.texts(SEGMENTS);
-    if (segments.get(0).compareTo(tainted) <= 0) {
-      throw new IOException("Old WAL is kept for a slot, the archiver or wal_keep_size");
+  private static boolean overwriteLog(Sql sql, String tainted, Throttle throttle)
+      throws SQLException, IOException {
+    Stopwatch waited = Stopwatch.createStarted();
+    List<String> segments = afterACheckpoint(sql);
+    for (int pauses = 5; segments.get(0).compareTo(tainted) <= 0; pauses += 5) {
+      if (waited.elapsed().compareTo(PATIENCE) > 0) {
+        throw new IOException("Old WAL is kept for a slot, the archiver or wal_keep_size");
+      }
+      for (int n = 0; n < pauses; n++) {
+        pause(throttle);
+      }
+      segments = afterACheckpoint(sql);
     }
     String last = segments.get(segments.size() - 1);
     do {
       throttle.rest();
     } while (finishSegment(sql).compareTo(last) < 0);
+    return true;
+  }
+
+  private static List<String> afterACheckpoint(Sql sql) throws SQLException {
+    sql.script("CHECKPOINT");
+    return sql.texts(SEGMENTS);
   }
 
   private static String finishSegment(Sql sql) throws SQLException {

@@ -61,7 +61,7 @@ final class Surveyor {
   private final Unnameable unnameable;
   private final KnownRules rules;
   private final DeclaredTables declared;
-  private final LaggingStandbys lagging;
+  private final Sql.Work<List<StoreFault>> otherServers;
   private volatile List<String> outdated = List.of();
   private volatile Map<String, String> awaitingAttach = Map.of();
   private final CatalogCache<List<String>> mended = new CatalogCache<>();
@@ -74,8 +74,8 @@ final class Surveyor {
       Unnameable unnameable,
       KnownRules rules,
       DeclaredTables declared,
-      LaggingStandbys lagging) {
-    this.lagging = lagging;
+      Sql.Work<List<StoreFault>> otherServers) {
+    this.otherServers = otherServers;
     this.declared = declared;
     this.rules = rules;
     this.link = link;
@@ -93,7 +93,7 @@ final class Surveyor {
     if (unchanged.isPresent()) {
       return unchanged.get();
     }
-    follow(mended, "SELECT cenotaph_private.mend()");
+    follow(mended, "SELECT cenotaph_private.mend(), cenotaph_private.bind_views()");
     for (String table : follow(repaired, "SELECT cenotaph_private.repair_all()::text")) {
       LOG.warn("The fence of {} was broken, and has been repaired", table);
     }
@@ -170,7 +170,7 @@ final class Surveyor {
     for (String table : outdated) {
       survey.addFaults(Faults.of(StoreFault.Kind.BROKEN_FENCE, table, OUTDATED, false));
     }
-    survey.addAllFaults(lagging.follow(sql));
+    survey.addAllFaults(otherServers.run(sql));
     declared.follow(awaitingAttach, survey);
     // This comes last, so that a survey which misses a mended fault sees its repair.
     return sql.one(

@@ -8,6 +8,7 @@ import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
+import dev.cenotaph.postgres.attach.LostFence;
 import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Format;
 import dev.cenotaph.postgres.catalog.Sql;
@@ -22,22 +23,24 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A database that has lost its whole fence, as after a restore from before it was attached or
- * upgraded. Nothing need close it to apps, so this reports a fault that withdraws its
- * confirmations, and does no more.
+ * upgraded. This closes it to apps, and reports a fault that withdraws its confirmations.
  */
 final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
+  private static final Logger LOG = LoggerFactory.getLogger(UnattachedStore.class);
   private static final String PROBLEM =
-      "is no longer attached by this release, so apps may read and write erased rows; attach again";
+      "is no longer attached by this release, so it may have erased rows; attach again";
 
   private final Sql connection;
-  private final String address;
+  private final PostgresConfig config;
 
-  private UnattachedStore(Sql connection, String address) {
+  private UnattachedStore(Sql connection, PostgresConfig config) {
     this.connection = connection;
-    this.address = address;
+    this.config = config;
   }
 
   /** It is empty if the database is attached in the present format. */
@@ -51,9 +54,7 @@ final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
         connection.close();
       }
     }
-    return attached
-        ? Optional.empty()
-        : Optional.of(new UnattachedStore(connection, PostgresStore.address(config)));
+    return attached ? Optional.empty() : Optional.of(new UnattachedStore(connection, config));
   }
 
   private static IOException unattached() {
@@ -70,6 +71,11 @@ final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
   @Override
   public Survey survey() throws IOException {
     check();
+    try {
+      LostFence.close(connection, config);
+    } catch (IOException e) {
+      LOG.warn("Cannot yet close the tables that have lost their fence: {}", e.getMessage());
+    }
     return Survey.newBuilder().addFaults(Faults.ofTheDatabase(PROBLEM, true)).build();
   }
 
@@ -157,7 +163,7 @@ final class UnattachedStore implements SharedStore, RemoteEngine, Inspector {
 
   @Override
   public String address() {
-    return address;
+    return PostgresStore.address(config);
   }
 
   @Override

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 
 /** What the commands {@code plan}, {@code attach} and {@code detach} do. */
 public final class Attachment {
+  private static final String LINKS_ROLE =
+      "SELECT rolname FROM pg_roles, pg_database d WHERE datname = current_database() AND rolname = 'cenotaph_' || d.oid";
+
   private final PostgresConfig config;
   private final Consumer<String> progress;
 
@@ -101,6 +104,10 @@ public final class Attachment {
   }
 
   private Plan look(Session session, Goal goal) throws IOException {
+    if (session.transaction(Format::isSchemaOnly)) {
+      progress.accept("Taking off the fence that came with a copy of the schema");
+      detach(session);
+    }
     progress.accept("Checking the tables");
     Plan plan = session.transaction(sql -> new Planner(sql, config, goal).plan());
     plan.notes().forEach(note -> progress.accept("check: " + note + "."));
@@ -121,16 +128,29 @@ public final class Attachment {
   /** Leaves the tables as they were before, less the rows that have been swept. */
   public void detach() throws IOException {
     try (Session session = openAlone()) {
-      List<String> tables =
-          session.transaction(
-              sql -> {
-                requireInstalled(sql);
-                return Preparing.withAttachedTables(sql, Schema.entries(sql));
-              });
-      // Each transaction of an agent that is still running locks the state first.
-      session.locked(
-          Stream.concat(tables.stream(), Stream.of("cenotaph.state")).toList(),
-          Session.script(Sql.resource("attach/detach.sql")));
+      detach(session);
+    }
+  }
+
+  private void detach(Session session) throws IOException {
+    boolean wasClosed = session.transaction(LostFence::reopen);
+    if (wasClosed && session.transaction(Format::of) == 0) {
+      return;
+    }
+    List<String> tables =
+        session.transaction(
+            sql -> {
+              SchemaOnlyCopy.adopt(sql);
+              requireInstalled(sql);
+              return Preparing.withAttachedTables(sql, Schema.entries(sql));
+            });
+    // Each transaction of an agent that is still running locks the state first.
+    session.locked(
+        Stream.concat(tables.stream(), Stream.of("cenotaph.state")).toList(),
+        Session.script(Sql.resource("attach/detach.sql") + LostFence.NOTE_DETACHED));
+    for (String role : session.transaction(sql -> sql.texts(LINKS_ROLE))) {
+      progress.accept(
+          "This role may not drop the fence's own. Have an administrator run: DROP ROLE " + role);
     }
   }
 
@@ -139,6 +159,13 @@ public final class Attachment {
     try (Session session = Session.open(config, progress)) {
       return session.transaction(
           sql -> {
+            if (Format.isSchemaOnly(sql)) {
+              return List.of();
+            }
+            if (LostFence.isClosed(sql)) {
+              return List.of(
+                  "it has lost its fence, so it may have erased subjects' rows, which apps would see again");
+            }
             requireInstalled(sql);
             if (Trial.isOn(sql)) {
               return List.of();
@@ -146,6 +173,7 @@ public final class Attachment {
             List<String> objections =
                 new ArrayList<>(sql.texts(Sql.resource("attach/objections.sql")));
             if (Faults.ofTheFence(sql).isEmpty()) {
+              objections.addAll(erasedRows(sql));
               objections.addAll(ownersThatOnlyStampsName(sql));
             } else {
               objections.add(
@@ -154,6 +182,21 @@ public final class Attachment {
             return objections;
           });
     }
+  }
+
+  private static List<String> erasedRows(Sql sql) throws SQLException {
+    List<String> objections = new ArrayList<>();
+    for (PersonalTable table : Schema.read(sql).tables) {
+      String rows =
+          "%s t WHERE cenotaph_private.erased(%s) <> '{}'"
+              .formatted(table.name, Owners.of(table.links, "t"));
+      if (Pages.anyRow(sql, rows).isPresent()) {
+        objections.add(
+            table.name
+                + " has erased subjects' rows that are kept or yet to be swept, which apps would see again");
+      }
+    }
+    return objections;
   }
 
   /** A later attach could not work these out again. It reads every table. */

@@ -72,8 +72,12 @@ record Change(
     change.requireSameTables(sql);
     change.requireClassified(sql);
     change.requireNoColumnPutAside(sql);
-    LinkCheck.require(sql, change.schema, config.accept());
+    LinkCheck.require(sql, change.schema, change::accepts);
+    Replication.requireNoneStopped(sql, change.schema);
     RuleCheck.require(sql, change.schema);
+    if (format >= Format.STAMPED) {
+      Replication.requireSameLinks(sql, change);
+    }
     return change;
   }
 

@@ -48,7 +48,9 @@ public final class Drift {
       sql.aside(
           () -> {
             Schema schema = new Schema(sql, entries);
-            LinkCheck.require(sql, schema, sql.texts("TABLE cenotaph.accepted"));
+            // A new key to a subject is harmless: its rows keep only that subject's erasure
+            // partial.
+            LinkCheck.require(sql, schema, table -> true);
             RuleCheck.require(sql, schema);
             return true;
           });

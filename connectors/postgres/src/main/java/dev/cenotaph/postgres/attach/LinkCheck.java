@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Refuses a file that leaves it to a guess whose a row or a column is. */
 final class LinkCheck {
@@ -29,14 +30,16 @@ final class LinkCheck {
 
   private LinkCheck() {}
 
-  static void require(Sql sql, Schema schema, List<String> accept) throws SQLException {
+  /** A table that passes the test may refer to subjects by a key that it does not list. */
+  static void require(Sql sql, Schema schema, Predicate<PersonalTable> mayBlock)
+      throws SQLException {
     for (PersonalTable table : schema.tables) {
       checkArgument(
           !Boolean.FALSE.equals(table.rule.listed().generationColumn()),
           "%s has \"generation_column\": false, but every personal table gets columns. Take that out,"
               + " and have any trigger that copies its whole rows name their columns",
           table.name);
-      if (!accept.contains(table.name)) {
+      if (!mayBlock.test(table)) {
         requireDeclared(schema, table);
       }
       requireOwnedColumns(table);

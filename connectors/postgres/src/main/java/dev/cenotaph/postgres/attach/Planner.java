@@ -23,6 +23,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -71,6 +72,10 @@ final class Planner {
         new Preparation(sql, change, table).rowsAfterUndo().requireFit();
       }
       return undo(change, Switch.again(sql, Preparing.UNDO + Trial.END));
+    }
+    Optional<Plan> renaming = Replication.takePublishersNames(sql, change);
+    if (renaming.isPresent()) {
+      return renaming.get();
     }
     List<PersonalTable> relinked = change.relinked();
     if (!relinked.isEmpty()) {

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.postgres.catalog.Subscriptions;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.ForeignKey;
 import dev.cenotaph.postgres.model.Link;
@@ -82,12 +81,7 @@ final class RuleCheck {
   }
 
   static void require(Sql sql, Schema schema) throws SQLException {
-    List<String> stopped = Subscriptions.stoppedBy(sql, schema);
-    checkArgument(
-        stopped.isEmpty(),
-        "The subscription %s %s",
-        String.join(", ", stopped),
-        Subscriptions.PROBLEM);
+
     for (PersonalTable table : schema.tables) {
       RuleCheck check = new RuleCheck(sql, schema, table);
       check.types();

@@ -49,8 +49,10 @@ final class Switch {
       DELETE FROM cenotaph.preparing;
       DELETE FROM cenotaph.dating WHERE attached NOT IN (SELECT id FROM cenotaph.attached);
       UPDATE cenotaph.state SET attaching = false WHERE attaching;
-      SELECT cenotaph_private.bind_views(), cenotaph.renew_link(), cenotaph_private.pin_standbys();
-      """;
+      SELECT cenotaph_private.bind_views(), cenotaph.renew_link(), cenotaph_private.pin_standbys(),
+        cenotaph_private.publish_stamps();
+      """
+          + LostFence.END;
 
   /** Nothing says which generation the rows of such a table are of. */
   private static final String GAINED_COLUMNS =
@@ -98,7 +100,9 @@ final class Switch {
 
   static List<Step> steps(Sql sql, Change change, List<PersonalTable> tables) throws SQLException {
     String functions = change.earlier().isEmpty() ? "" : SharedScripts.functions() + TAKE_IN;
-    if (!change.keepsEveryTable(sql) || (change.format() > 0 && sql.holds(NEEDS_REPAIR))) {
+    if (!change.keepsEveryTable(sql)
+        || LostFence.isClosed(sql)
+        || (change.format() > 0 && sql.holds(NEEDS_REPAIR))) {
       return List.of(
           Step.locked(
               "Putting the rules in force, with every table locked",
@@ -162,10 +166,23 @@ final class Switch {
     }
     return script
         + FenceScript.enforce(schema)
+        + Quote.join(schema.tables, "", table -> requireNoMissedMove(change, table))
         + Descriptions.noteAttached(change.config())
         + Drift.note(sql, schema, schema.tables)
         + SharedScripts.privileges()
         + FINISH;
+  }
+
+  /** A table that has been restored was away, as a detached partition is. */
+  private static String requireNoMissedMove(Change change, PersonalTable table) {
+    Schema.Entry was = change.was(table);
+    return change.earlier().isEmpty()
+            || (was != null && was.oid() == table.oid)
+            || change.accepts(table)
+        ? ""
+        : "SELECT cenotaph_private.require_no_missed_move(relation, id) FROM cenotaph.member WHERE id = "
+            + table.id
+            + ";\n";
   }
 
   private static String declarations(Change change) {

@@ -28,6 +28,10 @@ public final class Format {
     if (sql.holds("SELECT pg_is_in_recovery()")) {
       throw new IOException("The url must lead to the primary, and this server is a standby");
     }
+    if (isSchemaOnly(sql)) {
+      throw new IOException(
+          "The database has a fence's schema without its data. Finish its restore, or run \"cenotaph postgres attach\"");
+    }
     int format = hasState(sql) ? (int) sql.number(STORED) : 0;
     if (format > CURRENT) {
       throw new IOException("This release reads formats up to " + CURRENT + ", not " + format);
@@ -49,9 +53,17 @@ public final class Format {
   /** A database whose first attach has yet to finish hides nothing, so it does not count. */
   public static boolean isUpToDate(Sql sql) throws SQLException {
     return hasState(sql)
+        && !isSchemaOnly(sql)
         && sql.number(STORED) >= CURRENT
         && sql.holds(
             "SELECT (to_jsonb(s) -> 'attaching' = 'true') IS NOT TRUE FROM cenotaph.state s");
+  }
+
+  /**
+   * Whether the fence's tables are there and empty, as {@code pg_dump --schema-only} leaves them.
+   */
+  public static boolean isSchemaOnly(Sql sql) throws SQLException {
+    return hasState(sql) && !sql.holds("SELECT EXISTS (SELECT FROM cenotaph.state)");
   }
 
   private static boolean hasState(Sql sql) throws SQLException {

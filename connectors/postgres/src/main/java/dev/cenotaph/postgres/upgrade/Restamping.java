@@ -16,8 +16,10 @@ import dev.cenotaph.postgres.online.Step;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -90,6 +92,12 @@ final class Restamping {
       " done" AS (UPDATE ${table} t SET ${stamp} = ${reached} FROM k WHERE ${found} AND t.${stamp} IS DISTINCT FROM ${reached})
       SELECT count(*) = ${limit} FROM k""";
 
+  /** A partition that has been away and has come back has another row in pg_inherits. */
+  private static final String PARTS =
+      """
+      SELECT 'ONLY ' || relation, concat(' ', relation::oid, ' ', (SELECT max(xmin::text) FROM pg_inherits WHERE inhrelid = relation))
+      FROM cenotaph.member WHERE root = ?::bigint::oid""";
+
   private final Mapping mapping;
   private final PersonalTable table;
   private final Link first;
@@ -135,10 +143,9 @@ final class Restamping {
             .sql());
   }
 
-  String markingTrigger() {
-    return "DELETE FROM cenotaph.upgrade_passes WHERE attached = "
-        + table.id
-        + ";\n"
+  String markingTrigger(Map<String, String> parts) {
+    return "DELETE FROM cenotaph.upgrade_passes WHERE attached = %s AND (digest IN (%s) OR NOT starts_with(digest, '%s'));\n"
+            .formatted(table.id, Quote.list(parts.values(), Quote::text), digest())
         + markingFunction(true)
         + trigger(
             "aaa_cen_upgrade", "BEFORE INSERT OR UPDATE", table, table.object("upgrade_mark"));
@@ -213,21 +220,36 @@ final class Restamping {
         .formatted(name, events, on.name, function);
   }
 
-  /** An attach by the older release drops the triggers, and another file may give other stamps. */
-  boolean hasHadFirstPass(Sql sql) throws SQLException {
-    return sql.holds("SELECT to_regproc(?) IS NOT NULL", table.object("upgrade_mark"))
-        && sql.holds(
-            "SELECT EXISTS (SELECT FROM cenotaph.upgrade_passes WHERE attached = ? AND digest = ?)",
-            table.id,
-            digest());
+  /**
+   * The table's parts whose rows have yet to be stamped, each with what its pass is recorded as. An
+   * attach by the older release drops the triggers, another file may give other stamps, and no
+   * trigger sees a partition come.
+   */
+  Map<String, String> partsToPass(Sql sql) throws SQLException {
+    Map<String, String> parts = allParts(sql);
+    if (sql.holds("SELECT to_regproc(?) IS NOT NULL", table.object("upgrade_mark"))) {
+      parts
+          .values()
+          .removeAll(
+              sql.texts("SELECT digest FROM cenotaph.upgrade_passes WHERE attached = ?", table.id));
+    }
+    return parts;
+  }
+
+  Map<String, String> allParts(Sql sql) throws SQLException {
+    String digest = digest();
+    Map<String, String> parts = new HashMap<>();
+    sql.list(PARTS, row -> Map.entry(row.getString(1), digest + row.getString(2)), table.oid)
+        .forEach(part -> parts.put(part.getKey(), part.getValue()));
+    return parts;
   }
 
   private String digest() {
     return Hashing.sha256().hashString(mapping.values(), UTF_8).toString();
   }
 
-  /** Stamps every row that has no mark. */
-  Step firstPass() {
+  /** Stamps every row of these parts that has no mark. */
+  Step firstPass(Map<String, String> parts) {
     String unmarked =
         " AND (%s NOT IN (%s, %s)) IS NOT FALSE"
             .formatted(first.stamp().in("t"), mark(WRITTEN), mark(REACHED));
@@ -238,11 +260,13 @@ final class Restamping {
           Pages.each(
               session,
               table,
-              (sql, part, rows) -> sql.script(QUIETLY + stamp(part, rows + unmarked)));
+              (sql, part, rows) ->
+                  sql.script(
+                      parts.containsKey(part) ? QUIETLY + stamp(part, rows + unmarked) : ""));
           session.patiently(
               markingFunction(false)
-                  + "INSERT INTO cenotaph.upgrade_passes VALUES (%s, '%s')"
-                      .formatted(table.id, digest()));
+                  + "INSERT INTO cenotaph.upgrade_passes SELECT %s, unnest(ARRAY[%s])"
+                      .formatted(table.id, Quote.list(parts.values(), Quote::text)));
         });
   }
 

@@ -16,6 +16,7 @@ import dev.cenotaph.postgres.online.Step;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,8 @@ public final class Upgrade {
   private final List<String> undated;
   private final List<Restamping> work = new ArrayList<>();
 
-  /** Those of them whose first pass is yet to be finished. */
-  private final List<Restamping> unstamped = new ArrayList<>();
+  /** Those of them whose first pass is yet to be finished, with the parts that it has left. */
+  private final Map<Restamping, Map<String, String>> unstamped = new LinkedHashMap<>();
 
   /** Throws {@link IllegalArgumentException} if the upgrade would have to guess. */
   public Upgrade(Sql sql, int format, Schema schema, List<String> accept, boolean anyErased)
@@ -78,8 +79,14 @@ public final class Upgrade {
       }
     }
     for (Restamping table : work) {
-      if (!table.hasHadFirstPass(sql)) {
-        unstamped.add(table);
+      // A new partition can give owners to the rows that join it.
+      boolean belowNewRows =
+          unstamped.keySet().stream()
+              .anyMatch(
+                  above -> table.joins().stream().anyMatch(join -> join.target() == above.table()));
+      Map<String, String> parts = belowNewRows ? table.allParts(sql) : table.partsToPass(sql);
+      if (!parts.isEmpty()) {
+        unstamped.put(table, parts);
       }
     }
   }
@@ -101,7 +108,7 @@ public final class Upgrade {
 
   /** Reads the tables, and refuses any row whose owner is in doubt. */
   public void requireNoDoubt(Sql sql) throws SQLException {
-    for (Restamping table : unstamped) {
+    for (Restamping table : unstamped.keySet()) {
       table.requireNoDoubtAhead(sql);
     }
   }
@@ -128,9 +135,13 @@ public final class Upgrade {
       steps.add(
           Step.locked("Following the old agent's sweeps", List.of("cenotaph.key"), WATCH_RECORDS));
     }
-    for (Restamping table : unstamped) {
+    for (Restamping table : unstamped.keySet()) {
       String name = table.table().name;
-      steps.add(Step.locked("Following writes to " + name, List.of(name), table.markingTrigger()));
+      steps.add(
+          Step.locked(
+              "Following writes to " + name,
+              List.of(name),
+              table.markingTrigger(requireNonNull(unstamped.get(table)))));
       for (Link.Join join : table.joins()) {
         String target = join.target().name;
         steps.add(
@@ -140,7 +151,7 @@ public final class Upgrade {
                 table.queueingTrigger(join)));
       }
     }
-    unstamped.forEach(table -> steps.add(table.firstPass()));
+    unstamped.forEach((table, parts) -> steps.add(table.firstPass(parts)));
     return steps;
   }
 
@@ -209,6 +220,10 @@ public final class Upgrade {
       }
     }
     for (Restamping table : work) {
+      checkArgument(
+          table.partsToPass(sql).isEmpty(),
+          "%s has gained a partition since its rows were stamped. Attach again",
+          table.table().name);
       table.requireNoMark(sql);
     }
     sql.script(

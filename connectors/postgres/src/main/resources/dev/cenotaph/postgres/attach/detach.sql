@@ -21,7 +21,12 @@ BEGIN
   END LOOP;
   FOR item IN SELECT rolname FROM pg_roles, pg_database d
       WHERE datname = current_database() AND rolname = 'cenotaph_' || d.oid LOOP
-    EXECUTE format('REVOKE ALL ON DATABASE %I FROM %2$I; DROP ROLE %2$I', current_database(), item.rolname);
+    EXECUTE format('REVOKE ALL ON DATABASE %I FROM %I', current_database(), item.rolname);
+    BEGIN
+      EXECUTE format('DROP ROLE %I', item.rolname);
+    EXCEPTION WHEN insufficient_privilege THEN
+      -- From version 16, CREATEROLE reaches no role that an upgrade has brought over.
+    END;
   END LOOP;
 END $$;
 -- The event triggers go with their function.

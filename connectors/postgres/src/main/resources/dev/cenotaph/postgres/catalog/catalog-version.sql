@@ -28,6 +28,7 @@ FROM (
   UNION ALL SELECT xmin FROM pg_subscription_rel
   UNION ALL SELECT xmin FROM cenotaph.attached
   UNION ALL SELECT xmin FROM cenotaph.made_by
+  UNION ALL SELECT xmin FROM cenotaph.heard WHERE length(marker) > 32
   UNION ALL SELECT xmin FROM cenotaph.judged
   UNION ALL SELECT xmin FROM cenotaph.preparing
   UNION ALL SELECT xmin FROM cenotaph.impersonal

@@ -73,6 +73,9 @@ UNION ALL
 SELECT relation::text, format('has a new column in the place of %I, which was renamed or dropped; check the file, and attach again', name), true
 FROM cenotaph_private.rule_column WHERE replaced
 UNION ALL
+SELECT DISTINCT relation::text, 'is closed, because its publisher has other names for the fence''s columns; attach again, which takes those', true
+FROM cenotaph_private.misread_stamp
+UNION ALL
 -- A query of its parent leaves it out.
 SELECT inhrelid::regclass::text, format('is half detached; if no statement is still at that, run ALTER TABLE %s DETACH PARTITION %s FINALIZE',
   inhparent::regclass, inhrelid::regclass), false

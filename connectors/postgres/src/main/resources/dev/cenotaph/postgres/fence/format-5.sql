@@ -8,3 +8,6 @@ ALTER TABLE cenotaph.attached ADD column_numbers smallint[] NOT NULL DEFAULT '{}
 
 -- A hash of the SQL that each table's fence was made by. See Drift.java.
 CREATE TABLE cenotaph.made_by (attached integer PRIMARY KEY, digest text NOT NULL);
+
+-- The rows are coming from a dump, and are checked at the commit.
+ALTER TABLE cenotaph.taken_in ADD from_dump boolean NOT NULL DEFAULT false;

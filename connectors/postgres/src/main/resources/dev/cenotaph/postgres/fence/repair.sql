@@ -113,8 +113,9 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.seal_strays() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM cenotaph_private.seal(relation) FROM cenotaph_private.stray WHERE pg_has_role(relowner, 'USAGE');
+  PERFORM cenotaph_private.seal(relation) FROM cenotaph.member WHERE id IN (SELECT id FROM cenotaph_private.misread_stamp);
   PERFORM cenotaph_private.unseal(polrelid) FROM pg_policy WHERE polname = 'cenotaph_seal'
-    AND polrelid NOT IN (SELECT relation FROM cenotaph_private.stray)
+    AND to_regnamespace('cenotaph_closed') IS NULL AND polrelid NOT IN (SELECT relation FROM cenotaph_private.stray)
     AND polrelid NOT IN (SELECT relation FROM cenotaph.member);
 END $$;
 

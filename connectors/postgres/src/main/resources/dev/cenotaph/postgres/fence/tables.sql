@@ -135,7 +135,39 @@ BEGIN
   IF doubtful THEN
     RAISE 'cenotaph: % has rows whose parents have gone, and may have moved to a subject who was then erased', relation
       USING ERRCODE = 'foreign_key_violation',
-        HINT = 'Delete those rows first. If their stamps are right, name this partition in "accept", and attach.';
+        HINT = 'Delete those rows first. If their stamps are right, name this table in "accept", and attach.';
+  END IF;
+END $$;
+
+-- A dump attaches a partition before it loads it. Its session is known by these settings, which no app has together.
+CREATE OR REPLACE FUNCTION cenotaph_private.is_restoring() RETURNS boolean STABLE
+RETURN current_setting('check_function_bodies') = 'off' AND current_setting('row_security') = 'off'
+  AND (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = cenotaph_private.caller());
+
+-- Whether this session has attached the partition for such a load. Its rows are then taken in, as if they had come with it.
+CREATE OR REPLACE FUNCTION cenotaph_private.load(relation regclass, attached integer) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  IF relation::oid <> ALL (current_setting('cenotaph.loading')::oid[]) OR NOT cenotaph_private.is_restoring() THEN
+    RETURN false;
+  ELSIF current_setting('cenotaph.loaded', true) IS DISTINCT FROM relation::oid::text THEN
+    INSERT INTO cenotaph.taken_in (attached, relation, from_dump) VALUES (attached, relation, true);
+    PERFORM set_config('cenotaph.loaded', relation::oid::text, true);
+  END IF;
+  RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.at_end_of_load() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM cenotaph_private.require_no_missed_move(NEW.relation, NEW.attached);
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'cenotaph.taken_in'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER loaded AFTER INSERT ON cenotaph.taken_in DEFERRABLE INITIALLY DEFERRED
+    FOR EACH ROW WHEN (NEW.from_dump) EXECUTE FUNCTION cenotaph_private.at_end_of_load();
   END IF;
 END $$;
 
@@ -246,6 +278,8 @@ BEGIN
     PERFORM cenotaph_private.require_no_missed_move(member.relation, member.id);
     PERFORM cenotaph_private.take_in(member.relation, member.id);
     INSERT INTO cenotaph.judged VALUES (member.relation, member.id);
+    PERFORM set_config('cenotaph.loading', (nullif(current_setting('cenotaph.loading', true), '')::oid[] || member.relation::oid)::text, false)
+    WHERE cenotaph_private.is_restoring();
     IF member.fenced THEN
       -- Its policies may be those of an earlier attach.
       PERFORM cenotaph_private.secure(member.relation, member.id);

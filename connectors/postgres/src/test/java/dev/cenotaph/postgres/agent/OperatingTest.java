@@ -8,11 +8,16 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.BackupCatalog;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Running with no superuser, and handing over between agents. */
@@ -106,5 +111,41 @@ class OperatingTest extends AttachedBank {
     assertThat(backups.deleted())
         .extracting(BackupCatalog.Deletion::id)
         .containsOnly("monday", "lost in a restore");
+  }
+
+  @Test
+  void aPurgeWaitsForItsLastWalSegmentAndRewritesNoTableTwice() throws Exception {
+    erase("bo");
+    server.sql("SELECT pg_create_physical_replication_slot('slow', true)");
+    Connection admin = connect("postgres");
+    List<String> files = new ArrayList<>();
+    Throttle slowReader =
+        () -> {
+          try {
+            files.addAll(sql(admin, "SELECT pg_relation_filenode('notes')"));
+            if (files.size() == 10) {
+              sql(admin, "SELECT pg_drop_replication_slot('slow')");
+            }
+          } catch (SQLException e) {
+            throw new IllegalStateException(e);
+          }
+        };
+    Tombstones ofBo =
+        new Tombstones() {
+          @Override
+          public long latest(String subject) {
+            return subject.equals("bo") ? 2 : 0;
+          }
+
+          @Override
+          public long position() {
+            return 1;
+          }
+        };
+
+    store.custody().purger().purge(Positions.of(1), ofBo, slowReader);
+
+    assertThat(store.custody().purger().purged()).isEqualTo(Positions.of(1));
+    assertThat(Set.copyOf(files)).hasSize(2);
   }
 }

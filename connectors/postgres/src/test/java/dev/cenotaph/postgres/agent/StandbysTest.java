@@ -119,6 +119,34 @@ class StandbysTest extends AttachedBank {
     }
   }
 
+  @Test
+  void noLeaseOutlivesTheCrashOfOneOfItsBackends() throws Exception {
+    try (TestServer standby = server.newStandby();
+        Connection reader = standby.connect("app")) {
+      list(standby);
+      lease(reader, LONG);
+      standby.sql("CHECKPOINT");
+      String startup = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'";
+      List<String> before = standby.sql(startup);
+
+      ProcessHandle.of(Long.parseLong(sql(reader, "SELECT pg_backend_pid()").get(0)))
+          .orElseThrow()
+          .destroyForcibly();
+
+      String lease = "SELECT last_value FROM cenotaph.standby_lease_0";
+      await()
+          .atMost(LONG)
+          .ignoreExceptions()
+          .until(
+              () ->
+                  !standby.sql(startup).equals(before)
+                      && standby.sql(lease).equals(server.sql(lease)));
+      try (Connection again = standby.connect("app")) {
+        assertFails("CE002", again, NOTES);
+      }
+    }
+  }
+
   private void list(TestServer standby) throws IOException {
     config =
         new PostgresConfig(

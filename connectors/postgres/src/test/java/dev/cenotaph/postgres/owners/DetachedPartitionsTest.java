@@ -48,4 +48,19 @@ class DetachedPartitionsTest extends AttachedBank {
 
     assertThat(sql(app, "TABLE places")).containsExactly("Oak");
   }
+
+  @Test
+  void oneThatWasDumpedComesBackWithItsErasedRowsHidden() throws Exception {
+    server.sql("ALTER TABLE payments DROP CONSTRAINT payments_customer_fkey");
+    server.dumpTable("payments_old");
+    server.sql("DROP TABLE early, payments_old");
+    erase("ann");
+
+    server.restorePartition();
+
+    assertThat(sql(app, "SELECT DISTINCT customer FROM payments")).containsExactly("bo");
+    assertThat(store.verifier().survey().getRepairedAtMs()).isPositive();
+    assertThat(sweep("ann", 99)).isEqualTo(49);
+    assertFails("CE001", connect("postgres"), "INSERT INTO payments_old VALUES ('ann', 1)");
+  }
 }

@@ -289,4 +289,25 @@ class SubscriberTest extends AttachedBank {
   private static String rows(String table) {
     return "SELECT to_jsonb(t) FROM " + table + " t ORDER BY id";
   }
+
+  @Test
+  void itsOwnTriggerMayWriteItsOwnTableEvenForAnErasedSubject() throws Exception {
+    copy.add(
+        """
+        CREATE TABLE activity (who text);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.activity VALUES (NEW.who); RETURN NULL; END';
+        CREATE TRIGGER note AFTER INSERT ON carts FOR EACH ROW EXECUTE FUNCTION note(); ALTER TABLE carts ENABLE ALWAYS TRIGGER note""",
+        "{\"name\": \"public.activity\", \"subject\": \"who\"}");
+    copy.subscribe();
+    copy.pause();
+    sql(app, "INSERT INTO carts VALUES (1, 'cy'), (2, 'di')");
+    copy.fence("cy", 2);
+    erase("cy");
+
+    copy.catchUp();
+
+    assertThat(sql(copy.app, "TABLE activity")).containsExactly("di");
+    assertThat(copy.sweep("cy", 9)).isOne();
+    assertThat(copy.left("cy")).isZero();
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.attach.Crashes;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.v1.Retained;
@@ -145,5 +146,21 @@ class UpgradeTest extends OldShop {
     sql(app, "INSERT INTO mails (id, sent_to) VALUES (8, 'new@x')");
     assertThat(server.sql("SELECT id FROM every_mail")).contains("8");
     assertThat(faultDetails()).isEmpty();
+  }
+
+  @Test
+  void aPartitionThatIsLoadedAfterTheSlowPartIsStampedToo() throws Exception {
+    load(3);
+    underTheOldFence(
+        "ALTER TABLE lines DETACH PARTITION lines_low; CREATE TABLE reference.low AS SELECT id, order_id FROM lines_low; DROP TABLE lines_low");
+    new Attachment(config).prepare();
+    underTheOldFence(
+        """
+        CREATE TABLE loaded (LIKE lines INCLUDING ALL); INSERT INTO loaded TABLE reference.low;
+        ALTER TABLE lines ATTACH PARTITION loaded FOR VALUES FROM (0) TO (3); DELETE FROM cenotaph.taken_in""");
+
+    upgrade();
+
+    assertThat(stamps("lines")).isEqualTo("1{1:ann} 2{1:bob} 3{1:bob} 5{1:eve}");
   }
 }

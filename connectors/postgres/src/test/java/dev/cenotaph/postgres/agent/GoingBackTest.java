@@ -1,0 +1,115 @@
+package dev.cenotaph.postgres.agent;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.agent.SharedStore;
+import dev.cenotaph.participant.Inspector;
+import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.Bank;
+import dev.cenotaph.postgres.TestServer;
+import dev.cenotaph.postgres.attach.Attachment;
+import dev.cenotaph.postgres.model.PostgresConfig;
+import java.io.IOException;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the agent remembers of a database that a restore or a failover takes back. */
+class GoingBackTest extends AttachedBank {
+  @Test
+  void aDeclaredTablesOlderRuleIsAFault() throws Exception {
+    String declare = "COMMENT ON TABLE checks IS 'cenotaph: {\"subject\": \"who\"%s}'";
+    add("CREATE TABLE checks (who text);" + declare.replace("%s", ""), "");
+    server.dump();
+    add(declare.replace("%s", ", \"keep\": {\"for\": \"5 years\", \"why\": \"AML\"}"), "");
+    assertThat(faultDetails()).isEmpty();
+
+    server.restoreDump();
+    open();
+
+    assertThat(faultDetails()).singleElement().asString().contains("older rules");
+  }
+
+  @Test
+  void noKeyIsGivenOutAgain() throws Exception {
+    add(
+        "CREATE TABLE carts (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, who text); CREATE TABLE items (cart int)",
+        """
+        {"name": "public.carts", "subject": "who"},
+        {"name": "public.items", "via": {"table": "public.carts", "on": {"cart": "id"}}}""");
+    server.dump();
+    sql(app, "INSERT INTO carts (who) VALUES ('cy')");
+    store.check();
+
+    server.restoreDump();
+    open();
+
+    Connection again = connect("app");
+    assertThat(sql(again, "INSERT INTO carts (who) VALUES ('di') RETURNING id"))
+        .doesNotContain("1");
+    assertFails("CE005", again, "INSERT INTO items VALUES (1)");
+  }
+
+  @Test
+  void oneFromBeforeItsAttachIsClosedUntilItIsAttachedOrDetached() throws Exception {
+    for (boolean attach : List.of(false, true)) {
+      config = Bank.create(server);
+      server.sql(Bank.customer("ann", 1));
+      app = connect("app");
+
+      surveyUnattached();
+
+      assertFails("CE002", app, "TABLE payments_old");
+      assertFails("CE002", app, "INSERT INTO notes VALUES ('ann')");
+      if (attach) {
+        new Attachment(config).attach();
+        open();
+        assertThat(faultDetails()).isEmpty();
+      } else {
+        new Attachment(config).detach();
+        surveyUnattached();
+      }
+      sql(app, Bank.customer("cy", 1));
+      assertThat(sql(app, Bank.count("cy"))).containsExactly("3");
+    }
+  }
+
+  @Test
+  void oneThatWasDetachedStaysOpen() throws Exception {
+    new Attachment(config).detach();
+
+    surveyUnattached();
+
+    assertThat(sql(app, "TABLE notes")).hasSize(2);
+  }
+
+  private void surveyUnattached() throws IOException {
+    try (SharedStore lost = UnattachedStore.open(config).orElseThrow()) {
+      assertThat(((Inspector) lost.verifier()).survey().getFaultsList()).hasSize(1);
+    }
+  }
+
+  @Test
+  void theAgentLeavesADeposedPrimaryOrReportsItsRival() throws Exception {
+    try (TestServer promoted = server.newStandby()) {
+      promoted.promote();
+      String url = promoted.url("postgres");
+
+      reach(config.url(), List.of(url));
+      assertThat(faultDetails()).anyMatch(fault -> fault.contains("is a primary too"));
+
+      reach(
+          config.url().replace("/bank", "," + url.replaceAll(".*//|/bank.*", "") + "/bank"),
+          List.of());
+      erase("bo");
+      assertThat(promoted.sql(Bank.count("bo"))).containsExactly("0");
+      assertThat(faultDetails()).isEmpty();
+    }
+  }
+
+  private void reach(String url, List<String> standbys) throws IOException {
+    config = new PostgresConfig(url, config.tables(), config.impersonal(), null, true, standbys);
+    claim();
+  }
+}
