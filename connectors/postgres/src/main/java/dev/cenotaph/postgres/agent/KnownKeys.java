@@ -33,7 +33,7 @@ final class KnownKeys {
       FROM cenotaph.attached, jsonb_array_elements(rule -> 'links') link, jsonb_each_text(nullif(link #> '{via,on}', 'null')) pair,
         pg_attribute, pg_sequence
       WHERE attrelid = CASE link ->> 'kind' WHEN 'PARENT' THEN to_regclass(link #>> '{via,table}') ELSE relation END
-        AND attname = CASE link ->> 'kind' WHEN 'PARENT' THEN value ELSE key END::name
+        AND attname = CASE link ->> 'kind' WHEN 'PARENT' THEN pair.value ELSE pair.key END::name
         AND seqrelid IN (
           SELECT objid FROM pg_depend WHERE (classid, refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'pg_class'::regclass, attrelid, attnum)
           UNION ALL SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid

@@ -326,7 +326,9 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
               sql.number(
                   "WITH done AS (DELETE FROM cenotaph.dating) SELECT cenotaph.epoch() + cenotaph.now_ms()");
           standbys.grant(sql, left);
-          return sql.number("SELECT setval('cenotaph.lease', ?)", now + left.get().toMillis());
+          return sql.number(
+              "SELECT setval('cenotaph.lease', ?), cenotaph_private.mind_clock(afresh => true)",
+              now + left.get().toMillis());
         });
   }
 

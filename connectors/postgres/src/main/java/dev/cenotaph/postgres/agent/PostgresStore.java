@@ -203,7 +203,11 @@ public final class PostgresStore implements SharedStore {
 
   @Override
   public void beat() throws IOException {
-    database.control().transaction(sql -> sql.number("SELECT nextval('cenotaph.heartbeat')"));
+    database
+        .control()
+        .transaction(
+            sql ->
+                sql.number("SELECT nextval('cenotaph.heartbeat'), cenotaph_private.mind_clock()"));
   }
 
   @Override

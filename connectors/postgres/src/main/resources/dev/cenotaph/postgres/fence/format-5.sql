@@ -11,3 +11,6 @@ CREATE TABLE cenotaph.made_by (attached integer PRIMARY KEY, digest text NOT NUL
 
 -- The rows are coming from a dump, and are checked at the commit.
 ALTER TABLE cenotaph.taken_in ADD from_dump boolean NOT NULL DEFAULT false;
+
+-- A time, in milliseconds, that the server's clock is known to have passed. See mind_clock in lease.sql.
+CREATE UNLOGGED SEQUENCE cenotaph.clock;

@@ -39,7 +39,21 @@ END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph.leased() RETURNS boolean
 RETURN CASE WHEN pg_is_in_recovery() THEN cenotaph.leased_as_standby()
-  ELSE cenotaph.is_running(pg_sequence_last_value('cenotaph.lease')) END;
+  ELSE cenotaph.is_running(pg_sequence_last_value('cenotaph.lease'))
+    AND (cenotaph.now_ms() < pg_sequence_last_value('cenotaph.clock')) IS NOT TRUE END;
+
+-- Notes how far the clock has come, and ends the lease if it has gone back by more than 100 ms. The agent calls this
+-- with each heartbeat, and so does whoever finds the database closed. Only a new lease starts afresh.
+CREATE OR REPLACE FUNCTION cenotaph_private.mind_clock(afresh boolean DEFAULT false) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  passed bigint;
+BEGIN
+  IF current_setting('transaction_read_only') = 'off' THEN
+    passed := CASE WHEN NOT afresh THEN pg_sequence_last_value('cenotaph.clock') END;
+    PERFORM setval('cenotaph.clock', greatest(passed, cenotaph.now_ms() - 100, CASE WHEN cenotaph.now_ms() < passed
+      THEN least(pg_sequence_last_value('cenotaph.lease') - cenotaph.epoch(), passed + 65536) END));
+  END IF;
+END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph.is_agent() RETURNS boolean STABLE LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$

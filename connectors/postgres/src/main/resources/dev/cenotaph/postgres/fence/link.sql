@@ -241,6 +241,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
   subject text := nullif(cenotaph_private.subject_of(nullif(owner, '?')), '');
 BEGIN
+  PERFORM cenotaph_private.mind_clock();
   PERFORM cenotaph_private.audit(coalesce(subject, '(unknown)'), 'unverified',
     coalesce(cenotaph_private.answer('generation', jsonb_build_array(subject))::bigint, 1),
     cenotaph_private.generation_of(owner), awaited);
@@ -308,6 +309,7 @@ END $$;
 -- Fails a read for want of a lease. If it is part of a write, that write is refused on the record.
 CREATE OR REPLACE FUNCTION cenotaph_private.cannot_judge() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  PERFORM cenotaph_private.mind_clock();
   IF split_part(current_setting('cenotaph.writing', true), ' ', 1) = date_part('epoch', statement_timestamp())::text THEN
     PERFORM cenotaph_private.audit_unverified(NULL);
   END IF;

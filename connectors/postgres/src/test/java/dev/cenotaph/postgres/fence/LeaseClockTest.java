@@ -1,22 +1,59 @@
 package dev.cenotaph.postgres.fence;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.postgres.AttachedBank;
+import java.sql.SQLException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/**
+ * The server's clock cannot be set here, so the times that it has recorded are moved the other way.
+ */
 class LeaseClockTest extends AttachedBank {
-  /** The server's clock cannot be set here, so the lease is moved the other way. */
+  private static final String READ = "TABLE accounts";
+
   @Test
-  void aLeaseReturnsWithTheClockWhichIsItsStatedPrice() throws Exception {
+  void aLeaseThatHasEndedDoesNotReturnWithTheClock() throws Exception {
     store.engine().grant(() -> Duration.ZERO);
-    server.sql("SELECT setval('cenotaph.lease', pg_sequence_last_value('cenotaph.lease') + 60000)");
 
-    Throwable closed = catchThrowable(() -> sql(app, "SELECT * FROM accounts"));
+    moveClock(-60_000);
 
-    assertThat(closed).isNull();
+    assertFails("CE002", app, READ);
+    store.engine().grant(() -> Duration.ofMinutes(1));
+    assertThat(sql(app, READ)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStepBackEndsALeaseForGoodOnceTheAgentOrAnAppHasMetIt(boolean byTheAgent) throws Exception {
+    moveClock(-3_600_000);
+    if (byTheAgent) {
+      store.beat();
+    } else {
+      assertFails("CE002", app, READ);
+    }
+    moveClock(3_600_000);
+
+    assertFails("CE002", app, READ);
+  }
+
+  @Test
+  void alsoIfNobodyLooksUntilTheClockHasCaughtUp() throws Exception {
+    moveClock(-3_600_000);
+    moveClock(3_600_000);
+
+    expectedToFail("known-12", () -> assertFails("CE002", app, READ));
+  }
+
+  private void moveClock(long ms) throws SQLException {
+    server.sql(
+        "SELECT setval(s, pg_sequence_last_value(s) - ("
+            + ms
+            + ")) FROM unnest('{cenotaph.lease, cenotaph.clock}'::regclass[]) s");
   }
 }
