@@ -6,14 +6,10 @@ import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.FenceScript;
 import dev.cenotaph.postgres.fence.SharedScripts;
 import dev.cenotaph.postgres.model.Quote;
-import dev.cenotaph.postgres.online.NewIndex;
 import dev.cenotaph.postgres.online.Step;
 import dev.cenotaph.postgres.upgrade.Upgrade;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Upgrades a database of format 4. Its rows have their stamps, so one short transaction takes the
@@ -26,8 +22,7 @@ final class Refit {
   static Plan plan(Sql sql, Change change) throws SQLException {
     Upgrade.requireSameNames(sql);
     Schema inForce = Schema.read(sql);
-    Set<NewIndex> indexes = new LinkedHashSet<>();
-    inForce.tables.forEach(table -> indexes.addAll(Preparation.indexes(inForce, table)));
+
     String script =
         Switch.TAKE_OFF
             + Preparing.UNDO
@@ -40,9 +35,10 @@ final class Refit {
             + SharedScripts.privileges()
             + Repairs.NOTE
             + ";\n";
-    List<Step> steps = new ArrayList<>(NewIndex.steps(sql, indexes));
-    steps.add(Step.plain("Renewing the event triggers", EventTriggers.OFFER));
-    steps.add(EventTriggers.require());
+    List<Step> steps =
+        List.of(
+            Step.plain("Renewing the event triggers", EventTriggers.OFFER),
+            EventTriggers.require());
     return new Plan(
         steps,
         List.of(Step.locked("Replacing the fence", change.lockedTables(sql), script)),

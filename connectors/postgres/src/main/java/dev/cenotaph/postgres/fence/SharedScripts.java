@@ -30,7 +30,9 @@ public final class SharedScripts {
           "kept-rows",
           "repair",
           "views",
-          "event-triggers");
+          "drops",
+          "event-triggers",
+          "watch-ddl");
 
   private SharedScripts() {}
 

@@ -34,6 +34,7 @@ final class WriteJudge {
             .with("stamp_plainly", Quote.join(table.links, "\n      ", WriteJudge::stampPlainly))
             .with("stamped_plainly", Quote.join(table.links, " || ", WriteJudge::stampedPlainly))
             .with("unstamp", Quote.join(table.links, " ", link -> filledIn(link) + " := NULL;"))
+            .with("stamp_unjudged", Quote.join(table.links, "\n", UnjudgedRows::stamp))
             .with("unchanged", Scripts.same(table.judgedColumns()))
             .with("unmarked", "NOT " + Scripts.marked(table, "OLD"))
             .with("old_owners", Owners.of(table, "OLD"))

@@ -62,7 +62,7 @@ JOIN member m ON m.root = parent.relation AND relkind = 'r'
 WHERE link ->> 'kind' = 'PARENT' AND link #>> '{via,table}' = parent.rule #>> '{listed,name}' AND EXISTS (
   SELECT FROM jsonb_array_elements(parent.rule -> 'links') own WHERE own -> 'owns' = 'true' AND NOT EXISTS (
     SELECT FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey::int2[])
-    WHERE indrelid = m.oid AND indisunique AND indisvalid AND indpred IS NULL AND attname = own ->> 'stamp'))
+    WHERE indrelid = m.oid AND indisunique AND indisvalid AND indpred IS NULL AND attname IN (own ->> 'stamp', 'cenotaph_moved')))
 UNION ALL
 -- Policies, triggers and views follow a renamed column, while sweeps go by its name.
 SELECT DISTINCT relation::text, format('is fenced by a column that was renamed to %I; '
@@ -75,6 +75,9 @@ FROM cenotaph_private.rule_column WHERE replaced
 UNION ALL
 SELECT DISTINCT relation::text, 'is closed, because its publisher has other names for the fence''s columns; attach again, which takes those', true
 FROM cenotaph_private.misread_stamp
+UNION ALL
+SELECT relation::text, format('is linked where %I is %L, which its type has no value for; correct the file, and attach again', tested, label), true
+FROM cenotaph_private.missing_label
 UNION ALL
 -- A query of its parent leaves it out.
 SELECT inhrelid::regclass::text, format('is half detached; if no statement is still at that, run ALTER TABLE %s DETACH PARTITION %s FINALIZE',

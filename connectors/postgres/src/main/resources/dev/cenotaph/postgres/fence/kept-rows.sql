@@ -43,27 +43,4 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- An event trigger can read a table only before the drop, and is told which it was only afterwards. So this
--- notes those that the statements may mean. A detached partition still has the trigger that names its rule.
-CREATE OR REPLACE FUNCTION cenotaph_private.note_kept(tag text, statements text) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM set_config('cenotaph.keeping', ARRAY(
-    WITH RECURSIVE named (relation) AS (
-      SELECT c.oid FROM pg_class c JOIN pg_namespace s ON s.oid = relnamespace
-      WHERE (SELECT cenotaph_private.caller_is_bound())
-        AND relkind IN ('r', 'p') AND CASE tag
-          WHEN 'DROP TABLE' THEN relname IN (SELECT n.name::name FROM cenotaph_private.names_after('drop\s+table', statements) n)
-            AND (pg_has_role(session_user, relowner, 'MEMBER') OR pg_has_role(session_user, nspowner, 'MEMBER'))
-          WHEN 'DROP SCHEMA' THEN nspname IN (SELECT n.name::name FROM cenotaph_private.names_after('drop\s+schema', statements) n)
-          ELSE true END
-      UNION SELECT inhrelid FROM named JOIN pg_inherits ON inhparent = relation)
-    SELECT relation FROM (SELECT relation, split_part(encode(tgargs, 'escape'), E'\\', 1) AS id
-      FROM named JOIN pg_trigger ON tgrelid = relation AND tgname = 'aaa_cen_kept' OFFSET 0) guarded
-    WHERE cenotaph_private.hides_kept(relation, id))::text, true);
-END $$;
-
-CREATE OR REPLACE FUNCTION cenotaph_private.require_kept() RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-  PERFORM cenotaph_private.refuse_losing_kept(object_identity) FROM pg_event_trigger_dropped_objects()
-  WHERE object_type = 'table' AND objid = ANY (nullif(current_setting('cenotaph.keeping', true), '')::oid[]);
-END $$;
+-- What stops a DROP is in drops.sql.

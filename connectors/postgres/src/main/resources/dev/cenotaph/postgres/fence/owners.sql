@@ -166,76 +166,12 @@ BEGIN
     OR cenotaph_private.replicating();
 END $$;
 
--- The renames of open transactions. No row is ever committed.
-CREATE UNLOGGED TABLE IF NOT EXISTS cenotaph.renaming (was text COLLATE "C" NOT NULL);
-
--- Refuses a rename that has left the old id in a subject column. Parents and children would have different owners.
-CREATE OR REPLACE FUNCTION cenotaph_private.finish_rename(owner text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  item record;
-  left_behind boolean;
+-- Holds, requests and backups know a person by their id, and would not follow a new one.
+CREATE OR REPLACE FUNCTION cenotaph.rename(old text, new text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  DELETE FROM cenotaph.renaming WHERE was = owner;
-  IF NOT FOUND THEN
-    RETURN;
-  END IF;
-  FOR item IN SELECT id, relation FROM cenotaph.attached ORDER BY id LOOP
-    EXECUTE format('SELECT cenotaph_rules.has_id_%s($1, $2)', item.id) INTO left_behind
-      USING cenotaph_private.subject_of(owner), cenotaph_private.generation_of(owner);
-    IF left_behind THEN
-      PERFORM cenotaph_private.refuse_move(owner, item.id,
-        format('%s still has the old id. Update every subject column in the transaction that renames.', item.relation));
-    END IF;
-  END LOOP;
+  RAISE 'cenotaph: a subject keeps their id' USING ERRCODE = 'feature_not_supported',
+    HINT = 'Make a key that never changes the table''s "subject", and join by the name with "via".';
 END $$;
-
-CREATE OR REPLACE FUNCTION cenotaph_private.at_end_of_rename() RETURNS trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM cenotaph_private.finish_rename(NEW.was);
-  RETURN NULL;
-END $$;
-
-DO $$
-BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'cenotaph.renaming'::regclass) THEN
-    CREATE CONSTRAINT TRIGGER whole_rename AFTER INSERT ON cenotaph.renaming DEFERRABLE INITIALLY DEFERRED
-    FOR EACH ROW EXECUTE FUNCTION cenotaph_private.at_end_of_rename();
-    ALTER TABLE cenotaph.renaming ENABLE ALWAYS TRIGGER whole_rename;
-  END IF;
-END $$;
-
--- Declares a new id for the same person, and takes every stamp along. The app then updates its subject columns in
--- the same transaction. It is for the roles that may update such a column.
-CREATE OR REPLACE FUNCTION cenotaph.rename(old text, new text) RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  was text := coalesce(cenotaph_private.carried(old), 1) || ':' || old;
-  now text := coalesce(cenotaph_private.carried(new), 1) || ':' || new;
-  attached integer;
-BEGIN
-  IF was IS NULL OR now IS NULL THEN
-    RAISE 'cenotaph: rename needs two ids' USING ERRCODE = 'null_value_not_allowed';
-  ELSIF NOT EXISTS (SELECT FROM cenotaph.attached a, jsonb_array_elements(a.rule -> 'links') link
-      WHERE link -> 'owns' = 'true' AND has_column_privilege(cenotaph_private.caller(), a.relation, link ->> 'subject', 'UPDATE')) THEN
-    RAISE 'cenotaph: rename is for the roles that may update a subject column' USING ERRCODE = 'insufficient_privilege';
-  END IF;
-  PERFORM cenotaph_private.admit_all(ARRAY[was, now]);
-  IF current_setting('transaction_isolation') <> 'read committed' THEN
-    PERFORM cenotaph_private.refuse_move(was, NULL, 'A subject is renamed only at READ COMMITTED.');
-  END IF;
-  -- An id that this transaction has given up must be free before it is taken again.
-  PERFORM cenotaph_private.finish_rename(now);
-  SET CONSTRAINTS cenotaph.whole_rename DEFERRED;
-  INSERT INTO cenotaph.renaming SELECT was WHERE was <> now;
-  PERFORM set_config('cenotaph.renamed', (cenotaph_private.renamed() || jsonb_build_object(was, now))::text, true);
-  FOR attached IN SELECT id FROM cenotaph.attached ORDER BY id LOOP
-    EXECUTE format('SELECT cenotaph_rules.replace_owner_%s($1, $2)', attached) USING was, now;
-  END LOOP;
-END $$;
-
-CREATE OR REPLACE FUNCTION cenotaph_private.renamed() RETURNS jsonb STABLE
-RETURN coalesce(nullif(current_setting('cenotaph.renamed', true), ''), '{}')::jsonb;
 
 -- For the agent's role. It gives each row that disagrees with its parent that parent's owners, and counts them.
 -- Version 18.6 can crash while it prunes the parents' partitions. See journal/bugs/pg10-2.

@@ -44,7 +44,7 @@ BEGIN
   END IF;
   PERFORM cenotaph_private.audit_owner(owner, 'owner_changed', attached);
   RAISE 'cenotaph: write refused: owner_changed' USING ERRCODE = 'CE006', DETAIL = why,
-    HINT = 'Call cenotaph.rename first for a new id, or list the table with "moves": true.';
+    HINT = 'A subject keeps their id. If rows pass between subjects, list the table with "moves": true.';
 END $$;
 
 -- Requires each owner that a write states to be live.
@@ -135,8 +135,7 @@ BEGIN
     RETURN true;
   ELSIF NOT cenotaph_private.admit_all(cenotaph_private.minus(was, cenotaph_private.live(was))) THEN
     RETURN false;
-  ELSIF NOT (moves AND pg_trigger_depth() = 1) AND now <> cenotaph_private.tidy(
-      ARRAY(SELECT coalesce(cenotaph_private.renamed() ->> owner, owner) FROM unnest(was) owner)) THEN
+  ELSIF NOT (moves AND pg_trigger_depth() = 1) AND now <> cenotaph_private.tidy(was) THEN
     PERFORM cenotaph_private.refuse_move(was[1], attached, CASE WHEN moves
       THEN 'Only the app''s own statement moves a row, and not a trigger or a foreign key.'
       ELSE 'The write would give the row to another owner.' END);
@@ -145,13 +144,12 @@ BEGIN
 END $$;
 
 -- For an update that leaves a link's "owned" columns as they were. No erasure would find them once their subject has
--- left the link. A new id or generation is the same person.
+-- left the link. A new generation is the same person.
 CREATE OR REPLACE FUNCTION cenotaph_private.require_owners_stay(was text[], now text[], attached integer, columns text)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   leaver text := (SELECT min(owner) FROM unnest(was) owner
-    WHERE owner <> '?' AND cenotaph_private.subject_of(owner) NOT IN (SELECT cenotaph_private.subject_of(o) FROM unnest(now) o)
-      AND NOT EXISTS (SELECT FROM jsonb_each_text(cenotaph_private.renamed()) WHERE owner IN (key, value)));
+    WHERE owner <> '?' AND cenotaph_private.subject_of(owner) NOT IN (SELECT cenotaph_private.subject_of(o) FROM unnest(now) o));
 BEGIN
   IF leaver IS NOT NULL AND NOT cenotaph.sweeping() AND NOT cenotaph_private.replicating() THEN
     IF cenotaph_private.let_off('CE006', 'owner_changed') THEN

@@ -136,7 +136,8 @@ class DriftTest extends AttachedBank {
     server.sql("ALTER TABLE notes OWNER TO app; ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
     assertThat(sql(app, "TABLE notes")).hasSize(2);
 
-    server.sql("CREATE ROLE migrator; ALTER TABLE notes OWNER TO migrator");
+    server.sql(
+        "CREATE ROLE migrator; ALTER TABLE notes OWNER TO migrator; GRANT SELECT ON notes TO app");
 
     assertThat(sql(app, "TABLE notes")).isEmpty();
     Connection migrator = connect("postgres");

@@ -11,6 +11,9 @@ DECLARE
 BEGIN
   IF pg_trigger_depth() > 1 OR current_setting('session_replication_role') = 'replica' THEN
     IF cenotaph_private.needs_no_judge() THEN
+      IF TG_OP = 'INSERT' AND pg_trigger_depth() > 1 AND cenotaph_private.replicating() THEN
+        ${stamp_unjudged}
+      END IF;
       IF TG_OP = 'UPDATE' THEN
         ${leave_nothing_behind}
       END IF;
@@ -29,6 +32,12 @@ BEGIN
     END IF;
   ELSIF ${unchanged} THEN
     IF ${unmarked} AND cenotaph_private.plain(${old_owners}) THEN
+      RETURN NEW;
+    END IF;
+  END IF;
+
+  IF TG_OP = 'INSERT' AND current_setting('cenotaph.loading', true) <> '' THEN
+    IF cenotaph_private.load(TG_RELID, ${id}) THEN
       RETURN NEW;
     END IF;
   END IF;

@@ -48,7 +48,7 @@ BEGIN
   RETURN OLD;
 END ${quote};
 
--- For cenotaph.rename: puts one owner in the place of another, in every stamp.
+-- Puts one owner in the place of another, in every stamp.
 CREATE OR REPLACE FUNCTION ${replace_owner}(was text, now text) RETURNS void LANGUAGE plpgsql AS ${quote}
 #variable_conflict use_variable
 DECLARE
