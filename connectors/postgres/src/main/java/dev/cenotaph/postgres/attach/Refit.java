@@ -35,12 +35,9 @@ final class Refit {
             + SharedScripts.privileges()
             + Repairs.NOTE
             + ";\n";
-    List<Step> steps =
-        List.of(
-            Step.plain("Renewing the event triggers", EventTriggers.OFFER),
-            EventTriggers.require());
+
     return new Plan(
-        steps,
+        List.of(EventTriggers.require()),
         List.of(Step.locked("Replacing the fence", change.lockedTables(sql), script)),
         List.of(),
         false);

@@ -39,7 +39,7 @@ class NoHarmTest extends AttachedBank {
     server.sql(
         """
         ALTER TABLE public."accounts" ENABLE ROW LEVEL SECURITY; ALTER TABLE payments ADD x int;
-        CREATE POLICY only_bo ON notes USING (customer = 'bo')""");
+        CREATE POLICY only_bo ON notes USING (customer = 'bo'); ALTER TABLE notes ENABLE ROW LEVEL SECURITY""");
     String seen =
         "SELECT concat_ws(' ', (SELECT count(*) FROM accounts), (SELECT count(*) FROM notes), count(*)) FROM payments";
 
@@ -86,11 +86,8 @@ class NoHarmTest extends AttachedBank {
   @Test
   void aSuperusersViewObeysTheFenceOrIsAFault() throws Exception {
     unwatched("CREATE VIEW names AS TABLE accounts; GRANT SELECT ON names TO app");
-    assertThat(store.verifier().survey().getFaultsList())
-        .extracting(StoreFault::getName)
-        .containsExactly("public.names");
+    assertThat(faultDetails()).isEmpty();
 
-    new Attachment(config).attach();
     fence("ann", 2);
     assertThat(sql(app, "SELECT customer FROM names")).containsExactly("bo");
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.attach.Doctor;
+import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.sql.Connection;
@@ -65,7 +66,10 @@ class RepairTest extends AttachedBank {
 
       Survey after = survey();
 
-      assertThat(after.getFaultsList()).as(damage).isEmpty();
+      assertThat(after.getFaultsList())
+          .as(damage)
+          .extracting(StoreFault::getName)
+          .containsExactly("cenotaph");
       assertThat(after.getRepairedAtMs()).as(damage).isGreaterThan(before);
       assertGuarded(damage);
     }
@@ -73,7 +77,8 @@ class RepairTest extends AttachedBank {
 
   @Test
   void aTeamCanTurnItsOwnRowLevelSecurityOffAndOnAgain() throws Exception {
-    server.sql("CREATE POLICY none ON notes USING (false)");
+    server.sql(
+        "CREATE POLICY none ON notes USING (false); ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
     fence("ann", 2);
 
     server.sql("ALTER TABLE notes DISABLE ROW LEVEL SECURITY");

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.cenotaph.postgres.AttachedBank;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the team's triggers, rules and keys may do to rows that outlast a sweep. */
 class SweepTriggersTest extends AttachedBank {
@@ -48,15 +46,24 @@ class SweepTriggersTest extends AttachedBank {
     assertThat(sql(app, "SELECT total FROM bills")).containsExactly("0");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE RULE theirs AS ON DELETE TO lines DO ALSO UPDATE accounts SET name = NULL WHERE customer = 'bo'",
-        "ALTER TABLE accounts ADD FOREIGN KEY (name) REFERENCES bills (payer) ON UPDATE CASCADE NOT VALID"
-      })
-  void noRuleOrKeyChangesALiveSubjectsRow(String change) throws Exception {
+  @Test
+  void noKeyChangesALiveSubjectsRow() throws Exception {
     add(BILLS + "; UPDATE accounts SET name = 'Pat' WHERE customer = 'bo'", ANONYMIZED);
-    unwatched(change);
+    unwatched(
+        "ALTER TABLE accounts ADD FOREIGN KEY (name) REFERENCES bills (payer) ON UPDATE CASCADE NOT VALID");
+    fence("pat", 2);
+
+    assertThatIOException().isThrownBy(() -> sweep("pat", 9)).withMessageContaining("accounts");
+    assertThat(faultDetails()).singleElement().asString().contains("accounts refers to payer");
+    assertThatIOException().isThrownBy(() -> sweep("pat", 9)).withMessageContaining("accounts");
+    assertThat(sql(app, "SELECT name FROM accounts")).contains("Pat");
+  }
+
+  @Test
+  void noRuleChangesALiveSubjectsRow() throws Exception {
+    add(BILLS + "; UPDATE accounts SET name = 'Pat' WHERE customer = 'bo'", ANONYMIZED);
+    unwatched(
+        "CREATE RULE theirs AS ON DELETE TO lines DO ALSO UPDATE accounts SET name = NULL WHERE customer = 'bo'");
     fence("pat", 2);
 
     assertThatIOException()

@@ -143,7 +143,8 @@ class UnsharingTest extends AttachedBank {
 
   @Test
   void aFaultThatNoNewTableMendsDoesNotStopIt() throws Exception {
-    unwatched("CREATE VIEW jotter AS TABLE notes; GRANT SELECT ON jotter TO app");
+    unwatched(
+        "REVOKE ALL ON notes FROM app; CREATE VIEW jotter AS TABLE notes; GRANT SELECT ON jotter TO app");
     assertThat(store.verifier().survey().getFaultsList()).isNotEmpty();
     fence("di", 2);
     store.engine().conceal(MINUTE);
