@@ -167,7 +167,7 @@ final class Surveyor {
       survey.addFaults(
           Faults.of(StoreFault.Kind.UNDATED_ROWS, table.getKey(), table.getValue(), false));
     }
-    for (String table : outdated) {
+    for (String table : fromCatalog.getFaultsCount() == 0 ? outdated : List.<String>of()) {
       survey.addFaults(Faults.of(StoreFault.Kind.BROKEN_FENCE, table, OUTDATED, false));
     }
     survey.addAllFaults(otherServers.run(sql));

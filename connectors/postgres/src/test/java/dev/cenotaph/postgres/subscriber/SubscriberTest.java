@@ -126,7 +126,8 @@ class SubscriberTest extends AttachedBank {
 
     assertWaitsFor("ed");
     assertThat(copy.store.engine().sweep(List.of(new Target("ed", 2)), 9)).containsExactly(0);
-    assertThat(copy.server.sql("SELECT count(*) FROM cenotaph.swept")).containsExactly("1");
+    assertThat(copy.server.sql("SELECT count(*) FROM cenotaph.swept WHERE length(marker) = 32"))
+        .containsExactly("1");
   }
 
   @ParameterizedTest

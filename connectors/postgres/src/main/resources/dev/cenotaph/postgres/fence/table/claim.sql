@@ -33,7 +33,8 @@ BEGIN
       PERFORM set_config('${unclaimed}', 'on', true);
       CONTINUE;
     ELSIF marked THEN
-      CONTINUE WHEN gained = '{}' OR NOT cenotaph_private.refuse_anonymized(${id});
+      -- A pending referrer claims again once it has its owners.
+      CONTINUE WHEN gained <@ '{?}' OR NOT cenotaph_private.refuse_anonymized(${id});
     END IF;
     -- It writes even an equal stamp, so that a claim from an older snapshot fails.
     voice := cenotaph_private.hush(${name}::regclass);
