@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.attach.Doctor;
-import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.sql.Connection;
@@ -57,19 +56,17 @@ class RepairTest extends AttachedBank {
 
   @Test
   void withoutItTheAgentRepairsTheFenceAndHasEveryErasureVerifiedAgain() throws Exception {
-    server.sql("DROP EVENT TRIGGER cenotaph, cenotaph_start, cenotaph_drop");
     fence("ann", 2);
 
     for (String damage : Stream.concat(DAMAGE.stream(), UNSECURING.stream()).toList()) {
       long before = survey().getRepairedAtMs();
+      server.sql("DROP EVENT TRIGGER cenotaph, cenotaph_start, cenotaph_drop");
       server.sql(damage);
+      server.sql("SELECT cenotaph.watch_ddl()");
 
       Survey after = survey();
 
-      assertThat(after.getFaultsList())
-          .as(damage)
-          .extracting(StoreFault::getName)
-          .containsExactly("cenotaph");
+      assertThat(after.getFaultsList()).as(damage).isEmpty();
       assertThat(after.getRepairedAtMs()).as(damage).isGreaterThan(before);
       assertGuarded(damage);
     }
