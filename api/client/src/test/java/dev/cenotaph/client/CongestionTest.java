@@ -1,6 +1,7 @@
 package dev.cenotaph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -37,6 +38,34 @@ class CongestionTest {
     run(2000, 10, 50);
     assertThat(lastWaitMs).isLessThanOrEqualTo(leastWaitMs + 1);
     assertThat(turnedAway).isZero();
+  }
+
+  @Test
+  void aBurstGetsAllOfTheCapacityAndLeavesNoBacklog() {
+    run(2000, 10, 50);
+    accepted = 0;
+    run(10_000, 150, 50);
+
+    assertThat(accepted).isEqualTo(10 + 9_999 * 50);
+    expectedToFail(() -> assertThat(lastWaitMs).isLessThanOrEqualTo(105));
+
+    turnedAway = 0;
+    run(200, 10, 50);
+
+    expectedToFail(() -> assertThat(sentAt.element()).isEqualTo(now));
+    assertThat(turnedAway).isZero();
+  }
+
+  @Test
+  void aSmallExcessIsFoundToo() {
+    run(30_000, 51, 50);
+
+    expectedToFail(() -> assertThat(lastWaitMs).isLessThanOrEqualTo(105));
+  }
+
+  /** The client does not depend on the module that has {@code KnownBug}. */
+  private static void expectedToFail(Runnable goal) {
+    assertThatThrownBy(goal::run, "peak-1 no longer shows").isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.cenotaph.participant;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,6 +47,28 @@ class OverloadedGateTest extends Scenario {
     var read = node.gate().read(filter -> completedFuture("row"));
     pass(STEP_MS);
     assertThat(read).isCompleted();
+  }
+
+  /** These callers keep to no window, and turn nothing away themselves. */
+  @Test
+  void aCrowdsExcessIsTurnedAwayQuicklyWhileTheStoreWorksAtCapacity() {
+    run(2000, 1, CAPACITY);
+    run(6000, 3 * CAPACITY, CAPACITY);
+    settled = 0;
+    run(3000, 3 * CAPACITY, CAPACITY);
+
+    assertThat(settled).isEqualTo(CAPACITY * 3000 / STEP_MS);
+    assertThat(shedAfterMs).isNotEmpty().allMatch(ms -> ms <= 100);
+    assertThat(authority.audited).isEmpty();
+    KnownBug.expectedToFail(
+        "peak-1", () -> assertThat(backlog.size()).isLessThan(CAPACITY * 300 / STEP_MS));
+
+    run(100, 1, CAPACITY);
+    shedAfterMs.clear();
+    run(1000, 1, CAPACITY);
+
+    assertThat(shedAfterMs).isEmpty();
+    KnownBug.expectedToFail("peak-1", () -> assertThat(unjudged.size() + backlog.size()).isZero());
   }
 
   @Test
