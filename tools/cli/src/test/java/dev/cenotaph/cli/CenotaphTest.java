@@ -231,7 +231,7 @@ class CenotaphTest {
     Path ids =
         Files.writeString(
             dir.resolve("ids.csv"),
-            "Our list\r\nName;SUBJECT\r\nA;007\r\nB;=A1\r\nA;007\r\n" + many);
+            "Our list\r\nName;SUBJECT\r\nA;=\"007\"\r\nB;=\"=A1\"\r\nA;=\"007\"\r\n" + many);
     Path report = dir.resolve("report.csv");
     assertThat(answering("n\n", "erase", "--file", ids.toString()).expect(4).out())
         .contains("302 found nowhere");

@@ -6,6 +6,7 @@ import dev.cenotaph.intake.SubjectFile.Entry;
 import dev.cenotaph.intake.SubjectFile.Remark;
 import dev.cenotaph.protocol.Ids;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,9 +19,6 @@ import java.util.regex.Pattern;
 final class Findings {
   private static final int REMARKS_KEPT = 1000;
   private static final int CHARS_QUOTED = 60;
-
-  /** More rows of words than this are no headers, but how the ids look. */
-  private static final int MOST_HEADERS = 3;
 
   /**
    * The form ="text", which tells a spreadsheet that a cell is text. An id in this form is taken
@@ -36,8 +34,8 @@ final class Findings {
   /** The ids that were not marked as text, and so are also checked as a whole list. */
   private final List<String> plain = new ArrayList<>();
 
-  /** The first few ids whose whole rows are words, as a header is. */
-  private final List<Entry> amongWords = new ArrayList<>();
+  /** The lines that are rows of a file that {@link SafeCsv} wrote, whose ids may be of any kind. */
+  private final BitSet ownRows = new BitSet();
 
   private int lastPlainLine;
   private boolean titleLikeId;
@@ -55,12 +53,14 @@ final class Findings {
     }
   }
 
-  /** A cell in a row that has no digit. */
-  void amongWords(int line, String cell) {
+  /** A cell that only a spreadsheet can have spoilt. */
+  void ownCell(int line, String cell) {
+    ownRows.set(line);
     cell(line, cell);
-    if (lastPlainLine == line && amongWords.size() <= MOST_HEADERS) {
-      amongWords.add(entries.get(entries.size() - 1));
-    }
+  }
+
+  IdFamilies families() {
+    return new IdFamilies(Lists.transform(entries, Entry::subject));
   }
 
   /** A cell that its row casts doubt on, which is taken only if it is marked as text. */
@@ -120,7 +120,7 @@ final class Findings {
       doubt(lineOf(id), id, "may have lost every digit after the 15th in a spreadsheet");
     }
     if (flawCount == 0) {
-      doubtOddOnesOut();
+      doubtCounts();
     }
     if (flawCount == 0
         && !plain.isEmpty()
@@ -140,25 +140,26 @@ final class Findings {
                 + "; if it is an id, add the line \"subject\" above it");
       }
     }
+    if (flawCount == 0) {
+      new IdFamilies(plain)
+          .strays().stream()
+              .filter(id -> !ownRows.get(lineOf(id)))
+              .forEach(
+                  id ->
+                      doubt(
+                          lineOf(id),
+                          id,
+                          "is unlike the other ids, and may be a second heading or a remark"));
+    }
     notes.sort(Comparator.comparingInt(Remark::line));
     flaws.sort(Comparator.comparingInt(Remark::line));
     return new SubjectFile(flawCount == 0 ? entries : List.of(), notes, flaws, flawCount);
   }
 
   /** It compares each id with the rest, so it means something only if all of them were read. */
-  private void doubtOddOnesOut() {
+  private void doubtCounts() {
     for (String id : SuspectIds.counts(plain)) {
       doubt(lineOf(id), id, "is unlike the other ids, and may count them");
-    }
-    long idLike = plain.stream().filter(SuspectIds::isIdLike).count();
-    int words = amongWords.size();
-    if (words <= MOST_HEADERS && idLike > 2L * words && idLike + words == plain.size()) {
-      for (Entry row : amongWords) {
-        doubt(
-            row.line(),
-            row.subject(),
-            "is unlike the other ids, and its row may be a second header");
-      }
     }
   }
 

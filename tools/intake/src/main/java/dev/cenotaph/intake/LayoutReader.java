@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a file's layout, and hands the cells that should hold ids to {@link Findings}. */
@@ -20,6 +23,7 @@ final class LayoutReader {
   private static final String UNPAIRED = "the quotes that start here do not pair up";
 
   private static final int NAMES_QUOTED = 10;
+  private static final Pattern ERASURE_ID = Pattern.compile("h?\\d+");
 
   /** All that is kept of a row above the header, of which there may be a whole file. */
   private record Above(int line, String id, int cells) {}
@@ -47,9 +51,14 @@ final class LayoutReader {
   private final String text;
   private final @Nullable String column;
   private final boolean multilineCells;
+  private final boolean lastLineEnded;
   private final Findings found = new Findings();
+  private int fullRows;
+  private int shortRows;
 
-  LayoutReader(List<String> lines, @Nullable String column, boolean multilineCells) {
+  LayoutReader(
+      List<String> lines, @Nullable String column, boolean multilineCells, boolean lastLineEnded) {
+    this.lastLineEnded = lastLineEnded;
     this.multilineCells = multilineCells;
     this.lines = lines;
     text = String.join("\n", lines);
@@ -57,6 +66,17 @@ final class LayoutReader {
   }
 
   SubjectFile result() {
+    int[] joins =
+        IntStream.rangeClosed(1, lines.size()).filter(n -> line(n).contains("\uFEFF")).toArray();
+    if (joins.length > 0) {
+      for (int n : joins) {
+        found.flaw(
+            n,
+            quote(line(n))
+                + " has a byte-order mark inside, so it may be the end of one file and the start of another; put a line break between them");
+      }
+      return found.finish(/* hasHeader= */ false);
+    }
     Optional<Header> header = Header.find(text, column);
     header.ifPresentOrElse(this::readWith, this::readWithoutHeader);
     return found.finish(header.isPresent());
@@ -86,7 +106,10 @@ final class LayoutReader {
     }
     rows.next();
     readBelow(header, rows);
-    above.forEach(row -> readAbove(header, row));
+    if (!above.isEmpty()) {
+      IdFamilies below = found.families();
+      above.forEach(row -> readAbove(header, row, below));
+    }
   }
 
   /** A lone cell may be an id wherever it is, since a plain list has no columns. */
@@ -128,16 +151,28 @@ final class LayoutReader {
 
   /**
    * Sorting a sheet or joining two files leaves ids above the header. So a valid id there is a
-   * title only if it is a capitalised word, and the rows below look different.
+   * title only if it is a capitalised word, and the rows below look different. Another sheet may
+   * have its ids in another column, or another delimiter.
    */
-  private void readAbove(Header header, Above row) {
-    String id = row.id();
+  private void readAbove(Header header, Above row, IdFamilies below) {
     boolean unlikeRows = row.cells() < header.names().size() || !found.hasTitleLikeId();
-    if (Ids.flaw(id) != null
-        || id.endsWith(":")
-        || id.startsWith("sep=")
-        || id.startsWith("```")
-        || (SuspectIds.isTitle(id) && unlikeRows)) {
+    Stream<String> elsewhere =
+        Splitter.on(Cells.DELIMITER)
+            .splitToStream(line(row.line()).replace("=\"", "").replace("\"", ""))
+            .map(Cells::trim)
+            .filter(below::hasOneLike);
+    String id =
+        Stream.concat(Stream.of(row.id()), elsewhere)
+            .filter(
+                cell ->
+                    Ids.flaw(cell) == null
+                        && !cell.endsWith(":")
+                        && !cell.startsWith("sep=")
+                        && !cell.startsWith("```"))
+            .filter(cell -> !(SuspectIds.isTitle(cell) && unlikeRows))
+            .findFirst()
+            .orElse(null);
+    if (id == null) {
       found.note(row.line(), "skipped as a title: " + quote(line(row.line())));
     } else {
       found.flaw(
@@ -247,6 +282,9 @@ final class LayoutReader {
     int width = header.names().size();
     String id = cell(cells, table.idColumn());
     String label = cells.stream().filter(cell -> !cell.isEmpty()).findFirst().orElse("");
+    // Such a row's other cells, and its id, may hold any word.
+    boolean ours =
+        cells.size() == width && ERASURE_ID.matcher(cell(cells, table.markColumn())).matches();
     if (header.isRepeatedBy(cells)) {
       found.note(n, "skipped as a repeat of the header");
     } else if (cells.size() > width) {
@@ -259,6 +297,8 @@ final class LayoutReader {
                   + " or give the header as many cells"),
               cells.size(),
               width));
+    } else if (id.isEmpty() && label.startsWith("```")) {
+      found.cell(n, label);
     } else if (id.isEmpty()) {
       found.flaw(n, "the subject cell is empty; enter the id or delete the line");
     } else if (cells.size() < width && SuspectIds.isIdLike(cell(cells, table.idColumn() - 1))) {
@@ -272,24 +312,40 @@ final class LayoutReader {
               width));
     } else if (!label.equals(id) && SuspectIds.labelsTotal(label, id)) {
       found.doubtful(n, id, "may be a total, since its row starts with " + quote(label));
-    } else if (table.markColumn() >= 0) {
-      readOurRow(n, id, cell(cells, table.stateColumn()), cell(cells, table.markColumn()));
-    } else if (cells.stream().anyMatch(header::namesIds)
-        || table.names().contains(Ascii.toLowerCase(id))) {
+    } else if (!ours
+        && (cells.stream().anyMatch(header::namesIds)
+            || table.names().contains(Ascii.toLowerCase(id)))) {
       found.flaw(n, "this looks like a second, different header; give each table its own file");
     } else if (cells.size() < width && Cells.DELIMITER.matchesAnyOf(id)) {
       found.flaw(n, quote(id) + " seems to use another delimiter than the header");
     } else if (table.mayHaveTitles() && SuspectIds.isTitle(id) && SuspectIds.about(id).isEmpty()) {
       found.flaw(
           n, quote(id) + " looks like the title of a message; " + SuspectIds.NAME_THE_COLUMN);
-    } else if (cells.size() > 1 && cells.stream().noneMatch(SuspectIds::isIdLike)) {
-      found.amongWords(n, id);
+    } else if (cells.size() < width
+        && cells.size() == table.idColumn() + 1
+        && endsAbruptly(n)
+        && SuspectIds.about(id).isEmpty()) {
+      found.doubtful(n, id, "ends the file in the middle of a row, and so may be cut off");
+    } else if (table.markColumn() >= 0) {
+      readOurRow(table, n, cells);
     } else {
       found.cell(n, id);
     }
+    if (cells.size() < width) {
+      shortRows++;
+    } else {
+      fullRows++;
+    }
   }
 
-  private void readOurRow(int n, String cell, String state, String erasureId) {
+  private boolean endsAbruptly(int n) {
+    return n == lines.size() && !lastLineEnded && fullRows > 0 && shortRows == 0;
+  }
+
+  private void readOurRow(Table table, int n, List<String> cells) {
+    String cell = cell(cells, table.idColumn());
+    String state = cell(cells, table.stateColumn());
+    String erasureId = cell(cells, table.markColumn());
     String id = SafeCsv.unguard(cell);
     if (state.equalsIgnoreCase("cancelled")) {
       found.flaw(
@@ -298,6 +354,9 @@ final class LayoutReader {
         || (SuspectIds.mayBeSeveral(id) && SuspectIds.isIdLike(erasureId))
         || (SuspectIds.isSmallNumber(id) && SuspectIds.isIdLike(erasureId))) {
       found.exactly(n, id);
+    } else if (cells.stream()
+        .anyMatch(other -> !other.equals(cell) && ERASURE_ID.matcher(other).matches())) {
+      found.ownCell(n, id);
     } else {
       found.cell(n, id);
     }

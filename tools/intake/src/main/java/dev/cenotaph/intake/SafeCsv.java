@@ -53,7 +53,10 @@ public final class SafeCsv {
     int column = columns.indexOf("subject");
     String id = guarded.get(column);
     if (!id.startsWith("'")
-        && (FRAGILE.matcher(id).matches() || SuspectIds.about(id).isPresent() || Cells.blank(id))) {
+        && (FRAGILE.matcher(id).matches()
+            || SuspectIds.about(id).isPresent()
+            || Cells.blank(id)
+            || columns.stream().anyMatch(id::equalsIgnoreCase))) {
       guarded.set(column, "'" + id);
     }
     printer.printRecord(guarded);

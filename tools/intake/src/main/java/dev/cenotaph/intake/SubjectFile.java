@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record SubjectFile(
     List<Entry> entries, List<Remark> notes, List<Remark> flaws, int flawCount) {
+
+  /** Where a byte-order mark joins nothing: at either end of a line, or inside its first quote. */
+  private static final Pattern OUTER_MARK =
+      Pattern.compile("(?m)^\uFEFF+|(?<=^\uFEFF?\")\uFEFF|\uFEFF$");
 
   /** Lines count from 1. {@code repeatOf} is the earlier line with the same subject. */
   public record Entry(int line, String subject, @Nullable Integer repeatOf) {}
@@ -49,7 +54,11 @@ public record SubjectFile(
     checkArgument(
         text.indexOf('\0') < 0,
         "This is not UTF-8 text; it may be a workbook or UTF-16. Save it as \"CSV UTF-8\".");
-    List<String> lines = text.replace("\uFEFF", "").lines().limit(maxLines + 1L).toList();
+    List<String> lines =
+        (text.contains("\uFEFF") ? OUTER_MARK.matcher(text).replaceAll("") : text)
+            .lines()
+            .limit(maxLines + 1L)
+            .toList();
     checkArgument(lines.size() <= maxLines, "A file may have %s lines; split it.", maxLines);
     for (int i = 0; i < lines.size(); i++) {
       checkArgument(
@@ -59,7 +68,10 @@ public record SubjectFile(
           Rows.MAX_CHARS);
     }
     return new LayoutReader(
-            lines, column == null ? null : Cells.unwrap(column), hints.multilineCells())
+            lines,
+            column == null ? null : Cells.unwrap(column),
+            hints.multilineCells(),
+            text.endsWith("\n") || text.endsWith("\r"))
         .result();
   }
 }

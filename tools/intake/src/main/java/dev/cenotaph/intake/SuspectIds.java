@@ -24,6 +24,7 @@ final class SuspectIds {
           + "|cliente|usuario|utente|utilisateur|identifiant|courriel|compte|correo|numero|klient"
           + "|id|identifier|[ug]uid|number|no|ref|reference|key)s?";
   private static final String MONTH = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
+  private static final String MISSING = "n/a|n\\.a\\.|null|none|nan|undefined";
   private static final String REFILL = "; format the column as text and enter the ids again";
   private static final String SEVERAL = "may be several ids; give each a line of its own";
   private static final Pattern LONG_NUMBER = Pattern.compile("\\d{16,}");
@@ -41,7 +42,7 @@ final class SuspectIds {
   private static final int LABEL_CHARS = 100;
 
   /** Longer ids are often random, so that two of one kind have different shapes. */
-  private static final int SHORT_ID_CHARS = 15;
+  static final int SHORT_ID_CHARS = 15;
 
   /** A count is unlike the ids if every one of them is this many times larger. */
   private static final int FAR_LARGER = 100;
@@ -66,7 +67,8 @@ final class SuspectIds {
                   + "|(?=(?-i:[A-Z][a-z]))%s-\\d{2}".formatted(MONTH),
               "looks like an id that a spreadsheet has turned into a date" + REFILL),
           new Rule(
-              "#+|#(n/[ad]|nv|[a-z/_]+0?[!?])|n/a|(?-i:NA|\\\\N)|null|none|nan|undefined|-+",
+              "#+|#(n/[a-z]|n\\.[a-z]\\.?|nv|i/t|[a-z/_]+0?[!?])|err:\\d{3}|(?-i:NA|NaT|\\\\N)|-+|\\?+|%1$s|[(\\[<{](%1$s|na|nat|nil|blank|empty|missing|leer|vide)?[)\\]>}]"
+                  .formatted(MISSING),
               "stands for a missing value; enter the id or delete the line"),
           new Rule("```.*|[=*_~.]{3,}", "looks like a border around the list; delete the line"),
           new Rule(
@@ -74,8 +76,9 @@ final class SuspectIds {
               "starts with an apostrophe, which may only be a spreadsheet's mark for text"),
           new Rule(
               "(%1$s[\\W_&&[^@]]?){0,4}%1$s:?|(grand[_-]?|sub)?totals?:?".formatted(HEADING_WORD),
-              "looks like a heading or a total; %s, or delete the line"
-                  .formatted(NAME_THE_COLUMN)));
+              "looks like a heading or a total; %s, or delete the line".formatted(NAME_THE_COLUMN)),
+          new Rule(".*:", "ends in a colon, as a heading does; give each list its own file"),
+          new Rule("[\\[{]+\".*", "looks like JSON; give each id a line of its own"));
 
   private SuspectIds() {}
 

@@ -87,6 +87,7 @@ class SubjectFileTest {
         arguments("subject\n3-Mar", 2, "date"),
         arguments("subject\n#N/A", 2, "missing"),
         arguments("```csv\nsubject,n\na,1\n```", 4, "border"),
+        arguments("```csv\nn,subject\n1,a\n```", 4, "border"),
         arguments("subject\n'007", 2, "apostrophe"),
         arguments("subject\n4000123412341230", 2, "15th"),
         arguments("customer_id\nann\nbob", 1, "heading"),
@@ -144,6 +145,23 @@ class SubjectFileTest {
         arguments("ticket,subject\n9001,a@example.test|bo@example.test", 2, "several ids"),
         arguments("subject\n\"70101;70102\"", 2, "several ids"),
         arguments("subject,note\nann,\"\nbob,\"", 3, "--multiline-cells"),
+        arguments(
+            "subject,erasure_id,state\n7001,1,complete\nline,subject,erasure_id\n1,7002,2\n2,7003,3",
+            3,
+            "second"),
+        arguments(
+            "subject\r\n1042\r\n1043\r\n1057\r\n\r\nInvoice_ID\r\n7700\r\n", 6, "second heading"),
+        arguments("cus-1\nKEEP\ncus-2", 2, "second heading"),
+        arguments("ann\nWithdrawn:\nbob", 2, "colon"),
+        arguments("1042\n1043\nSheet2\n7700", 3, "second heading"),
+        arguments("Column1\ncus-1\ncus-2\ncus-3", 1, "unlike"),
+        arguments("subject id,n\ncus-1,1\nInvoices,2027\ncus-2,2", 3, "second heading"),
+        arguments("\uFEFF5310\r\n104\uFEFF27\r\n8812", 2, "byte-order mark"),
+        arguments("subject,note\ncus-1,late\uFEFFcus-2", 2, "byte-order mark"),
+        arguments("No,Name\ncus-1,Ann Lee\nName,Subject ID\nCy Young,cus-3", 2, "above the header"),
+        arguments("Ann Lee;1041\nName,Subject ID\nCy Young,1043", 1, "above the header"),
+        arguments("name,subject id,date\nBo,10436,2027-01-02\nCy,104", 3, "cut off"),
+        arguments("{\"id\":\"cus-1\"}", 1, "JSON"),
         arguments("subject,erasure_id,state\na,h1,cancelled", 2, "cancelled"));
   }
 
@@ -189,6 +207,37 @@ class SubjectFileTest {
     assertThat(SubjectFile.parse(text.getBytes(UTF_8), 9, new Hints(null, true)).flaws())
         .extracting(Remark::line)
         .containsExactly(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"(null)", "[NULL]", "<null>", "<NA>", "(blank)", "#N/B", "Err:502", "NaT"})
+  void aMarkForAMissingValueIsNoId(String mark) {
+    assertThat(read("subject\n" + mark).flaws())
+        .singleElement()
+        .extracting(Remark::text)
+        .asString()
+        .contains("missing value");
+  }
+
+  @Test
+  void everyOneOfManyHeadingsIsNamed() {
+    assertThat(read("subject\nNorth\n1041\nSouth\n1042\nEast\n1043\nWest\n1044").flaws())
+        .extracting(Remark::line)
+        .containsExactly(2, 4, 6, 8);
+  }
+
+  @Test
+  void idsThatDifferAreTakenIfTheyAreMarkedExportedOrRandom() {
+    assertThat(subjects("cus-1\n=\"ann\"\ncus-2\ncus-3")).hasSize(4);
+    assertThat(subjects("subject,erasure_id\ncus-1,1\nann,h2\ncus-2,3\ncus-3,4")).hasSize(4);
+    assertThat(subjects("a3f09c\n481920\n77be01\nc0ffe3")).hasSize(4);
+    assertThat(
+            subjects(
+                "V1StGXR8aZ5jdHi6BxmyT\nV2StGXR8-Z5jdHi6BxmyT\nV3StGXR8aZ5jdHi6BxmyT\nV4StGXR8aZ5jdHi6BxmyT"))
+        .hasSize(4);
+    assertThat(subjects("\uFEFF\"\uFEFFsubject\"\n104\n\uFEFF27\uFEFF"))
+        .containsExactly("104", "27");
   }
 
   @Test
