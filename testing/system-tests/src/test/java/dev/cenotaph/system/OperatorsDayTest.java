@@ -88,12 +88,12 @@ class OperatorsDayTest extends ConsoleFixture {
     check("two.csv", "subject\ntwo-1\ntwo-2\n");
     browser.press("Erase 2 subjects…");
     browser.fill("Type 2", "2" + Keys.ENTER);
-    browser.awaitText("two-1 Waiting, not erased yet");
+    browser.awaitText("two-1 Delayed by the brakes");
     browser.press("Brakes");
     browser.awaitText("Needs approval");
     browser.screenshot("brakes");
     browser.press("New erasure");
-    browser.awaitText("two-1 Waiting, not erased yet");
+    browser.awaitText("two-1 Delayed by the brakes");
     String batch = batchIn(browser.text());
 
     approve(batch);

@@ -60,9 +60,9 @@ class RightsTest {
           """
           Erasures/AwaitComplete: operator auditor
           Erasures/AwaitSettled: operator auditor
+          Erasures/CheckSubjects: operator
           Erasures/Erase: operator
           Erasures/GetErasure: operator auditor
-          Erasures/CheckSubjects: operator
           Erasures/GetRevision: operator
           Erasures/GetSubject: operator auditor writer other-writer
           Erasures/ListRefusals: operator auditor
