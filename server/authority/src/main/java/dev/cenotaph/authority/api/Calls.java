@@ -6,9 +6,12 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Problem;
@@ -24,7 +27,9 @@ import io.javalin.http.Handler;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -78,6 +83,23 @@ public final class Calls {
   /** For a call whose body has {@code literal_ids}. */
   static Requester caller(Context context, @Nullable Boolean literalIds) {
     return caller(context).withLiteralIds(Boolean.TRUE.equals(literalIds));
+  }
+
+  /** Gives an order to each of some stores and answers 202, or refuses because there is none. */
+  static void orderEach(
+      Controls controls,
+      Context context,
+      List<String> stores,
+      SweepControl.Builder order,
+      String ifNone) {
+    Requester caller = caller(context);
+    await(
+        controls.begin(
+            context.path(), caller, Optional.of(ifNone).filter(why -> stores.isEmpty())));
+    for (String store : stores) {
+      await(controls.change(Control.newBuilder().setSweeps(order.setStore(store)), caller));
+    }
+    Bodies.write(context.status(202), Map.of("stores", stores));
   }
 
   static String subject(Context context) {

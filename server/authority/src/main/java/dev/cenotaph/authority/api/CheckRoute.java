@@ -27,8 +27,6 @@ record CheckRoute(Controls controls, AddressGuard addresses) implements Handler 
   /** Other look-ups get their turns in between. */
   private static final int SUBJECTS_PER_READ = 1000;
 
-  private static final int PINS_SINCE_LEVEL = 5;
-
   record Request(
       @Nullable List<String> subjects, @Nullable Boolean literalIds, @Nullable String listKey) {}
 
@@ -53,20 +51,13 @@ record CheckRoute(Controls controls, AddressGuard addresses) implements Handler 
             .with("indexes", refused.stream().map(one -> subjects.indexOf(one.id())).toList());
       }
     }
-    long pinned = pinned(key);
+    long pinned = key == null ? Long.MAX_VALUE : Calls.await(controls.pinPosition(key));
     List<Reopened> reopened = new ArrayList<>();
     for (List<String> some :
         Lists.partition(subjects.stream().distinct().toList(), SUBJECTS_PER_READ)) {
       reopened.addAll(Calls.await(controls.read(view -> reopened(view, some, pinned))));
     }
     Bodies.write(context, new Checked(reopened));
-  }
-
-  private long pinned(@Nullable String key) {
-    return key == null
-            || Calls.await(controls.read(view -> view.controls().level())) < PINS_SINCE_LEVEL
-        ? Long.MAX_VALUE
-        : Calls.await(controls.pinPosition(key));
   }
 
   private static List<Reopened> reopened(View view, List<String> subjects, long pinned) {

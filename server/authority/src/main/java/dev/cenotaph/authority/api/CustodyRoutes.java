@@ -88,9 +88,16 @@ final class CustodyRoutes {
     checkArgument(named == null || StoreSpec.isName(named), "The store must be a store's name");
     String store = Objects.requireNonNullElse(named, "");
     Requester caller = Calls.caller(context);
-    Calls.await(audit.record(Action.of("purge_requested", caller.name()).store(store)));
+    Calls.await(
+        audit.record(
+            Action.of("purge_requested", caller.name()).store(store).once(sending(caller, store))));
     long through = Calls.await(custodian.purge(store, caller));
     Bodies.write(context.status(202), new PurgeAsked(idAt(through)));
+  }
+
+  /** It is the same in every sending of one call. */
+  private static String sending(Requester caller, String target) {
+    return String.join(" ", caller.name(), caller.key(), target);
   }
 
   private String idAt(long position) {
@@ -112,7 +119,11 @@ final class CustodyRoutes {
         LONGEST_WAIT_S);
     String subject = Calls.subject(context);
     Requester caller = Calls.caller(context);
-    Calls.await(audit.record(Action.of("recheck_requested", caller.name()).subject(subject)));
+    Calls.await(
+        audit.record(
+            Action.of("recheck_requested", caller.name())
+                .subject(subject)
+                .once(sending(caller, subject))));
     Custodian.Rechecked answers =
         Calls.await(custodian.recheck(subject, Duration.ofSeconds(waitS), caller));
     Map<String, Result> stores = new TreeMap<>();

@@ -260,22 +260,13 @@ final class ErasureRoutes {
     return finished ? controls.refuse(control, caller, FINISHED) : controls.change(control, caller);
   }
 
-  /** The first store's order stands for the whole call, whichever store is first by then. */
   private void retry(Context context) {
-    List<String> stores = named(context).pendingStores();
-    Requester caller = Calls.caller(context);
-    Control.Builder asked = retryOf(context.path());
-    Calls.await(
-        stores.isEmpty()
-            ? controls.refuse(
-                asked, caller, "Only an erasure that waits for a store has anything to retry")
-            : controls.change(asked, retryOf(stores.get(0)), caller));
-    stores.stream().skip(1).forEach(store -> Calls.await(controls.change(retryOf(store), caller)));
-    Bodies.write(context.status(202), Map.of("stores", stores));
-  }
-
-  private static Control.Builder retryOf(String store) {
-    return Control.newBuilder().setSweeps(SweepControl.newBuilder().setStore(store).setRetry(true));
+    Calls.orderEach(
+        controls,
+        context,
+        named(context).pendingStores(),
+        SweepControl.newBuilder().setRetry(true),
+        "Only an erasure that waits for a store has anything to retry");
   }
 
   private static RequestTerms terms(

@@ -1,17 +1,14 @@
 package dev.cenotaph.authority.api;
 
 import dev.cenotaph.authority.service.Authority;
-import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
-import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.Erasure;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an operator's order to delete the rows that are newer than an erasure's tombstone. */
@@ -31,17 +28,11 @@ record NewerRowsRoute(Authority authority) {
             authority
                 .controls()
                 .read(view -> view.storesWithNewerRows(position, erasure.getSubject())));
-    if (stores.isEmpty()) {
-      throw new Problem(409, "No store has reported rows that are newer than this erasure");
-    }
-    for (String store : stores) {
-      SweepControl.Builder order =
-          SweepControl.newBuilder().setStore(store).setDeleteNewerRows(position).setReason(reason);
-      Calls.await(
-          authority
-              .controls()
-              .change(Control.newBuilder().setSweeps(order), Calls.caller(context)));
-    }
-    Bodies.write(context.status(202), Map.of("stores", stores));
+    Calls.orderEach(
+        authority.controls(),
+        context,
+        stores,
+        SweepControl.newBuilder().setDeleteNewerRows(position).setReason(reason),
+        "No store has reported rows that are newer than this erasure");
   }
 }

@@ -5,8 +5,6 @@ import static dev.cenotaph.authority.requests.BrakeBook.lacksApproval;
 import static dev.cenotaph.authority.state.FenceState.conflict;
 
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
 import dev.cenotaph.authority.state.Events;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.v1.Event;
@@ -185,12 +183,7 @@ final class BatchLedger {
 
   /** Counts, in each batch of these requests, that another token has asked for the subject too. */
   void shared(List<HeldRequest> members) {
-    batchesOf(members)
-        .forEachEntry(
-            (number, times) -> {
-              RequestBatch batch = batches.get(number);
-              batches.put(batch.toBuilder().setShared(batch.getShared() + times));
-            });
+    batches.count(members, (batch, times) -> batch.setShared(batch.getShared() + times));
   }
 
   boolean keeps(HeldRequest request) {
@@ -199,21 +192,7 @@ final class BatchLedger {
 
   /** Counts, in each batch of these requests, that a later call has been merged into it. */
   void repeated(List<HeldRequest> members) {
-    batchesOf(members)
-        .forEachEntry(
-            (number, times) -> {
-              RequestBatch batch = batches.get(number);
-              batches.put(batch.toBuilder().setRepeats(batch.getRepeats() + times));
-            });
-  }
-
-  private static Multiset<Long> batchesOf(List<HeldRequest> members) {
-    Multiset<Long> numbers = TreeMultiset.create();
-    for (HeldRequest request : members) {
-      numbers.add(request.getBatch(), request.getBatch() == 0 ? 0 : 1);
-      numbers.addAll(request.getEarlierBatchesList());
-    }
-    return numbers;
+    batches.count(members, (batch, times) -> batch.setRepeats(batch.getRepeats() + times));
   }
 
   /**

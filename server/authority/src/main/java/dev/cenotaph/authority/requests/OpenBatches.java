@@ -1,13 +1,18 @@
 package dev.cenotaph.authority.requests;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import dev.cenotaph.authority.state.ControlRecords;
+import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.RequestBatch;
 import dev.cenotaph.authority.state.v1.SavedBatches;
 import dev.cenotaph.core.Positions;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.ObjIntConsumer;
 
 /** Saves batches, and knows which of them still have requests, and when each is next due. */
 final class OpenBatches {
@@ -57,6 +62,21 @@ final class OpenBatches {
         due.add(dueOf(batch));
       }
     }
+  }
+
+  /** Changes each batch that any of these requests has been in, given how many of them have. */
+  void count(List<HeldRequest> members, ObjIntConsumer<RequestBatch.Builder> change) {
+    Multiset<Long> numbers = TreeMultiset.create();
+    for (HeldRequest request : members) {
+      numbers.add(request.getBatch(), request.getBatch() == 0 ? 0 : 1);
+      numbers.addAll(request.getEarlierBatchesList());
+    }
+    numbers.forEachEntry(
+        (number, times) -> {
+          RequestBatch.Builder batch = get(number).toBuilder();
+          change.accept(batch, times);
+          put(batch);
+        });
   }
 
   /** A cancelled batch that has yet to come to this request, which may have moved on to another. */

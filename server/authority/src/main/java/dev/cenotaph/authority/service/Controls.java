@@ -5,6 +5,7 @@ import dev.cenotaph.authority.state.ErasureIds;
 import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.BrakeOrder;
+import dev.cenotaph.authority.state.v1.Call;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Deliveries;
@@ -41,6 +42,8 @@ public final class Controls {
 
   /** Holds in force are kept in memory, at about 400 bytes each with a short reason. */
   private static final int MAX_HOLDS = 250_000;
+
+  private static final int PINS_SINCE_LEVEL = 5;
 
   private final Loop loop;
   private final Replica replica;
@@ -80,12 +83,26 @@ public final class Controls {
     return calls.send(of(control.setMaxHolds(MAX_HOLDS)), caller).thenCompose(this::onceAudited);
   }
 
-  /** For a control that depends on the state. Its sendings are known by what was {@code asked}. */
-  public CompletableFuture<Outcome> change(
-      Control.Builder asked, Control.Builder control, Requester caller) {
-    return calls
-        .send(of(asked.setMaxHolds(MAX_HOLDS)).build(), of(control), caller)
-        .thenCompose(this::onceAudited);
+  /**
+   * Saves the outcome of a call whose changes depend on the state, so that its other sendings share
+   * it. It changes nothing itself, and fails as a conflict if there is an objection.
+   */
+  public CompletableFuture<?> begin(String call, Requester caller, Optional<String> objection) {
+    Change.Builder change = Change.newBuilder().setPinPosition(true);
+    objection.ifPresent(change.getCallBuilder()::setObjection);
+    return read(view -> view.controls().level())
+        .thenCompose(
+            level -> {
+              if (level >= PINS_SINCE_LEVEL) {
+                return calls.send(
+                    Change.newBuilder().setCall(Call.newBuilder().setId(call)).build(),
+                    change,
+                    caller);
+              }
+              return objection.isPresent()
+                  ? CompletableFuture.failedFuture(new ConflictException(objection.get()))
+                  : CompletableFuture.completedFuture(Outcome.getDefaultInstance());
+            });
   }
 
   /**
@@ -222,12 +239,20 @@ public final class Controls {
         .thenApply(Outcome::getNumber);
   }
 
-  /** Gives the position at which the fence log ended when anyone first gave this key. */
+  /**
+   * Gives the position at which the fence log ended when anyone first gave this key. Below feature
+   * level 5 nothing is remembered, and it is past every entry.
+   */
   public CompletableFuture<Long> pinPosition(String key) {
     Requester anyone = new Requester("", "", key, OptionalLong.empty(), () -> {});
-    return calls
-        .send(Change.newBuilder().setPinPosition(true), anyone)
-        .thenApply(Outcome::getNumber);
+    return read(view -> view.controls().level())
+        .thenCompose(
+            level ->
+                level < PINS_SINCE_LEVEL
+                    ? CompletableFuture.completedFuture(Long.MAX_VALUE)
+                    : calls
+                        .send(Change.newBuilder().setPinPosition(true), anyone)
+                        .thenApply(Outcome::getNumber));
   }
 
   public CompletableFuture<Void> delivered(Deliveries more) {

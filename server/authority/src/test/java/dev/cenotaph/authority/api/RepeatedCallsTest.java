@@ -78,6 +78,18 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   @Test
+  void aRepeatedPurgeOrRecheckIsAuditedOnce() throws Exception {
+    api.post(ERASURES, ANN);
+    for (String key : List.of("first", "first", "second")) {
+      keyed("/v1/purge", key);
+      keyed("/v1/subjects/ann/recheck?wait_s=0", key);
+    }
+
+    assertThat(api.items("/v1/audit?type=purge_requested")).hasSize(2);
+    assertThat(api.items("/v1/audit?type=recheck_requested")).hasSize(2);
+  }
+
+  @Test
   void aRepeatedRetryHasItsFirstOutcome() throws Exception {
     api.post(ERASURES, ANN);
     assertThat(keyed("/v1/erasures/1/retry", "first")).startsWith("HTTP/1.1 202");
