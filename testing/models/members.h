@@ -1,4 +1,4 @@
-/* Shared by the models. N, the number of authority nodes, is 3 or 5. */
+/* Shared by the models. N, the number of authority nodes, is 3, 4 or 5. */
 #define MAJORITY (N / 2 + 1)
 #define BIT(i) (1 << (i))
 #define HAS(set, i) ((set) & BIT(i))
@@ -10,6 +10,10 @@
 #define EACH(step) step(0) step(1) step(2)
 #define WITH_EACH(step, i) step(i, 0) step(i, 1) step(i, 2)
 #define PAIRS(step) WITH_EACH(step, 0) WITH_EACH(step, 1) WITH_EACH(step, 2)
+#elif N == 4
+#define EACH(step) step(0) step(1) step(2) step(3)
+#define WITH_EACH(step, i) step(i, 0) step(i, 1) step(i, 2) step(i, 3)
+#define PAIRS(step) WITH_EACH(step, 0) WITH_EACH(step, 1) WITH_EACH(step, 2) WITH_EACH(step, 3)
 #else
 #define EACH(step) step(0) step(1) step(2) step(3) step(4)
 #define WITH_EACH(step, i) step(i, 0) step(i, 1) step(i, 2) step(i, 3) step(i, 4)

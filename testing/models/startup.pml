@@ -6,7 +6,9 @@
  * A message is handled in one step, and what its sender has learned, an acknowledgement or a vote,
  * outlives the receiver's disk. A poll hears one node at a time. A node that is down takes no step.
  *
- * With PARTING, a node that stops cleanly leaves its term and log with one other, its heir.
+ * With PARTING, a node that stops cleanly leaves its term and log with its heirs, who make a
+ * majority with it. With BLOCKERS, a poll needs no leader if it hears one of every majority, once
+ * those have left the terms in which the node may have acknowledged anything.
  *
  * Checked: no term has two leaders; leaders never commit both a log with X and a log without it;
  * and a node that restarts after X is committed has X when its gate opens.
@@ -33,8 +35,10 @@ typedef Node {
   byte heard, caught_up; /* of the poll: who answered, and how many were caught up */
   byte strangers;        /* who has restarted since the poll was sent, and so does not count */
   byte floor_term, floor_log, leader_term;
-  byte heir;             /* as a bit, while it holds this node's parting */
+  byte heir;             /* the heirs, while they all hold this node's parting */
   byte parting_term, parting_log;
+  byte spent_term;       /* no leader of a later term was elected before the node started */
+  byte beyond, blockers; /* who had left that term when the poll was sent; how many answered */
   bool owes_x;           /* X was committed when the node restarted */
 };
 
@@ -80,6 +84,8 @@ inline forget_poll(i) {
   node[i].heard = 0;
   node[i].caught_up = 0;
   node[i].strangers = 0;
+  node[i].beyond = 0;
+  node[i].blockers = 0;
   node[i].floor_term = 0;
   node[i].leader_term = 0
 }
@@ -108,12 +114,14 @@ inline restart(i) {
 #ifndef PARTING_OUTLIVES_HEIR
   for (k : 0 .. N - 1) {
     if
-    :: node[k].heir == BIT(i) -> forget_parting(k)
+    :: HAS(node[k].heir, i) -> forget_parting(k)
     :: else
     fi
   }
 #endif
   estrange(i);
+  for (k : 0 .. N - 1) { node[k].beyond = node[k].beyond & ~BIT(i) }
+  node[i].spent_term = 0;
   follow(i, node[i].term);
   forget_poll(i);
   node[i].floor_log = 0;
@@ -126,13 +134,18 @@ inline restart(i) {
 #endif
 }
 
+#define BLOCKING(count) (N - (count) < MAJORITY)
+
 #if defined(BARE_MAJORITY)
 /* A majority that counts the starting node itself, which is not caught up. */
 #define ENOUGH(n) (SIZE(n.heard) + 1 >= MAJORITY)
 #elif defined(POLL_WITHOUT_LEADER)
 #define ENOUGH(n) (SIZE(n.heard) == N - 1 || n.caught_up >= MAJORITY)
+#elif defined(BLOCKERS_STAY_IN_TERM)
+#define ENOUGH(n) (SIZE(n.heard) == N - 1 || BLOCKING(n.caught_up))
 #else
-#define ENOUGH(n) (SIZE(n.heard) == N - 1 || (n.caught_up >= MAJORITY && n.leader_term == n.floor_term))
+#define ENOUGH(n) (SIZE(n.heard) == N - 1 || BLOCKING(n.blockers) \
+    || (n.caught_up >= MAJORITY && n.leader_term == n.floor_term))
 #endif
 
 #define RESTART_INTACT(i) :: d_step { restarts < RESTARTS -> restart(i) }
@@ -145,17 +158,31 @@ inline restart(i) {
     bar_present_candidacies(j); \
     node[i].heard = node[i].heard | BIT(j); \
     node[i].caught_up = node[i].caught_up + (node[j].gate == open); \
+    node[i].blockers = node[i].blockers + (node[j].gate == open && HAS(node[i].beyond, j)); \
+    node[i].beyond = node[i].beyond & ~BIT(j); \
     node[i].floor_term = MAX(node[i].floor_term, node[j].term); \
     node[i].floor_log = MAX(node[i].floor_log, node[j].log); \
     node[i].leader_term = MAX(node[i].leader_term, (node[j].role == leader) * node[j].term) }
 
 #define POLL_AGAIN(i) :: d_step { node[i].strangers != 0 -> forget_poll(i); node[i].floor_log = 0 }
 
+#define FIND_SPENT_TERM(i) :: d_step { node[i].spent_term == 0 && BLOCKING(node[i].caught_up) -> \
+    node[i].spent_term = node[i].floor_term; forget_poll(i); node[i].floor_log = 0 }
+
+#define LEAVE_TERM(i, j) :: d_step { node[j].gate == open && node[j].term <= node[i].spent_term -> \
+    follow(j, node[i].spent_term + 1) }
+
+#define POLL_BLOCKERS(i) :: d_step { node[i].spent_term != 0 -> forget_poll(i); \
+    for (k : 0 .. N - 1) { \
+      node[i].beyond = node[i].beyond | (k != i && node[k].term > node[i].spent_term) << k \
+    }; \
+    node[i].floor_log = 0 }
+
 #define ADOPT_FLOOR(i) :: d_step { node[i].gate == polling && ENOUGH(node[i]) -> \
     node[i].voted = node[i].voted || node[i].floor_term >= node[i].term; \
     node[i].term = MAX(node[i].term, node[i].floor_term); \
     node[i].floor_log = MAX(node[i].floor_log, node[i].log); \
-    node[i].gate = gated; forget_poll(i); SPEND_PARTING(i); open_if_level(i) }
+    node[i].spent_term = 0; node[i].gate = gated; forget_poll(i); SPEND_PARTING(i); open_if_level(i) }
 
 /* The heir gives a parting to one boot. Here it also outlives any boot that adopts no floor, which
    only allows more. */
@@ -166,12 +193,19 @@ inline restart(i) {
 #endif
 
 /* A further restart stands for a disk that is put back while the node is stopped. */
-#define PART(i, j) :: d_step { i != j && restarts < RESTARTS && node[i].gate == open \
-    && node[j].gate == open -> \
-    node[i].heir = BIT(j); node[i].parting_term = node[i].term; node[i].parting_log = node[i].log; \
-    restart(i) }
+#define PART_WITH(i, j, l) :: d_step { i != j && i != l && j <= l && restarts < RESTARTS \
+    && SIZE(BIT(i) | BIT(j) | BIT(l)) == MAJORITY \
+    && node[i].gate == open && node[j].gate == open && node[l].gate == open -> \
+    node[i].heir = BIT(j) | BIT(l); \
+    node[i].parting_term = node[i].term; node[i].parting_log = node[i].log; restart(i) }
+#if N == 3
+#define PART(i, j) PART_WITH(i, j, j)
+#else
+#define PART(i, j) PART_WITH(i, j, 1) PART_WITH(i, j, 2) PART_WITH(i, j, 3) PART_WITH(i, j, N - 1)
+#endif
 
-#define INHERIT(i) :: d_step { node[i].gate == polling && (node[i].heard & node[i].heir) != 0 -> \
+#define INHERIT(i) :: d_step { node[i].gate == polling && node[i].heir != 0 \
+    && (node[i].heard & node[i].heir) == node[i].heir -> \
     node[i].floor_term = MAX(node[i].floor_term, node[i].parting_term); \
     node[i].floor_log = MAX(node[i].floor_log, node[i].parting_log); \
     node[i].heard = BIT(N) - 1 - BIT(i) }
@@ -218,6 +252,9 @@ end:
   PAIRS(APPEND) EACH(STAND) PAIRS(VOTE) PAIRS(HEAR) EACH(POLL_AGAIN) EACH(ADOPT_FLOOR)
 #ifdef PARTING
   PAIRS(PART) EACH(INHERIT)
+#endif
+#ifdef BLOCKERS
+  EACH(FIND_SPENT_TERM) PAIRS(LEAVE_TERM) EACH(POLL_BLOCKERS)
 #endif
 #if RESTARTS == 1
   /* The followers are alike at first, so one of them stands for all. */

@@ -40,7 +40,8 @@ public final class NodeProcess {
       Node node = Node.of(config);
       try (NodeLock ignored = NodeLock.acquire(config);
           CertificateWatch unusedWatch = CertificateWatch.of(node, Path.of(args[0]));
-          AuthorityFollowers unused = new AuthorityFollowers(node, NodeProcess::refuse)) {
+          AuthorityFollowers unused =
+              new AuthorityFollowers(node, Path.of(args[0]), NodeProcess::refuse)) {
         AutoCloseable running = starter.start(node);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(running), "shutdown"));
         new CountDownLatch(1).await();

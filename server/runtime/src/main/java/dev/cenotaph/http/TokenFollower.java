@@ -21,15 +21,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's {@link Grants} current, with a stream from every authority node. It runs apart
  * from the gate, because a node that cannot serve must still know its operators.
  */
 final class TokenFollower {
-  private static final Logger LOG = LoggerFactory.getLogger(TokenFollower.class);
   private static final Duration RETRY = Duration.ofMillis(250);
 
   /** How long a store's node waits for a silent authority before it listens regardless. */
@@ -50,6 +47,7 @@ final class TokenFollower {
   private final Set<String> tried = new HashSet<>();
   private final CompletableFuture<Boolean> current = new CompletableFuture<>();
   private final Map<String, ManagedChannel> channels = new HashMap<>();
+  private final InsistentSave saving;
   private TokenList saved;
   private volatile boolean inTouch;
 
@@ -62,6 +60,7 @@ final class TokenFollower {
     this.config = config;
     this.grants = grants;
     saved = grants.tokenList();
+    saving = new InsistentSave(loop, "the tokens", this::save);
 
     grants.refreshWith(this::refresh);
     // An authority node need not wait. It serves only once it has caught up, and by then it has the
@@ -163,14 +162,14 @@ final class TokenFollower {
   private void heard(String member) {
     answered.add(member);
     noteTried(member);
+    saving.run();
+  }
+
+  private void save() throws IOException {
     TokenList tokenList = grants.tokenList();
     if (!tokenList.equals(saved)) {
-      try {
-        SavedTokens.save(config, tokenList);
-        saved = tokenList;
-      } catch (IOException e) {
-        LOG.error("Cannot save the tokens; after a restart they come from the authority alone", e);
-      }
+      SavedTokens.save(config, tokenList);
+      saved = tokenList;
     }
   }
 

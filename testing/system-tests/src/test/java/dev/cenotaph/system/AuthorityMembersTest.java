@@ -3,7 +3,10 @@ package dev.cenotaph.system;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.client.CenotaphClient;
+import dev.cenotaph.http.RemovalNote;
 import dev.cenotaph.launcher.AuthorityEdits;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
@@ -80,6 +83,8 @@ class AuthorityMembersTest {
           .containsExactly("ledger-0", "copy-0", "hub-0");
       Files.move(formerConfig, first.node("authority-1").folder().config());
       first.wipe("authority-1");
+      // As if it had been dead when it was removed.
+      Files.deleteIfExists(first.node("authority-1").folder().path().resolve(RemovalNote.FILE));
       first.node("authority-1").start();
 
       reopen();
@@ -190,8 +195,13 @@ class AuthorityMembersTest {
                   hosts
                       .run(0, hosts.office(), "authority", "list")
                       .contains("authority-3    member"));
+      // This is what a command leaves that is interrupted while it waits.
+      new AuthorityEdits(hosts.office()).noteUnreported("authority-3");
+      assertThat(hosts.run(0, hosts.office(), "authority", "add", "--host", Hosts.ADDRESSES.get(1)))
+          .contains("authority-3 has joined");
       hosts.run(0, hosts.office(), "authority", "remove", moved, "--yes");
       soon().until(() -> !LocalCluster.of(hosts.layout(2)).node(moved).isRunning());
+      checkItStaysRemovedWithoutItsData(LocalCluster.of(hosts.layout(2)).node(moved));
 
       // Host 0 still has its first bundle, which knows nothing of either change.
       hosts.run(0, hosts.home(0), "down");
@@ -202,6 +212,14 @@ class AuthorityMembersTest {
       hosts.initAgain(0);
       assertThat(hosts.cluster().map().authority()).isEqualTo(members).hasSize(3);
     }
+  }
+
+  private static void checkItStaysRemovedWithoutItsData(LocalNode removed) throws IOException {
+    MoreFiles.deleteRecursively(removed.folder().data(), RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.delete(removed.folder().output());
+    removed.start();
+    soon().until(() -> !removed.isRunning());
+    assertThat(removed.folder().output()).content().contains("has been removed");
   }
 
   /** On a busy machine an election can come first, so the caller tries again. */

@@ -1,6 +1,7 @@
 package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
@@ -107,6 +108,25 @@ public final class AuthorityEdits {
     DurableFiles.createFolder(folder.path());
     Secrets.write(folder.config(), config);
     return config;
+  }
+
+  /** The node whose addition was begun from this folder, and not reported to the operator. */
+  public Optional<String> unreported() throws IOException {
+    return Files.exists(unreportedFile())
+        ? Optional.of(Files.readString(unreportedFile()))
+        : Optional.empty();
+  }
+
+  public void noteUnreported(String node) throws IOException {
+    DurableFiles.replace(unreportedFile(), node.getBytes(UTF_8));
+  }
+
+  public void noteReported() throws IOException {
+    Files.deleteIfExists(unreportedFile());
+  }
+
+  private Path unreportedFile() {
+    return dir.resolve("adding-member");
   }
 
   /** Enters a drafted node in all the files, cluster.json last. */

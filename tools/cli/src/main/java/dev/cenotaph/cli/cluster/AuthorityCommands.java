@@ -117,6 +117,7 @@ public final class AuthorityCommands {
       NodeSpec node = draft.self();
       String name = node.name();
       progress().println("Adding " + name + " at " + node.http() + ".");
+      files.noteUnreported(name);
       String hash = Grant.of(name, Role.NODE, draft.token()).tokenSha256();
       var now =
           new AuthorityMembers(
@@ -157,6 +158,7 @@ public final class AuthorityCommands {
           done
               ? name + " has joined. " + now.summary()
               : name + " is joining. \"cenotaph authority list\" shows when it is a member.");
+      files.noteReported();
     }
 
     private NodeConfig unfinishedOrNew(AuthorityEdits files, boolean local) throws IOException {
@@ -168,6 +170,9 @@ public final class AuthorityCommands {
               .or(
                   () ->
                       now.in("member").stream().filter(name -> !inFile.contains(name)).findFirst());
+      if (unfinished.isEmpty()) {
+        unfinished = joinedUnreported(files, now);
+      }
       if (unfinished.isEmpty()) {
         checkArgument(local || host != null, "Name the machine that is to run it with --host");
         return files.draft(
@@ -182,13 +187,29 @@ public final class AuthorityCommands {
                   () ->
                       new IllegalArgumentException(
                           name + " was added from another folder than " + dir + "; use that one"));
-      String itsHost = HostAndPort.fromString(draft.self().rpc()).getHost();
+      String itsHost = hostOf(draft);
       checkArgument(
           host == null || host.equals(itsHost),
           "%s is still being added, on %s; let that finish, or remove it",
           name,
           itsHost);
       return draft;
+    }
+
+    /** The node of an interrupted run of this same command, if it has since joined by itself. */
+    private Optional<String> joinedUnreported(AuthorityEdits files, AuthorityMembers now)
+        throws IOException {
+      Optional<String> joined = files.unreported().filter(now.in("member")::contains);
+      return joined.isEmpty() || host == null
+          ? joined
+          : files
+              .find(joined.get())
+              .filter(node -> hostOf(node).equals(host))
+              .map(NodeConfig::name);
+    }
+
+    private static String hostOf(NodeConfig node) {
+      return HostAndPort.fromString(node.self().rpc()).getHost();
     }
   }
 
@@ -240,7 +261,7 @@ public final class AuthorityCommands {
       print(
           new Result(node, true, now.in("member")),
           node
-              + " is removed. Delete its data folder, which holds the audit trail and the signing keys. "
+              + " is removed. Disable its service, if it has one, and delete its whole folder, which holds the audit trail and the cluster's keys. "
               + now.summary());
     }
   }
