@@ -142,14 +142,14 @@ public final class AuthorityServer implements AutoCloseable {
             .andThen(new MoveRoutes(config, authority.controls(), health::down))
             .andThen(new SplitRoutes(config, authority.controls()))
             .andThen(
-                new MemberRoutes(
-                    authority.controls(), () -> sightings(logic, members), config.tls() != null))
+                new MemberRoutes(authority.controls(), () -> sightings(logic, members), config))
             .andThen(new ArchiveRoute(archiver, node.meters()))
             .andThen(backups);
     StateMeters.bind(fences, node.meters());
     HealthMeters.bind(fences, health, node.meters());
     ErasureMeters.bind(authority, fences, node.meters());
-    BooleanSupplier ready = () -> authority.ready() && replication.audit().caughtUp();
+    BooleanSupplier ready =
+        () -> authority.ready() && replication.audit().caughtUp() && replication.led();
     replication.startBeside(() -> own(HttpServer.start(node, ready, routes)));
     if (archiver != null) {
       archiver.start(archived);

@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.members.Membership;
@@ -35,6 +36,7 @@ public final class MemberRoutes implements Consumer<Routes> {
   private static final Pattern NAME = Pattern.compile("authority-(0|[1-9][0-9]{0,5})");
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
   private static final int MAX_ADDRESS = 300;
+  private static final int LEVEL_OF_LAST_TOKENS = 5;
 
   record Addition(
       @Nullable String name,
@@ -51,15 +53,17 @@ public final class MemberRoutes implements Consumer<Routes> {
   private final Controls controls;
   private final Supplier<Map<String, CompletableFuture<Sightings>>> sightings;
   private final boolean tls;
+  private final List<Grant> configured;
 
   /** {@code sightings} asks each authority node, and fails soon for one that is down. */
   public MemberRoutes(
       Controls controls,
       Supplier<Map<String, CompletableFuture<Sightings>>> sightings,
-      boolean tls) {
+      NodeConfig config) {
     this.controls = controls;
     this.sightings = sightings;
-    this.tls = tls;
+    tls = config.tls() != null;
+    configured = config.grants();
   }
 
   @Override
@@ -104,7 +108,13 @@ public final class MemberRoutes implements Consumer<Routes> {
     if (now.names().contains(name) && now.names().size() > Membership.FEWEST && !now.changing()) {
       checkRestServes(now.othersThan(name));
     }
-    change(context, MemberChange.newBuilder().setRemove(name));
+    MemberChange.Builder removal = MemberChange.newBuilder().setRemove(name);
+    if (controls.peek(view -> view.controls().level()).orElse(0) >= LEVEL_OF_LAST_TOKENS) {
+      configured.stream()
+          .filter(grant -> grant.role() == Role.NODE && grant.name().equals(name))
+          .forEach(grant -> removal.setLastTokenSha256(grant.tokenSha256()));
+    }
+    change(context, removal);
   }
 
   private void checkRestServes(List<String> rest) {

@@ -29,6 +29,7 @@ final class NodeStates {
   static final String SERVING = "serving";
   static final String DOWN = "down";
   static final String WRITTEN_OFF = "written_off";
+  private static final String NOT_SERVING = "not_serving";
   private static final String STARTING = "starting";
 
   /** A node's copy as the registry has it. {@code bootId} is that of its current incarnation. */
@@ -71,8 +72,15 @@ final class NodeStates {
 
   /** {@code answer} is null if the member gave none. */
   static NodeHealth ofMember(String name, @Nullable Sightings answer, long heardAtMs) {
-    String state = answer == null ? DOWN : answer.getReady() ? SERVING : STARTING;
+    String state = answer == null ? DOWN : stateOf(answer);
     return new NodeHealth(name, null, state, Calls.time(heardAtMs), List.of());
+  }
+
+  private static String stateOf(Sightings member) {
+    if (!member.getReady()) {
+      return STARTING;
+    }
+    return member.getLeaderless() ? NOT_SERVING : SERVING;
   }
 
   NodeHealth of(Registered node) {
@@ -130,7 +138,7 @@ final class NodeStates {
     boolean troubled = word.getCondition().equals(SERVING) && !word.getTrouble().isEmpty();
     return new NodeHealth.Copy(
         copy.shard,
-        troubled ? "not_serving" : word.getCondition(),
+        troubled ? NOT_SERVING : word.getCondition(),
         Strings.emptyToNull(word.getTrouble()));
   }
 }

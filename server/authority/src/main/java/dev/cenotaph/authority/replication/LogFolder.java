@@ -1,18 +1,13 @@
 package dev.cenotaph.authority.replication;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Properties;
 
 /**
  * Syncs the folder of Ratis's log segments and its term-and-vote file. Ratis syncs those files but
@@ -68,7 +63,7 @@ final class LogFolder {
       return true;
     }
     try {
-      long saved = savedTerm();
+      long saved = new RaftMetaFiles(folder).savedTerm();
       if (saved < term) {
         long now = System.nanoTime();
         // A pause of the whole process does not count as waiting.
@@ -86,13 +81,5 @@ final class LogFolder {
     waitedNanos = 0;
     syncedTerm = term;
     return true;
-  }
-
-  private long savedTerm() throws IOException {
-    Properties saved = new Properties();
-    try (Reader reader = Files.newBufferedReader(folder.resolve("raft-meta"), UTF_8)) {
-      saved.load(reader);
-    }
-    return Long.parseLong(saved.getProperty("term", "0"));
   }
 }

@@ -37,11 +37,13 @@ final class Member implements Group, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final int TICK_MS = 25;
   private static final int REDIAL_S = 2;
+  private static final int WARNING_S = 10;
 
   private final MemberConfig memberConfig;
   private final Machine machine;
   private final Peers peers;
   private final StartupGate gate;
+  private final Contact contact = new Contact(System::nanoTime);
   private final long bootId = new SecureRandom().nextLong();
   private final AppliedIndex applied = new AppliedIndex();
   private final CommandBudget appends = new CommandBudget();
@@ -78,7 +80,9 @@ final class Member implements Group, AutoCloseable {
     seating = seats;
     startup = polling;
     every(TICK_MS, () -> tick(started, polling));
-    every(TICK_MS, seats::handOverUnlessMember);
+    every(TICK_MS, () -> seats.handOverIfUnfit(contact.deaf(members())));
+    every(Contact.BETWEEN_CALLS.toMillis(), this::callOthers);
+    every(SECONDS.toMillis(WARNING_S), this::warnIfOutOfTouch);
     every(SECONDS.toMillis(REDIAL_S), () -> redialIfLeaderless(started));
   }
 
@@ -95,6 +99,7 @@ final class Member implements Group, AutoCloseable {
   @Override
   public boolean caughtUp() {
     if (!caughtUp && gate.mayAnswer(applied.position())) {
+      contact.begin();
       caughtUp = true;
     }
     return caughtUp;
@@ -104,6 +109,11 @@ final class Member implements Group, AutoCloseable {
   public boolean leads() {
     RatisServer running = server;
     return running != null && running.leads();
+  }
+
+  /** Whether this member has lately led, or been in touch with a leader. */
+  boolean led() {
+    return contact.led();
   }
 
   Membership members() {
@@ -154,15 +164,17 @@ final class Member implements Group, AutoCloseable {
   }
 
   /** Answers the poll of a member that is starting. */
-  CompletableFuture<Standing> report(String starting, long itsBootId) {
-    Floor parting = gate.sawStart(starting, itsBootId);
+  CompletableFuture<Standing> report(String starting, PollRequest request) {
+    StartupGate.Parting parting = gate.sawStart(starting, request.getBootId());
     return onAppender(
         running -> {
-          Standing.Builder standing = describe(running);
+          boolean left = request.hasSpentTerm() && running.leave(request.getSpentTerm());
+          Standing.Builder standing = describe(running).setLeftSpentTerm(left);
           if (parting != null) {
             standing.setParting(ShutdownHandoff.toMessage(parting));
           }
           LogPosition last = running.last();
+          running.voters().forEach(all -> standing.addVotersBuilder().addAllNames(all));
           return CompletableFuture.completedFuture(
               standing.setLastTerm(last.term()).setLastIndex(last.index()).build());
         });
@@ -174,8 +186,18 @@ final class Member implements Group, AutoCloseable {
 
   void parted(String member, PartRequest request) {
     if (request.getBootId() == bootId) {
-      gate.parted(member, request.getStartsSeen(), ShutdownHandoff.floorOf(request.getParting()));
+      gate.parted(
+          member, request.getStartsSeen(), ShutdownHandoff.fromMessage(request.getParting()));
     }
+  }
+
+  /** Answers another member's regular call. */
+  CompletableFuture<Standing> greet(String caller) {
+    RatisServer running = server;
+    return running == null
+        ? notRunning()
+        : CompletableFuture.completedFuture(
+            describe(running).setCannotReachCaller(!contact.reaches(caller)).build());
   }
 
   /** Answers any other poll. */
@@ -252,12 +274,36 @@ final class Member implements Group, AutoCloseable {
     }
     running.syncTerm();
     peers.redial();
-    startup.step();
+    startup.step(contact.deaf(members()));
+    contact.observe(running.leads(), running.hearsLeader());
     submissions.retry();
     readIndex.retry();
     applied.forgetExpired();
     if (running.leader().isPresent()) {
       leaderSeen = true;
+    }
+  }
+
+  private void callOthers() {
+    for (String other : memberConfig.others()) {
+      var unused =
+          peers
+              .poll(other, members(), PollRequest.newBuilder().setBrief(true))
+              .thenAccept(answer -> contact.answered(other, answer));
+    }
+  }
+
+  private void warnIfOutOfTouch() {
+    if (contact.deaf(members())) {
+      LOG.warn(
+          "Most members cannot call this node, so it does not lead the {} group. Check its firewall",
+          memberConfig.group());
+    } else if (caughtUp() && !led()) {
+      LOG.warn(
+          "This node is in touch with no leader of the {} group. Start {}, and open their gRPC and"
+              + " Raft ports. If the members have changed, copy the new bundle here, with no restart",
+          memberConfig.group(),
+          memberConfig.others());
     }
   }
 
@@ -325,7 +371,7 @@ final class Member implements Group, AutoCloseable {
     try {
       long term = Math.max(gate.leastTerm(), closed.term());
       LogPosition end = closed.boundOfLog(memberConfig.folder());
-      ShutdownHandoff.leave(memberConfig, peers, new Floor(term, end));
+      ShutdownHandoff.leave(memberConfig, peers, new Floor(term, end), closed.voters());
     } catch (IOException e) {
       LOG.error(
           "Cannot read the {} log, so the next start counts as one after a crash",

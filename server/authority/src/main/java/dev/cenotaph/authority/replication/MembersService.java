@@ -35,7 +35,9 @@ final class MembersService extends MembersGrpc.MembersImplBase {
     String caller = requireMember();
     Member member = group(request.getGroup());
     send(
-        (request.hasBootId() ? member.report(caller, request.getBootId()) : member.standing())
+        (request.hasBootId()
+                ? member.report(caller, request)
+                : request.getBrief() ? member.greet(caller) : member.standing())
             .thenApply(standing -> withNewer(member.members(), request, standing)),
         reply);
   }

@@ -1,6 +1,8 @@
 package dev.cenotaph.authority.replication;
 
+import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.rpc.Callers;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLSession;
@@ -8,6 +10,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -21,6 +25,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Guards a Raft port. It lets in only the other members' votes, appends, snapshots and hand-overs,
@@ -35,7 +40,11 @@ final class RaftPortGuard implements ServerInterceptor {
           RaftServerProtocolServiceGrpc.getAppendEntriesMethod().getFullMethodName(),
           RaftServerProtocolServiceGrpc.getInstallSnapshotMethod().getFullMethodName());
 
+  /** Above the longest election timeout. */
+  private static final Duration LEADER_SILENT_AFTER = Duration.ofSeconds(1);
+
   private final MemberConfig member;
+  private final Ballots ballots = new Ballots();
   private final RaftTokens tokens;
   private final StartupGate gate;
   private final RatisMachine machine;
@@ -51,6 +60,8 @@ final class RaftPortGuard implements ServerInterceptor {
   private String snapshotId = "";
 
   private volatile boolean mayStand;
+  private volatile long leaderHeardAt = System.nanoTime();
+  private volatile @Nullable RatisServer server;
 
   RaftPortGuard(MemberConfig member, StartupGate gate, RatisMachine machine, LogFolder logFolder) {
     this.member = member;
@@ -58,6 +69,20 @@ final class RaftPortGuard implements ServerInterceptor {
     this.gate = gate;
     this.machine = machine;
     this.logFolder = logFolder;
+  }
+
+  void protect(RatisServer started) {
+    server = started;
+  }
+
+  boolean hearsLeader() {
+    return System.nanoTime() - leaderHeardAt < LEADER_SILENT_AFTER.toNanos();
+  }
+
+  <T> T betweenAppends(Io.Call<T> work) {
+    synchronized (logChanges) {
+      return Io.call(work);
+    }
   }
 
   void allowStanding(boolean allowed) {
@@ -77,7 +102,8 @@ final class RaftPortGuard implements ServerInterceptor {
       call.close(Status.UNAVAILABLE.withDescription("This member is starting"), new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    return new Requests<>(call, next.startCall(new Replies<>(call), headers));
+    ServerCall<Q, R> replies = new Replies<>(call);
+    return new Requests<>(replies, next.startCall(replies, headers));
   }
 
   private boolean fromMember(ServerCall<?, ?> call, Metadata headers) {
@@ -90,21 +116,16 @@ final class RaftPortGuard implements ServerInterceptor {
 
   private boolean admits(Object request) {
     if (request instanceof RequestVoteRequestProto vote) {
-      TermIndexProto entry = vote.getCandidateLastEntry();
-      LogPosition last =
-          entry.getTerm() == 0
-              ? LogPosition.NONE
-              : new LogPosition(entry.getTerm(), entry.getIndex());
-      String candidate = vote.getServerRequest().getRequestorId().toStringUtf8();
       return vote.getPreVote()
-          ? gate.mayFavour(last)
-          : gate.admitVote(candidate, vote.getCandidateTerm(), last);
+          ? gate.mayFavour(lastOf(vote))
+          : ballots.allow(candidateOf(vote), vote.getCandidateTerm())
+              && gate.admitVote(candidateOf(vote), vote.getCandidateTerm(), lastOf(vote));
     }
     if (request instanceof AppendEntriesRequestProto append) {
-      return gate.mayFollow(append.getLeaderTerm());
+      return follows(append.getLeaderTerm());
     }
     if (request instanceof InstallSnapshotRequestProto install) {
-      if (!gate.mayFollow(install.getLeaderTerm())) {
+      if (!follows(install.getLeaderTerm())) {
         return false;
       }
       SnapshotChunkProto chunk = install.getSnapshotChunk();
@@ -114,6 +135,55 @@ final class RaftPortGuard implements ServerInterceptor {
       return chunk.getRequestId().equals(snapshotId);
     }
     return mayStand;
+  }
+
+  private boolean follows(long term) {
+    if (!gate.mayFollow(term) || term < ballots.term()) {
+      return false;
+    }
+    RatisServer started = server;
+    if (started != null && term >= started.term()) {
+      leaderHeardAt = System.nanoTime();
+    }
+    return true;
+  }
+
+  private static String candidateOf(RequestVoteRequestProto vote) {
+    return vote.getServerRequest().getRequestorId().toStringUtf8();
+  }
+
+  private static LogPosition lastOf(RequestVoteRequestProto vote) {
+    TermIndexProto entry = vote.getCandidateLastEntry();
+    return entry.getTerm() == 0
+        ? LogPosition.NONE
+        : new LogPosition(entry.getTerm(), entry.getIndex());
+  }
+
+  /** Whether {@link Ballots} grants an admitted request that Ratis would ignore. */
+  private boolean grantsItself(RequestVoteRequestProto vote) {
+    RatisServer voter = server;
+    String candidate = candidateOf(vote);
+    if (voter == null
+        || voter.considers(candidate)
+        || !member.members().intended().contains(candidate)) {
+      return false;
+    }
+    return vote.getPreVote()
+        ? Ballots.favour(voter, lastOf(vote))
+        : Io.call(() -> ballots.cast(voter, candidate, vote.getCandidateTerm(), lastOf(vote)));
+  }
+
+  private static RequestVoteReplyProto granted(RequestVoteRequestProto vote) {
+    RaftRpcRequestProto asked = vote.getServerRequest();
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(
+            RaftRpcReplyProto.newBuilder()
+                .setRequestorId(asked.getRequestorId())
+                .setReplyId(asked.getReplyId())
+                .setRaftGroupId(asked.getRaftGroupId())
+                .setCallId(asked.getCallId())
+                .setSuccess(true))
+        .build();
   }
 
   @SuppressWarnings("unchecked")
@@ -129,33 +199,39 @@ final class RaftPortGuard implements ServerInterceptor {
     return (Q) (mayStand ? append : append.toBuilder().setInitializing(true).build());
   }
 
-  private final class Requests<Q> extends SimpleForwardingServerCallListener<Q> {
-    private final ServerCall<Q, ?> call;
-    private boolean refused;
+  private final class Requests<Q, R> extends SimpleForwardingServerCallListener<Q> {
+    private final ServerCall<Q, R> call;
+    private boolean ended;
 
-    Requests(ServerCall<Q, ?> call, ServerCall.Listener<Q> ratis) {
+    Requests(ServerCall<Q, R> call, ServerCall.Listener<Q> ratis) {
       super(ratis);
       this.call = call;
     }
 
     @Override
+    @SuppressWarnings("unchecked")
     public void onMessage(Q request) {
       if (request instanceof AppendEntriesRequestProto append
           && append.getEntriesCount() == 0
-          && !refused
+          && !ended
           && admits(request)) {
         delegate().onMessage(amended(request));
         return;
       }
       synchronized (logChanges) {
-        if (refused) {
+        if (ended) {
           return;
         }
-        if (admits(request)) {
-          delegate().onMessage(amended(request));
-        } else {
-          refused = true;
+        if (!admits(request)) {
+          ended = true;
           call.close(Status.UNAVAILABLE.withDescription("Not admitted now"), new Metadata());
+        } else if (request instanceof RequestVoteRequestProto vote && grantsItself(vote)) {
+          ended = true;
+          call.sendHeaders(new Metadata());
+          call.sendMessage((R) granted(vote));
+          call.close(Status.OK, new Metadata());
+        } else {
+          delegate().onMessage(amended(request));
         }
       }
     }
@@ -164,7 +240,7 @@ final class RaftPortGuard implements ServerInterceptor {
     @Override
     public void onHalfClose() {
       synchronized (logChanges) {
-        if (!refused) {
+        if (!ended) {
           delegate().onHalfClose();
         }
       }

@@ -14,10 +14,13 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -33,10 +36,12 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
@@ -45,7 +50,7 @@ import org.apache.ratis.util.ProtoUtils;
  * One group's running Ratis server. It cannot stand for election until the start-up gate allows
  * that.
  */
-final class RatisServer implements AutoCloseable {
+final class RatisServer implements Ballots.Voter, AutoCloseable {
   private static final int FORMAT = 1;
 
   private final RaftServer server;
@@ -86,7 +91,9 @@ final class RatisServer implements AutoCloseable {
     LogFolder logFolder = new LogFolder(segments);
     RatisMachine machine = new RatisMachine(memberConfig, state, logFolder, applied);
     machine.load();
-    new RaftLogFiles(memberConfig.folder()).mend(applied.position());
+    RaftLogFiles log = new RaftLogFiles(memberConfig.folder());
+    log.mend(applied.position());
+    new RaftMetaFiles(segments).mend(() -> Comparators.max(log.last(), applied.position()).term());
     // Ratis uses these members only until its log names some, but refuses others than last time's.
     Files.deleteIfExists(segments.resolve("raft-meta.bootstrap"));
     Membership list = memberConfig.members();
@@ -113,6 +120,7 @@ final class RatisServer implements AutoCloseable {
     // Ratis makes the folder anew when it formats it.
     DurableFiles.sync(segments.resolve(".."));
     RatisServer started = new RatisServer(server, groupId, machine, logFolder, guard);
+    guard.protect(started);
     started.pause();
     // A recovered snapshot is of a term that the member has never been in.
     started.followFrom(started.last().term());
@@ -172,16 +180,63 @@ final class RatisServer implements AutoCloseable {
    * log leaves it out of the group, so such a member is held back as well.
    */
   void allowStanding(boolean wanted) throws IOException {
-    boolean allowed =
-        wanted
-            && division.getRaftConf().getCurrentPeers().stream()
-                .anyMatch(peer -> peer.getId().equals(server.getId()));
+    boolean allowed = wanted && seated(server.getId().toString());
     guard.allowStanding(allowed);
     if (!allowed) {
       pause();
     } else if (paused) {
       resume();
     }
+  }
+
+  private boolean seated(String node) {
+    return names(division.getRaftConf().getCurrentPeers()).contains(node);
+  }
+
+  /** The sets of which Raft needs a majority, by this log. There are two during a change. */
+  List<Set<String>> voters() {
+    RaftConfiguration now = division.getRaftConf();
+    return Stream.of(names(now.getCurrentPeers()), names(now.getPreviousPeers()))
+        .filter(all -> !all.isEmpty())
+        .toList();
+  }
+
+  private static Set<String> names(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet());
+  }
+
+  /** Whether Ratis would consider this node's request for a vote. See {@link Ballots}. */
+  boolean considers(String candidate) {
+    return running() && seated(candidate);
+  }
+
+  @Override
+  public boolean enterUnpledged(long term) throws IOException {
+    if (!running()) {
+      return term > term();
+    }
+    followFrom(term);
+    RaftStorageMetadata saved = division.getRaftLog().loadMetadata();
+    return saved.getTerm() == term && saved.getVotedFor().toString().isEmpty();
+  }
+
+  @Override
+  public boolean hearsLeader() {
+    return division.getInfo().isLeader() || guard.hearsLeader();
+  }
+
+  /**
+   * Leaves a term unless there is a leader to disturb, and returns whether the member is beyond it.
+   * If so, the log has all that it will ever acknowledge to that term's leader.
+   */
+  boolean leave(long spentTerm) {
+    return guard.betweenAppends(
+        () -> {
+          if (term() <= spentTerm && !hearsLeader()) {
+            followFrom(spentTerm + 1);
+          }
+          return term() > spentTerm;
+        });
   }
 
   /** Whether the member would stand in an election. */
@@ -299,7 +354,8 @@ final class RatisServer implements AutoCloseable {
   }
 
   /** The end of the log, synced or not. It blocks while the log's queue is full. */
-  LogPosition last() {
+  @Override
+  public LogPosition last() {
     TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = machine.getLatestSnapshot();
     return Comparators.max(

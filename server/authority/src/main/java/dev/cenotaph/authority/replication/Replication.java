@@ -111,6 +111,11 @@ public final class Replication implements AutoCloseable {
     CompletableFuture.allOf(fence.retire(), audit.retire()).join();
   }
 
+  /** Whether this node has lately been in touch with a leader of each group. */
+  public boolean led() {
+    return fence.led() && audit.led();
+  }
+
   public boolean started() {
     return fence.started() && audit.started();
   }

@@ -84,9 +84,12 @@ final class Seating {
             });
   }
 
-  /** A node that is joining or leaving can win an election, but the store nodes do not call it. */
-  void handOverUnlessMember() {
-    if (server.leads() && !memberConfig.members().names().contains(self)) {
+  /**
+   * A node that is joining or leaving can win an election, but the store nodes do not call it. A
+   * {@linkplain Contact#deaf deaf} one gets no commands from the other members.
+   */
+  void handOverIfUnfit(boolean deaf) {
+    if (server.leads() && (deaf || !memberConfig.members().names().contains(self))) {
       var unused = handOver();
     }
   }

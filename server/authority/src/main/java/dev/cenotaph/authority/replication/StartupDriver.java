@@ -54,11 +54,11 @@ final class StartupDriver {
     }
   }
 
-  /** To be called often. */
-  synchronized void step() throws IOException {
+  /** To be called often. A member that the others cannot call does not stand. */
+  synchronized void step(boolean deaf) throws IOException {
     askForTerms();
     if (open) {
-      server.allowStanding(!retired);
+      server.allowStanding(!retired && !deaf);
       return;
     }
     Floor floor = found.getAndSet(Optional.empty()).filter(gate::prefers).orElse(null);
@@ -69,7 +69,7 @@ final class StartupDriver {
           "The {} log ended at {} and must reach {}", memberConfig.group(), lastAtStart, floor);
     }
     if (gate.mayStand(server.last())) {
-      server.allowStanding(!retired);
+      server.allowStanding(!retired && !deaf);
       open = true;
     } else if (steps++ % STEPS_PER_POLL == 0) {
       poll();
@@ -81,7 +81,9 @@ final class StartupDriver {
               ? "a leader to bring its log up to date"
               : "all of "
                   + memberConfig.others()
-                  + ", or a caught-up majority with a leader, to answer");
+                  + ", or a caught-up majority with a leader, to answer. Start them with \"cenotaph start\","
+                  + " on an empty disk if need be. If one is lost with its address, run"
+                  + " \"cenotaph recover --lost\"");
     }
   }
 
@@ -96,11 +98,13 @@ final class StartupDriver {
   private void poll() {
     Poll poll = gate.beginPoll(lastAtStart);
     Map<String, Report> reports = new ConcurrentHashMap<>();
+    PollRequest.Builder request = PollRequest.newBuilder().setBootId(bootId);
+    poll.spentTerm().ifPresent(request::setSpentTerm);
     List<CompletableFuture<Standing>> answers = new ArrayList<>();
     for (String member : poll.members().othersThan(memberConfig.config().name())) {
       answers.add(
           peers
-              .poll(member, poll.members(), PollRequest.newBuilder().setBootId(bootId))
+              .poll(member, poll.members(), request)
               .thenApply(
                   standing -> {
                     reports.put(member, report(standing));
@@ -118,7 +122,9 @@ final class StartupDriver {
         new LogPosition(standing.getLastTerm(), standing.getLastIndex()),
         standing.getCaughtUp(),
         standing.getLeads(),
-        standing.hasParting() ? ShutdownHandoff.floorOf(standing.getParting()) : null);
+        standing.getVotersList().stream().map(all -> Set.copyOf(all.getNamesList())).toList(),
+        standing.getLeftSpentTerm(),
+        standing.hasParting() ? ShutdownHandoff.fromMessage(standing.getParting()) : null);
   }
 
   private void askForTerms() {

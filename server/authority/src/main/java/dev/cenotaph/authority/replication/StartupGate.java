@@ -6,14 +6,15 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cenotaph.protocol.members.Membership;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,12 @@ import org.jspecify.annotations.Nullable;
  * elect it. So whoever starts, or answers a starting member, asks each other member for its term,
  * and votes for it only in a later one.
  *
- * <p>Of three members, one that stops cleanly leaves its own floor with one other, as a parting.
- * That other keeps it in memory and gives it to one boot, which then need not hear the third.
+ * <p>A member that stops cleanly leaves its own floor, as a parting, with heirs who make a majority
+ * with it. Each keeps it in memory and gives it to one boot, which then need not hear the rest.
+ *
+ * <p>Two of four voters can elect no leader, yet every majority has one of them. A starting member
+ * has such <em>blockers</em> leave their term. Nothing that it acknowledged before can then be
+ * committed, so their logs give a floor.
  *
  * <p>The member list on the disk may be old too. A poll counts only if it brought no newer list. A
  * majority has saved each list before Raft acts on it, so a poll by an older one finds it.
@@ -43,14 +48,29 @@ public final class StartupGate {
       LogPosition last,
       boolean caughtUp,
       boolean leads,
-      @Nullable Floor parting) {
+      List<Set<String>> voters,
+      boolean leftSpentTerm,
+      @Nullable Parting parting) {
     public Report(long bootId, long term, LogPosition last, boolean caughtUp, boolean leads) {
-      this(bootId, term, last, caughtUp, leads, null);
+      this(bootId, term, last, caughtUp, leads, List.of(), false, null);
     }
   }
 
-  /** What this member knew when it sent a poll. A boot id is random, and new at each start. */
-  public record Poll(Set<Long> knownBoots, LogPosition ownLast, Membership members) {}
+  /**
+   * What this member knew when it sent a poll. A boot id is random, and new at each start.
+   *
+   * @param spentTerm the term that the others are asked to leave, if they have no leader
+   * @param bootsBeyond those that had left it
+   */
+  public record Poll(
+      Set<Long> knownBoots,
+      LogPosition ownLast,
+      Membership members,
+      OptionalLong spentTerm,
+      Set<Long> bootsBeyond) {}
+
+  /** A stopped member's own floor. It counts only if all its heirs give it back. */
+  public record Parting(Floor floor, Set<String> heirs) {}
 
   /** The highest term and the best log that a sufficient poll found. */
   public record Floor(long term, LogPosition entry) {}
@@ -62,9 +82,11 @@ public final class StartupGate {
   private final Supplier<Membership> known;
   private final Map<String, Long> bootIds = new HashMap<>();
   private final Map<String, Long> spentTerms = new HashMap<>();
-  private final Map<String, Floor> unclaimedPartings = new HashMap<>();
-  private final Map<String, Floor> claimedPartings = new HashMap<>();
+  private final Map<String, Parting> unclaimedPartings = new HashMap<>();
+  private final Map<String, Parting> claimedPartings = new HashMap<>();
   private final Set<Long> bootsHeard = new HashSet<>();
+  private final Set<Long> bootsBeyond = new HashSet<>();
+  private OptionalLong spentTerm = OptionalLong.empty();
   private Membership members;
   private boolean recoveryAwaited;
   private long generation;
@@ -81,7 +103,7 @@ public final class StartupGate {
     members = known.get();
   }
 
-  /** A parting speaks only for the three members that it was left among. */
+  /** A parting speaks only for the members that it was left among. */
   private Membership members() {
     Membership now = known.get();
     if (now.version() != members.version()) {
@@ -89,20 +111,22 @@ public final class StartupGate {
       generation++;
       unclaimedPartings.clear();
       claimedPartings.clear();
+      spentTerm = OptionalLong.empty();
+      bootsBeyond.clear();
     }
     return members;
   }
 
   /** To be called before a poll is sent. */
   public synchronized Poll beginPoll(LogPosition ownLast) {
-    return new Poll(Set.copyOf(bootsHeard), ownLast, members());
+    return new Poll(Set.copyOf(bootsHeard), ownLast, members(), spentTerm, Set.copyOf(bootsBeyond));
   }
 
   /**
    * The floor, if the reports suffice: those of all the others, or of a caught-up majority of the
    * membership that includes the leader of the highest term. Only that leader knows which entries
-   * this member has acknowledged that are not yet committed, and it may still count them. A report
-   * with this member's parting suffices too.
+   * this member has acknowledged that are not yet committed, and it may still count them. Those of
+   * blockers who had left the spent term before the poll suffice too, as do those of its heirs.
    *
    * <p>A report counts only if its sender was heard from, in the same boot, before the poll was
    * sent. Otherwise an entry could dodge the poll, as its holders lose and regain it in turn.
@@ -118,32 +142,71 @@ public final class StartupGate {
         Maps.filterValues(byNode, report -> poll.knownBoots().contains(report.bootId()));
     List<Report> reports = List.copyOf(counted.values());
     long term = reports.stream().mapToLong(Report::term).max().orElse(0);
-    boolean majority = polled.isMajority(Maps.filterValues(counted, Report::caughtUp).keySet());
+    Map<String, Report> caughtUp = Maps.filterValues(counted, Report::caughtUp);
     boolean leader = reports.stream().anyMatch(report -> report.leads() && report.term() == term);
-    if (!counted.keySet().containsAll(polled.othersThan(self)) && !(majority && leader)) {
-      // A parting may overstate the log, so later polls wait for the answers that can lower it.
-      return floor != null
-          ? Optional.empty()
-          : reports.stream().flatMap(report -> inherited(poll, report).stream()).findAny();
-    }
-    return Optional.of(
+    Floor found =
         new Floor(
-            term, reports.stream().map(Report::last).reduce(poll.ownLast(), Comparators::max)));
+            term, reports.stream().map(Report::last).reduce(poll.ownLast(), Comparators::max));
+    if (counted.keySet().containsAll(polled.othersThan(self))
+        || (polled.isMajority(caughtUp.keySet()) && leader)
+        || block(Maps.filterValues(caughtUp, one -> poll.bootsBeyond().contains(one.bootId())))) {
+      return Optional.of(found);
+    }
+    if (spentTerm.isEmpty() && block(caughtUp)) {
+      spentTerm = OptionalLong.of(term);
+    } else if (spentTerm.equals(poll.spentTerm())) {
+      reports.stream().filter(Report::leftSpentTerm).forEach(one -> bootsBeyond.add(one.bootId()));
+    }
+    // A parting may overstate the log, so later polls wait for the answers that can lower it.
+    return floor != null
+        ? Optional.empty()
+        : inherited(caughtUp)
+            .map(
+                own ->
+                    new Floor(
+                        Math.max(own.term(), term), Comparators.max(own.entry(), found.entry())));
   }
 
-  /** Whatever was committed since the parting has the report's sender in its majority. */
-  private static Optional<Floor> inherited(Poll poll, Report report) {
-    return Optional.ofNullable(report.parting())
-        .map(
+  /** Whether every majority has one of these members. */
+  private boolean block(Map<String, Report> heard) {
+    return heard.values().stream().noneMatch(report -> report.voters().isEmpty())
+        && electorates(heard).allMatch(all -> 2 * among(all, heard.keySet()) >= all.size());
+  }
+
+  /** Whatever was committed since the parting has one of these members in its majority. */
+  private Optional<Floor> inherited(Map<String, Report> heard) {
+    if (!mostOfEach(electorates(heard), Sets.union(heard.keySet(), Set.of(self)))) {
+      return Optional.empty();
+    }
+    return heard.values().stream()
+        .flatMap(report -> Stream.ofNullable(report.parting()))
+        .filter(
             parting ->
-                new Floor(
-                    Math.max(parting.term(), report.term()),
-                    Collections.max(List.of(parting.entry(), report.last(), poll.ownLast()))));
+                Maps.filterValues(heard, report -> parting.equals(report.parting()))
+                    .keySet()
+                    .containsAll(parting.heirs()))
+        .map(Parting::floor)
+        .findAny();
   }
 
-  /** Whether this member's own term and log are all that it has ever promised, among three. */
+  /** Raft may be a step ahead of the member list, or behind it. */
+  private Stream<Set<String>> electorates(Map<String, Report> heard) {
+    return Stream.concat(
+        Stream.of(Set.copyOf(members.names())),
+        heard.values().stream().flatMap(report -> report.voters().stream()));
+  }
+
+  static boolean mostOfEach(Stream<Set<String>> electorates, Set<String> nodes) {
+    return electorates.allMatch(all -> 2 * among(all, nodes) > all.size());
+  }
+
+  private static int among(Set<String> all, Set<String> nodes) {
+    return Sets.intersection(all, nodes).size();
+  }
+
+  /** Whether this member's own term and log are all that it has ever promised. */
   public synchronized boolean mayPart() {
-    return open && members().names().size() == 3 && !members.changing() && !recoveryAwaited;
+    return open && !recoveryAwaited;
   }
 
   /** A recovery needs this member to wait at its next start, which a parting would prevent. */
@@ -152,7 +215,8 @@ public final class StartupGate {
   }
 
   /** Keeps a member's parting, unless a member has started since it learned of the generation. */
-  public synchronized void parted(String member, long knownGeneration, Floor parting) {
+  public synchronized void parted(String member, long knownGeneration, Parting parting) {
+    members();
     if (mayPart() && knownGeneration == generation) {
       unclaimedPartings.put(member, parting);
     }
@@ -228,7 +292,7 @@ public final class StartupGate {
    * To be called before answering the poll of a member that is starting. Gives the parting that
    * this boot has claimed, if any.
    */
-  public synchronized @Nullable Floor sawStart(String member, long bootId) {
+  public synchronized @Nullable Parting sawStart(String member, long bootId) {
     members();
     if (!Long.valueOf(bootId).equals(bootIds.put(member, bootId))) {
       generation++;

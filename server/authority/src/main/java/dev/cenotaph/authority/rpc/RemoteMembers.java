@@ -43,6 +43,11 @@ public final class RemoteMembers implements MemberLinks, AutoCloseable {
   }
 
   @Override
+  public boolean led() {
+    return replication.led();
+  }
+
+  @Override
   public RemotePeer peer(String name) {
     return new RemotePeer(channels, name);
   }

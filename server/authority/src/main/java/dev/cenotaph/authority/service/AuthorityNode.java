@@ -28,6 +28,7 @@ public final class AuthorityNode {
   private final Authority operations;
   private final Access access;
   private final Replica replica;
+  private final MemberLinks links;
   private final RollbackCheck check;
 
   /** {@code archived} gives the last mark in this node's archive, or an empty one. */
@@ -39,6 +40,7 @@ public final class AuthorityNode {
       CompletableFuture<Mark> archived,
       Loops loops) {
     this.replica = replica;
+    this.links = links;
     Leases leases = new Leases(loops.changes);
     disclosure = new Disclosure(loops.changes, replica, links, leases);
     IntSupplier level = replica.level();
@@ -100,6 +102,7 @@ public final class AuthorityNode {
   public Sightings sightings() {
     return Sightings.newBuilder()
         .setReady(operations.ready() && notServing().isEmpty())
+        .setLeaderless(!links.led())
         .addAllCopies(presence.sightings())
         .build();
   }

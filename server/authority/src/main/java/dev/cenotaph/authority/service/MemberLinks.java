@@ -11,6 +11,11 @@ public interface MemberLinks {
   /** The newest list that this process has heard of, or else its configuration's. */
   Membership known();
 
+  /** Whether this node has lately been in touch with a leader of each Raft group. */
+  default boolean led() {
+    return true;
+  }
+
   /** Another node. If it has been removed, its calls fail. */
   Peer peer(String name);
 

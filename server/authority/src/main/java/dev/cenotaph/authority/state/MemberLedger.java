@@ -39,7 +39,7 @@ final class MemberLedger {
         return add(change.getAdd(), intent);
       }
       case REMOVE -> {
-        return remove(change.getRemove(), intent);
+        return remove(change.getRemove(), change.getLastTokenSha256(), intent);
       }
       case DONE -> {
         if (change.getDone() == list.getVersion()) {
@@ -82,7 +82,7 @@ final class MemberLedger {
     return Outcome.newBuilder();
   }
 
-  private Outcome.Builder remove(String name, Intent intent) {
+  private Outcome.Builder remove(String name, String lastToken, Intent intent) {
     Membership now = new Membership(list);
     int index = now.names().indexOf(name);
     if (!now.intended().contains(name)) {
@@ -97,7 +97,11 @@ final class MemberLedger {
     } else if (list.getMembersCount() <= Membership.FEWEST) {
       return conflict("The authority needs " + Membership.FEWEST + " members; add one first");
     } else {
-      list = next().removeMembers(index).setLeaving(list.getMembers(index)).build();
+      AuthorityMember.Builder leaving = list.getMembers(index).toBuilder();
+      if (!lastToken.isEmpty()) {
+        leaving.setTokenSha256(lastToken);
+      }
+      list = next().removeMembers(index).setLeaving(leaving).build();
     }
     events.add(Events.of("authority_member_removed", intent).putDetails("node", name));
     return Outcome.newBuilder();

@@ -129,6 +129,12 @@ final class Cluster implements AutoCloseable {
         .forEach(CompletableFuture::join);
   }
 
+  /** Stops a member so that it leaves no parting. */
+  void crash(int member) {
+    replication(member).awaitRecovery();
+    stop(member);
+  }
+
   private static void stop(Node node) {
     node.rpc().shutdownNow();
     node.replication().close();
@@ -196,10 +202,14 @@ final class Cluster implements AutoCloseable {
 
   void awaitCaughtUp() throws InterruptedException {
     for (int member : running.keySet()) {
-      await(
-          "member " + member + " to catch up",
-          () -> fence(member).caughtUp() && audit(member).caughtUp());
+      awaitCaughtUp(member);
     }
+  }
+
+  void awaitCaughtUp(int member) throws InterruptedException {
+    await(
+        "member " + member + " to catch up",
+        () -> fence(member).caughtUp() && audit(member).caughtUp());
   }
 
   static <T> T insist(Supplier<CompletableFuture<T>> call) throws InterruptedException {

@@ -2,18 +2,22 @@ package dev.cenotaph.authority.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.AuthorityMember;
 import dev.cenotaph.protocol.v1.MemberList;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real Ratis groups follow the member list, and their leaders hand over. */
 class SeatingTest {
@@ -108,6 +112,95 @@ class SeatingTest {
             return failure.getMessage().contains("newer list");
           });
     }
+  }
+
+  enum Step {
+    ANNOUNCED,
+    SEATED,
+    JOINED,
+    LEAVING,
+    UNSEATED
+  }
+
+  /** A survivor's crash before the list counts the newcomer is one crash of three with one dead. */
+  @ParameterizedTest
+  @CsvSource({"3, true, ANNOUNCED", "1, false, ANNOUNCED", "1, true, JOINED"})
+  void aDeadMemberIsReplacedThoughAnotherNodeRestartsAtEachStep(int node, boolean crash, Step from)
+      throws Exception {
+    cluster.stop(2);
+    List<String> commands = new ArrayList<>();
+    for (Step step : Step.values()) {
+      switch (step) {
+        case ANNOUNCED -> {
+          cluster.announce(list(0, 1, 2).setJoining(node(3)).build());
+          cluster.start(3);
+        }
+        case SEATED -> seat(0, list(0, 1, 2).setJoining(node(3)));
+        case JOINED -> cluster.announce(list(0, 1, 2, 3).build());
+        case LEAVING -> cluster.announce(list(0, 1, 3).setLeaving(node(2)).build());
+        case UNSEATED -> seat(0, list(0, 1, 3).setLeaving(node(2)));
+      }
+      if (step.compareTo(from) >= 0) {
+        if (crash) {
+          cluster.crash(node);
+        } else {
+          cluster.stop(node);
+        }
+        cluster.start(node);
+      }
+      commands.add(step.name());
+      cluster.commit(0, step.name());
+      for (int member : step == Step.ANNOUNCED ? List.of(0, 1) : List.of(0, 1, 3)) {
+        Cluster.insist(() -> cluster.audit(member).catchUp());
+        assertThat(cluster.read(member)).isEqualTo(commands);
+        cluster.awaitCaughtUp(member);
+      }
+    }
+  }
+
+  /** As after a crash just before the entry that seats it has arrived. */
+  @Test
+  void aNewcomerWhoseLogLeavesItOutGivesTheVoteThatIsNeeded() throws Exception {
+    cluster.commit(0, "first");
+    cluster.read(2);
+    cluster.stop(2);
+    join(3, list(0, 1, 2));
+
+    cluster.crash(3);
+    cluster.restore(3, cluster.backUp(2));
+    Cluster.await("the outage to show", () -> !cluster.replication(0).led());
+    cluster.start(3);
+
+    cluster.commit(0, "last");
+    assertThat(cluster.read(3)).containsExactly("first", "last");
+    Cluster.await("the outage to end", () -> cluster.replication(0).led());
+  }
+
+  /** The old disk stands for a sleep. Its parting lets the member vote, but not stand. */
+  @Test
+  void aMemberWhoseLogLacksANewcomerElectsIt() throws Exception {
+    cluster.commit(0, "first");
+    cluster.read(2);
+    cluster.stop(2);
+    Path beforeTheChange = cluster.backUp(2);
+    cluster.start(2);
+    join(3, list(0, 1, 2));
+    seat(3, list(1, 2, 3).setLeaving(node(0)));
+    cluster.first = list(1, 2, 3).build();
+    cluster.announce(cluster.first);
+    cluster.stop(0);
+    cluster.awaitCaughtUp();
+    cluster.stop(1);
+    cluster.commit(3, "second");
+    Cluster.insist(() -> cluster.audit(3).submit(ByteString.copyFromUtf8("second")));
+
+    cluster.stop(2);
+    cluster.restore(2, beforeTheChange);
+    Cluster.await("the leader to step down", () -> !cluster.fence(3).leads());
+    cluster.start(2);
+
+    cluster.commit(3, "last");
+    assertThat(cluster.read(2)).containsExactly("first", "second", "last");
   }
 
   private void join(int node, MemberList.Builder members) throws Exception {

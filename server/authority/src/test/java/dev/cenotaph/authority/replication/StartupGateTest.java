@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.replication.StartupGate.Floor;
 import dev.cenotaph.authority.replication.StartupGate.Inquiry;
+import dev.cenotaph.authority.replication.StartupGate.Parting;
 import dev.cenotaph.authority.replication.StartupGate.Poll;
 import dev.cenotaph.authority.replication.StartupGate.Report;
 import dev.cenotaph.protocol.members.KnownMembers;
@@ -14,6 +15,7 @@ import dev.cenotaph.protocol.v1.MemberList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,7 @@ class StartupGateTest {
   private static final Report FOLLOWER = new Report(1, 3, OLD, true, false);
   private static final Report LEADER = new Report(2, 3, BEST, true, true);
   private static final Report STARTING = new Report(3, 2, OLD, false, false);
+  private static final Parting PARTING = new Parting(new Floor(3, BEST), Set.of("a"));
 
   private final StartupGate gate = among("b", "c", "d", "e");
 
@@ -58,8 +61,8 @@ class StartupGateTest {
   @Test
   void oneThatPartedNeedsOnlyItsHeirAndOwesWhatEitherHas() {
     StartupGate three = among("b", "c");
-    Report behind = new Report(1, 2, OLD, true, false, new Floor(3, BEST));
-    Report ahead = new Report(1, 3, BEST, true, false, new Floor(2, OLD));
+    Report behind = heir(1, 2, OLD, new Parting(new Floor(3, BEST), Set.of("b")));
+    Report ahead = heir(1, 3, BEST, new Parting(new Floor(2, OLD), Set.of("b")));
 
     assertThat(pollTwice(three, List.of(behind), LogPosition.NONE)).contains(new Floor(3, BEST));
     assertThat(pollTwice(three, List.of(ahead), LogPosition.NONE)).contains(new Floor(3, BEST));
@@ -72,7 +75,7 @@ class StartupGateTest {
   @Test
   void aPartingGoesToOneBootAndNotIfItArrivesAfterAStart() {
     StartupGate heir = opened(among("b", "c"));
-    Floor parting = new Floor(3, BEST);
+    Parting parting = PARTING;
     long generation = heir.inquiry().generation();
     heir.parted("b", generation, parting);
 
@@ -89,16 +92,53 @@ class StartupGateTest {
     StartupGate running = opened(among("b", "c"));
 
     running.awaitRecovery();
-    running.parted("b", running.inquiry().generation(), new Floor(3, BEST));
+    running.parted("b", running.inquiry().generation(), PARTING);
 
     assertThat(running.mayPart()).isFalse();
     assertThat(running.sawStart("b", 1)).isNull();
   }
 
   @Test
-  void onlyAnOpenMemberOfThreeParts() {
-    assertThat(among("b", "c").mayPart()).isFalse();
-    assertThat(opened(gate).mayPart()).isFalse();
+  void onlyAnOpenMemberParts() {
+    assertThat(gate.mayPart()).isFalse();
+    assertThat(opened(gate).mayPart()).isTrue();
+  }
+
+  @Test
+  void aPartingCountsOnlyFromAllItsHeirsAndAMajority() {
+    Parting parting = new Parting(new Floor(3, BEST), Set.of("b", "c"));
+    Report first = heir(5, 2, OLD, parting);
+    Report alone = heir(5, 2, OLD, new Parting(new Floor(3, BEST), Set.of("b")));
+
+    assertThat(pollTwice(gate, List.of(alone), OLD)).isEmpty();
+    assertThat(pollTwice(gate, List.of(first, FOLLOWER), OLD)).isEmpty();
+    assertThat(pollTwice(gate, List.of(first, heir(6, 4, OLD, parting)), OLD))
+        .contains(new Floor(4, BEST));
+  }
+
+  @Test
+  void twoOfFourSufficeOnceTheyHaveLeftTheirTerm() {
+    StartupGate four = among("b", "c", "d");
+    Set<String> all = Set.of("a", "b", "c", "d");
+    List<Report> beyond = List.of(blocker(1, 4, all), blocker(2, 4, all));
+
+    assertThat(pollTwice(four, List.of(blocker(1, 3, all), blocker(2, 3, all)), OLD)).isEmpty();
+    assertThat(four.beginPoll(OLD).spentTerm()).hasValue(3);
+    assertThat(pollTwice(four, List.of(blocker(1, 4, all), blocker(2, 3, all)), OLD)).isEmpty();
+    assertThat(four.floorOf(four.beginPoll(OLD), named(beyond))).isEmpty();
+    assertThat(four.floorOf(four.beginPoll(OLD), named(beyond))).contains(new Floor(4, BEST));
+
+    Report aheadOfTheList = blocker(2, 4, Set.of("a", "c", "d"));
+    assertThat(pollTwice(four, List.of(blocker(1, 4, all), aheadOfTheList), OLD)).isEmpty();
+  }
+
+  /** The spent term is 3. */
+  private static Report blocker(long boot, long term, Set<String> voters) {
+    return new Report(boot, term, BEST, true, false, List.of(voters), term > 3, null);
+  }
+
+  private static Report heir(long boot, long term, LogPosition last, Parting parting) {
+    return new Report(boot, term, last, true, false, List.of(), false, parting);
   }
 
   private static StartupGate opened(StartupGate starting) {
@@ -204,12 +244,11 @@ class StartupGateTest {
     KnownMembers known = new KnownMembers();
     known.learn(list(1, "b", "c").build());
     StartupGate heir = opened(new StartupGate("a", () -> new Membership(known.list())));
-    heir.parted("b", heir.inquiry().generation(), new Floor(3, BEST));
+    heir.parted("b", heir.inquiry().generation(), PARTING);
 
     known.learn(list(2, "b", "c").setJoining(node("d")).build());
 
     assertThat(heir.sawStart("b", 1)).isNull();
-    assertThat(heir.mayPart()).isFalse();
   }
 
   private static Optional<Floor> pollTwice(

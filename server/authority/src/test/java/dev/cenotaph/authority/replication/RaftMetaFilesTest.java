@@ -1,0 +1,29 @@
+package dev.cenotaph.authority.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RaftMetaFilesTest {
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft-meta", "raft-meta.conf"})
+  void membersStartAfterAFullDiskHasEmptiedAFile(String file) throws Exception {
+    try (Cluster cluster = new Cluster(root, 3).startAll()) {
+      cluster.commit(0, "first");
+      cluster.stop(0, 1, 2);
+      for (int member = 0; member < 3; member++) {
+        Files.write(cluster.fenceConfig(member).segments().resolve(file), new byte[0]);
+      }
+
+      cluster.startAll().commit(1, "last");
+
+      assertThat(cluster.read(2)).containsExactly("first", "last");
+    }
+  }
+}
