@@ -31,11 +31,11 @@ record RaftMetaFiles(Path folder) {
    * Leaves files that Ratis can start on. The {@link StartupGate} covers a forgotten term and vote,
    * and a configuration that could not be applied is still in the log.
    */
-  void mend(Io.Call<Long> termOfLog) throws IOException {
+  void mend(String self, Io.Call<Long> termOfLog) throws IOException {
     if (Files.exists(termFile()) && !whole(termAndVote())) {
       LOG.warn("{} was cut short, so the term comes from the log and the others", termFile());
-      DurableFiles.replace(
-          termFile(), ("term=" + termOfLog.call() + "\nvotedFor=\n").getBytes(UTF_8));
+      String spentVote = "term=" + termOfLog.call() + "\nvotedFor=" + self + "\n";
+      DurableFiles.replace(termFile(), spentVote.getBytes(UTF_8));
     }
     Path configuration = folder.resolve("raft-meta.conf");
     if (Files.exists(configuration) && !holdsConfiguration(configuration)) {

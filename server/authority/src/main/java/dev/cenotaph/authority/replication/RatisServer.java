@@ -59,6 +59,7 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
   private final RatisMachine machine;
   private final LogFolder logFolder;
   private final RaftPortGuard guard;
+  private final long termAtStart;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong callIds = new AtomicLong();
 
@@ -78,6 +79,7 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
     this.groupId = groupId;
     this.machine = machine;
     division = server.getDivision(groupId);
+    termAtStart = term();
   }
 
   static RatisServer start(
@@ -93,7 +95,10 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
     machine.load();
     RaftLogFiles log = new RaftLogFiles(memberConfig.folder());
     log.mend(applied.position());
-    new RaftMetaFiles(segments).mend(() -> Comparators.max(log.last(), applied.position()).term());
+    new RaftMetaFiles(segments)
+        .mend(
+            memberConfig.config().name(),
+            () -> Comparators.max(log.last(), applied.position()).term());
     // Ratis uses these members only until its log names some, but refuses others than last time's.
     Files.deleteIfExists(segments.resolve("raft-meta.bootstrap"));
     Membership list = memberConfig.members();
@@ -212,6 +217,9 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
 
   @Override
   public boolean enterUnpledged(long term) throws IOException {
+    if (term <= termAtStart) {
+      return false;
+    }
     if (!running()) {
       return term > term();
     }
