@@ -3,6 +3,7 @@
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Literal
 
 from ._http import Request, Transport
 from ._ids import checked, segment
@@ -15,6 +16,14 @@ class Verdict:
     accepted: bool
     reason: str | None
     expected_generation: int
+    undated: bool = False
+    """Rows under a lower guard may be the live subject's, and must not be deleted."""
+
+
+@dataclass(frozen=True)
+class ReadVerdict(Subject):
+    undated: bool = False
+    """Rows under a lower guard may be the live subject's, and must not be hidden."""
 
 
 class Gate:
@@ -33,21 +42,36 @@ class Gate:
         self._transport = Transport(token, ca_pem, timeout_s)
 
     def judge(
-        self, writes: Sequence[tuple[str, int]] = (), reads: Sequence[str] = ()
-    ) -> tuple[list[Verdict], list[Subject]]:
-        """Takes up to 10,000 writes, each a subject and a generation, and reads together."""
+        self,
+        writes: Sequence[tuple[str, int]] = (),
+        reads: Sequence[str] = (),
+        undated: Literal["spared", "found"] | None = None,
+    ) -> tuple[list[Verdict], list[ReadVerdict]]:
+        """Takes up to 10,000 writes, each a subject and a generation, and reads together.
+
+        `undated` says that the caller deletes no undated rows, or that it has found some.
+        """
+        path = f"{self._path}?undated={undated}" if undated else self._path
         body = {
             "writes": [{"subject": checked(s), "generation": g} for s, g in writes],
             "reads": [checked(subject) for subject in reads],
         }
-        response = self._transport.call(lambda failed: self._hubs, Request.post(self._path, body))
+        response = self._transport.call(lambda failed: self._hubs, Request.post(path, body))
         try:
             answer = response.json()
             verdicts = [
-                Verdict(w["accepted"] is True, w["reason"], w["expected_generation"])
+                Verdict(
+                    w["accepted"] is True,
+                    w["reason"],
+                    w["expected_generation"],
+                    bool(w.get("undated")),
+                )
                 for w in answer["writes"]
             ]
-            subjects = [Subject(r["generation"], r["erased"] is not False) for r in answer["reads"]]
+            subjects = [
+                ReadVerdict(r["generation"], r["erased"] is not False, bool(r.get("undated")))
+                for r in answer["reads"]
+            ]
         except (ValueError, LookupError, TypeError) as error:
             raise Unavailable("The gate's answer is malformed") from error
         if (len(verdicts), len(subjects)) != (len(writes), len(reads)):

@@ -14,6 +14,10 @@ Tx = TypeVar("Tx")
 T = TypeVar("T")
 
 _LEFTOVERS_AT_ONCE = 10_000
+_UNDATED = (
+    "The reopened subject has rows of unknown age. Once the store is fenced,"
+    " say whether they are old or new with cenotaph store reopened-rows"
+)
 
 # With these reasons the gate has not judged the write, or has yet to record its refusal.
 _UNDECIDED = {"unverified", "audit_pending"}
@@ -47,6 +51,13 @@ class Directory(Generic[Tx]):
 
 class _Overtaken(Exception):
     """An erasure reached the guard before the write did."""
+
+
+class _LowRows(Exception):
+    """These reopened subjects have rows under a guard that is below their generation."""
+
+    def __init__(self, claims: Sequence[tuple[str, int]]) -> None:
+        self.claims = claims
 
 
 class Service(Generic[Tx]):
@@ -91,16 +102,27 @@ class Service(Generic[Tx]):
     def write_all(self, generations: Mapping[str, int]) -> Iterator[Tx]:
         """Like `write`, for several subjects and with one call to the gate. All pass, or none."""
         claims = sorted(generations.items())
-        self._pass_gate(claims)
-        try:
-            with self._database.transaction(Purpose.WRITE) as tx:
-                for subject, generation in claims:
-                    self._enter(tx, subject, generation)
-                yield tx
-        except _Overtaken:
-            # Asking again puts the refusal on record.
-            self._pass_gate(claims)
-            raise Unavailable("The subject's guard is above its generation at the gate") from None
+        undated = self._pass_gate(claims)
+        for swept in (False, True):
+            try:
+                with self._database.transaction(Purpose.WRITE) as tx:
+                    self._enter(tx, claims)
+                    yield tx
+                return
+            except _Overtaken:
+                # Asking again puts the refusal on record.
+                self._pass_gate(claims)
+                raise Unavailable(
+                    "The subject's guard is above its generation at the gate"
+                ) from None
+            except _LowRows as low:
+                if found := [claim for claim in low.claims if claim[0] in undated]:
+                    self._gate.judge(writes=found, undated="found")
+                    raise Unavailable(_UNDATED) from None
+                if swept:
+                    raise Unavailable("`delete` leaves old rows that `count` finds") from None
+                for subject, generation in low.claims:
+                    self._delete_leftovers(subject, generation - 1)
 
     def read(self, subject: str, query: Callable[[Tx], T]) -> Reading[T]:
         """Runs a query of the subject's rows, unless they must stay hidden."""
@@ -109,25 +131,40 @@ class Service(Generic[Tx]):
             return Reading(now.generation, True, None)
         with self._database.transaction(Purpose.READ) as tx:
             current = now.generation == 1 or self._database.guard(tx, subject) == now.generation
+            if not current and now.undated and self._count(tx, subject):
+                raise Unavailable(_UNDATED)
             return Reading(now.generation, False, query(tx) if current else None)
 
-    def _pass_gate(self, claims: Sequence[tuple[str, int]]) -> None:
-        verdicts, _ = self._gate.judge(writes=claims)
+    def _pass_gate(self, claims: Sequence[tuple[str, int]]) -> set[str]:
+        """Gives the subjects whose rows under a lower guard are not known to be old."""
+        verdicts, _ = self._gate.judge(writes=claims, undated="spared")
         for verdict in verdicts:
             if not verdict.accepted and verdict.reason not in _UNDECIDED:
                 raise Refused(str(verdict.reason), verdict.expected_generation)
         if not all(verdict.accepted for verdict in verdicts):
             raise Unavailable("The gate could not judge the write. Nothing was written")
+        return {claim[0] for claim, one in zip(claims, verdicts, strict=True) if one.undated}
 
-    def _enter(self, tx: Tx, subject: str, generation: int) -> None:
-        guard = self._database.lock_guard(tx, subject)
-        if guard > generation:
-            raise _Overtaken
-        if guard < generation:
-            # The subject was reopened, and a restore may have brought its old rows back.
-            while self._delete(tx, subject, _LEFTOVERS_AT_ONCE) >= _LEFTOVERS_AT_ONCE:
-                pass
+    def _enter(self, tx: Tx, claims: Sequence[tuple[str, int]]) -> None:
+        reopened = []
+        for subject, generation in claims:
+            guard = self._database.lock_guard(tx, subject)
+            if guard > generation:
+                raise _Overtaken
+            if guard < generation:
+                reopened.append((subject, generation))
+        # MySQL takes its snapshot at the first plain read, so every lock comes before that.
+        if with_rows := [claim for claim in reopened if self._count(tx, claim[0])]:
+            raise _LowRows(with_rows)
+        for subject, generation in reopened:
             self._database.set_guard(tx, subject, generation)
+
+    def _delete_leftovers(self, subject: str, tombstone: int) -> None:
+        """Sweeps what a restore brought back. In the write itself, that could lock others out."""
+        while True:
+            with self._database.transaction(Purpose.SWEEP) as tx:
+                if self._sweep(tx, subject, tombstone, _LEFTOVERS_AT_ONCE)["status"] == "done":
+                    return
 
     def answer_state(self) -> Mapping[str, Any]:
         with self._database.transaction(Purpose.READ) as tx:

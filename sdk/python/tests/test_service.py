@@ -30,8 +30,8 @@ NewDatabase = Callable[[type[SqlDatabase]], Connect]
 
 
 @contextmanager
-def joined(cluster: RunningCluster, name: str, port: int) -> Iterator[None]:
-    cluster.join(name, port)
+def joined(cluster: RunningCluster, name: str, port: int, level: str = "fenced") -> Iterator[None]:
+    cluster.join(name, port, level)
     try:
         yield
     finally:

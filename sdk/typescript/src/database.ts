@@ -52,9 +52,30 @@ const PREPARE = `
     (id int PRIMARY KEY CHECK (id = 1), mark text NOT NULL, progress text NOT NULL);
   INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING`;
 
-/** For node-postgres, as in `new PostgreSQL(() => pool.connect())`. */
+/** The part of a node-postgres `Pool` that the library uses. */
+export interface PostgresPool<Tx> {
+  connect(): Promise<Tx>;
+  // TypeScript infers `Tx` from a pool's last overload, so this one must be here too.
+  connect(callback: (error: Error | undefined, client: Tx | undefined) => void): void;
+  on(event: "error", listener: () => void): unknown;
+}
+
+/**
+ * For node-postgres, as in `new PostgreSQL(pool)`. Whoever gives a function in place of the pool
+ * must listen for the pool's errors.
+ */
 export class PostgreSQL<Tx extends PostgresClient> implements Database<Tx> {
-  constructor(private readonly connect: () => Promise<Tx>) {}
+  private readonly connect: () => Promise<Tx>;
+
+  constructor(pool: PostgresPool<Tx> | (() => Promise<Tx>)) {
+    if (typeof pool === "function") {
+      this.connect = pool;
+    } else {
+      this.connect = () => pool.connect();
+      // The pool drops an idle connection that is lost. With no listener, it ends the process too.
+      pool.on("error", () => {});
+    }
+  }
 
   async prepare(): Promise<void> {
     await this.transaction("write", (tx) => tx.query(PREPARE));

@@ -12,6 +12,14 @@ export interface Verdict {
   accepted: boolean;
   reason: string | null;
   expected_generation: number;
+
+  /** Rows under a lower guard may be the live subject's, and must not be deleted. */
+  undated?: boolean;
+}
+
+export interface ReadVerdict extends Subject {
+  /** Rows under a lower guard may be the live subject's, and must not be hidden. */
+  undated?: boolean;
 }
 
 /** Asks whichever hub answers. No answer may be kept for a later write or read. */
@@ -32,18 +40,23 @@ export class Gate {
     this.#transport = new Transport(token, caPem, timeoutMs);
   }
 
-  /** Takes up to 10,000 writes and reads together. */
+  /**
+   * Takes up to 10,000 writes and reads together. `undated` says that the caller deletes no undated
+   * rows, or that it has found some.
+   */
   async judge(
     writes: readonly Claim[],
     reads: readonly string[] = [],
-  ): Promise<{ writes: Verdict[]; reads: Subject[] }> {
+    undated?: "spared" | "found",
+  ): Promise<{ writes: Verdict[]; reads: ReadVerdict[] }> {
     const body = {
       writes: writes.map(({ subject, generation }) => ({ subject: checked(subject), generation })),
       reads: reads.map(checked),
     };
-    const response = await this.#transport.call(() => this.#hubs, post(this.#path, body));
+    const path = undated ? `${this.#path}?undated=${undated}` : this.#path;
+    const response = await this.#transport.call(() => this.#hubs, post(path, body));
     try {
-      const answer = response.json<{ writes: Verdict[]; reads: Subject[] }>();
+      const answer = response.json<{ writes: Verdict[]; reads: ReadVerdict[] }>();
       if (
         answer.writes.length === writes.length &&
         answer.reads.length === reads.length &&

@@ -9,10 +9,10 @@ export type {
 } from "./authority.js";
 export { Cluster } from "./cluster.js";
 export { PostgreSQL } from "./database.js";
-export type { Database, PostgresClient, Purpose } from "./database.js";
+export type { Database, PostgresClient, PostgresPool, Purpose } from "./database.js";
 export { CenotaphError, Held, Problem, Refused, Unavailable } from "./errors.js";
 export { Gate } from "./gate.js";
-export type { Claim, Verdict } from "./gate.js";
+export type { Claim, ReadVerdict, Verdict } from "./gate.js";
 export { Service } from "./service.js";
 export type { Reading, Tables } from "./service.js";
 export { Store } from "./store.js";

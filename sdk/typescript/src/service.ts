@@ -4,6 +4,9 @@ import type { Claim, Gate } from "./gate.js";
 import { PAGE_ROWS, pageOf } from "./pages.js";
 
 const LEFTOVERS_AT_ONCE = 10_000;
+const UNDATED =
+  "The reopened subject has rows of unknown age. Once the store is fenced," +
+  " say whether they are old or new with cenotaph store reopened-rows";
 
 /** With these reasons the gate has not judged the write, or has yet to record its refusal. */
 const UNDECIDED = new Set<string | null>(["unverified", "audit_pending"]);
@@ -55,6 +58,13 @@ export interface EraseCall {
 /** An erasure reached the guard before the write did. */
 class Overtaken extends Error {}
 
+/** These reopened subjects have rows under a guard that is below their generation. */
+class LowRows extends Error {
+  constructor(readonly claims: Claim[]) {
+    super();
+  }
+}
+
 /** Everyone locks guards in this order, so no two transactions wait for each other. */
 const bySubject = (one: Claim, other: Claim) =>
   Number(one.subject > other.subject) - Number(one.subject < other.subject);
@@ -85,26 +95,40 @@ export class Service<Tx> {
   /** Like `write`, for several subjects and with one call to the gate. All pass, or none. */
   async writeAll<T>(claims: readonly Claim[], work: (tx: Tx) => Promise<T>): Promise<T> {
     const ordered = [...claims].sort(bySubject);
-    await this.#passGate(ordered);
-    try {
-      return await this.database.transaction("write", async (tx) => {
-        for (const claim of ordered) await this.#enter(tx, claim);
-        return work(tx);
-      });
-    } catch (error) {
-      if (!(error instanceof Overtaken)) throw error;
-      // Asking again puts the refusal on record.
-      await this.#passGate(ordered);
-      throw new Unavailable("The subject's guard is above its generation at the gate");
+    const undated = await this.#passGate(ordered);
+    for (let swept = false; ; swept = true) {
+      try {
+        return await this.database.transaction("write", async (tx) => {
+          await this.#enter(tx, ordered);
+          return work(tx);
+        });
+      } catch (error) {
+        if (error instanceof Overtaken) {
+          // Asking again puts the refusal on record.
+          await this.#passGate(ordered);
+          throw new Unavailable("The subject's guard is above its generation at the gate");
+        }
+        if (!(error instanceof LowRows)) throw error;
+        const found = error.claims.filter(({ subject }) => undated.has(subject));
+        if (found.length > 0) {
+          await this.gate.judge(found, [], "found");
+          throw new Unavailable(UNDATED);
+        }
+        if (swept) throw new Unavailable("`delete` leaves old rows that `count` finds");
+        for (const claim of error.claims) await this.#deleteLeftovers(claim);
+      }
     }
   }
 
   /** Runs a query of the subject's rows, unless they must stay hidden. */
   async read<T>(subject: string, query: (tx: Tx) => Promise<T>): Promise<Reading<T>> {
-    const { generation, erased } = (await this.gate.judge([], [subject])).reads[0]!;
+    const { generation, erased, undated } = (await this.gate.judge([], [subject])).reads[0]!;
     if (erased) return { generation, erased, value: null };
     return this.database.transaction("read", async (tx) => {
       const current = generation === 1 || (await this.database.guard(tx, subject)) === generation;
+      if (!current && undated && (await this.tables.count(tx, subject)) > 0) {
+        throw new Unavailable(UNDATED);
+      }
       return { generation, erased, value: current ? await query(tx) : null };
     });
   }
@@ -147,26 +171,44 @@ export class Service<Tx> {
     });
   }
 
-  async #passGate(claims: readonly Claim[]): Promise<void> {
-    const refusals = (await this.gate.judge(claims)).writes.filter((one) => !one.accepted);
+  /** Gives the subjects whose rows under a lower guard are not known to be old. */
+  async #passGate(claims: readonly Claim[]): Promise<Set<string>> {
+    const { writes } = await this.gate.judge(claims, [], "spared");
+    const refusals = writes.filter((one) => !one.accepted);
     const final = refusals.find((one) => !UNDECIDED.has(one.reason));
     if (final) throw new Refused(String(final.reason), final.expected_generation);
     if (refusals.length > 0) {
       throw new Unavailable("The gate could not judge the write. Nothing was written");
     }
+    return new Set(claims.filter((_, at) => writes[at]?.undated).map(({ subject }) => subject));
   }
 
-  async #enter(tx: Tx, { subject, generation }: Claim): Promise<void> {
-    const guard = await this.database.lockGuard(tx, subject);
-    if (guard > generation) throw new Overtaken();
-    if (guard < generation) {
-      // The subject was reopened, and a restore may have brought its old rows back.
-      while ((await this.tables.delete(tx, subject, LEFTOVERS_AT_ONCE)) >= LEFTOVERS_AT_ONCE);
+  async #enter(tx: Tx, claims: readonly Claim[]): Promise<void> {
+    const reopened = [];
+    for (const claim of claims) {
+      const guard = await this.database.lockGuard(tx, claim.subject);
+      if (guard > claim.generation) throw new Overtaken();
+      if (guard < claim.generation) reopened.push(claim);
+    }
+    // MySQL takes its snapshot at the first plain read, so every lock comes before that.
+    const withRows = [];
+    for (const claim of reopened) {
+      if ((await this.tables.count(tx, claim.subject)) > 0) withRows.push(claim);
+    }
+    if (withRows.length > 0) throw new LowRows(withRows);
+    for (const { subject, generation } of reopened) {
       await this.database.setGuard(tx, subject, generation);
     }
   }
 
-  async #sweep(tx: Tx, { subject, generation }: Claim, limit: number): Promise<object> {
+  /** Sweeps what a restore brought back. In the write itself, that could lock others out. */
+  async #deleteLeftovers({ subject, generation }: Claim): Promise<void> {
+    const tombstone = { subject, generation: generation - 1 };
+    const sweep = (tx: Tx) => this.#sweep(tx, tombstone, LEFTOVERS_AT_ONCE);
+    while ((await this.database.transaction("sweep", sweep)).status !== "done");
+  }
+
+  async #sweep(tx: Tx, { subject, generation }: Claim, limit: number) {
     if ((await this.database.lockGuard(tx, subject)) > generation) {
       return { status: "done", removed: 0 };
     }

@@ -179,6 +179,36 @@ test("the library earns fenced", async () => {
   await postgres.pool.query("UPDATE cenotaph_state SET mark = '', progress = ''");
 });
 
+test("a reopened subject's undated rows are neither deleted nor hidden", async () => {
+  const port = ports();
+  const shop = await openShop(new Gate("shop", [`http://127.0.0.1:${port}`], "any"), postgres.pool);
+  const gate: RequestListener = async (asked, answer) => {
+    const { writes, reads } = JSON.parse(await text(asked));
+    const verdict = () => ({ accepted: true, generation: 3, erased: false, undated: true });
+    answer.end(JSON.stringify({ writes: writes.map(verdict), reads: reads.map(verdict) }));
+  };
+  await postgres.pool.query("INSERT INTO notes VALUES ('by an old writer', 'returned')");
+  await serving(gate, port, async () => {
+    const nothing = async () => {};
+    await assert.rejects(shop.service.write("returned", 3, nothing), /unknown age/);
+    await assert.rejects(shop.service.read("returned", nothing), /unknown age/);
+    await shop.service.write("rowless", 3, nothing);
+  });
+  assert.equal(await shop.count(postgres.pool, "returned"), 1);
+});
+
+test("a service outlives an idle connection that the server ends", async () => {
+  const { pool } = postgres;
+  const shop = await openShop(cluster.app.gate("shop"), pool);
+  const ender = await pool.connect();
+  const { rows } = await pool.query("SELECT pg_backend_pid() AS pid");
+  const dropped = new Promise((resolve) => pool.once("remove", resolve));
+  await ender.query("SELECT pg_terminate_backend($1)", [rows[0].pid]);
+  await dropped;
+  ender.release();
+  assert.ok(await shop.service.answerState());
+});
+
 test("a service's customer is exported, erased, restored and reopened", async () => {
   const port = ports();
   const shop = await openShop(cluster.app.gate("shop"), postgres.pool);

@@ -25,4 +25,12 @@ public interface RemoteEngine extends Engine {
    * call, so that a call which arrives late lets nobody back in.
    */
   void shutOutEarlierWriters() throws IOException;
+
+  /**
+   * Whether the sweep that has just returned may lead to more of a target's rows going than it
+   * said.
+   */
+  default boolean removedUncounted(Target target) {
+    return false;
+  }
 }

@@ -73,9 +73,9 @@ public final class Host {
    * The node's {@link Gate#write}, with refusals audited under a guest's name. Any thread may use
    * the result.
    *
-   * @param undecided says of a reopened subject that its writes must be refused as unverified
+   * @param undecided says of a reopened subject's write that it must be refused as unverified
    */
-  public Consumer<Writes<?>> gateFor(Identity guest, Predicate<String> undecided) {
+  public Consumer<Writes<?>> gateFor(Identity guest, Predicate<Claim> undecided) {
     node.loop.checkOnLoop();
     AuditShipper audit = node.auditFor(guest, env.random().nextLong(), env.link());
     return node.gate.judgedBy(new Judge(node.fences, undecided), audit);

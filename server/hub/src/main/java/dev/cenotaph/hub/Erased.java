@@ -1,6 +1,7 @@
 package dev.cenotaph.hub;
 
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.util.Arrays;
 
@@ -22,6 +23,11 @@ record Erased(String subject, long tombstone, long position, long reopenedAt) {
     int last = (history.length - 1) / 2 * 2;
     return new Erased(
         subject, last + 2L, history[last], last + 1 < history.length ? history[last + 1] : 0);
+  }
+
+  /** Whether the subject had been erased and reopened before. */
+  boolean again() {
+    return tombstone > Generations.FIRST + 1;
   }
 
   /** No hub admitted a write to the store before it joined, so none can be on its way. */

@@ -29,7 +29,7 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
 
   record Request(@Nullable List<@Nullable Write> writes, @Nullable List<@Nullable String> reads) {}
 
-  record Reading(long generation, boolean erased) {}
+  record Reading(long generation, boolean erased, boolean undated) {}
 
   record Answer(List<GateCall.Verdict> writes, List<Reading> reads) {}
 
@@ -44,11 +44,13 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
 
   private void judge(Context context) throws IOException {
     Request request = Bodies.read(context, Request.class);
+    UndatedRows.Writer writer = writer(context.queryParam("undated"));
     List<GateCall.Asked> writes = new ArrayList<>();
     for (Write write : requireNonNullElse(request.writes, List.<@Nullable Write>of())) {
       checkArgument(write != null, "\"writes\" holds a null");
       writes.add(
-          new GateCall.Asked(writes.size(), subject(write.subject), generation(write.generation)));
+          new GateCall.Asked(
+              writes.size(), subject(write.subject), generation(write.generation), writer));
     }
     List<String> reads =
         requireNonNullElse(request.reads, List.<@Nullable String>of()).stream()
@@ -58,7 +60,7 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
         writes.size() + reads.size() <= Limits.SUBJECTS_PER_CALL,
         "A call takes at most %s writes and reads",
         Limits.SUBJECTS_PER_CALL);
-    answer(context, tenant -> tenant.judge(writes).thenCombine(read(reads), Answer::new));
+    answer(context, tenant -> tenant.judge(writes).thenCombine(read(tenant, reads), Answer::new));
   }
 
   /** Answers an app's call for the store that its path names. */
@@ -99,16 +101,28 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
     return Ids.subject(text);
   }
 
-  CompletableFuture<List<Reading>> read(List<String> subjects) {
+  CompletableFuture<List<Reading>> read(Tenant tenant, List<String> subjects) {
     if (subjects.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     return gate.read(
         filter ->
             CompletableFuture.completedFuture(
-                subjects.stream()
-                    .map(fences::generation)
-                    .map(generation -> new Reading(generation, Generations.isTombstone(generation)))
-                    .toList()));
+                subjects.stream().map(subject -> reading(tenant, subject)).toList()));
+  }
+
+  private Reading reading(Tenant tenant, String subject) {
+    long generation = fences.generation(subject);
+    return new Reading(
+        generation, Generations.isTombstone(generation), tenant.undated().failReads(subject));
+  }
+
+  private static UndatedRows.Writer writer(@Nullable String undated) {
+    return switch (requireNonNullElse(undated, "")) {
+      case "" -> UndatedRows.Writer.DELETES;
+      case "spared" -> UndatedRows.Writer.SPARES;
+      case "found" -> UndatedRows.Writer.HAS_FOUND;
+      default -> throw new IllegalArgumentException("\"undated\" must be spared or found");
+    };
   }
 }

@@ -4,12 +4,16 @@ import com.google.common.base.Throwables;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.protocol.Ids;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.CountReply;
+import dev.cenotaph.protocol.v1.HostedLevel;
+import dev.cenotaph.protocol.v1.HostedName;
 import dev.cenotaph.protocol.v1.HostedPart;
 import dev.cenotaph.protocol.v1.HostedRead;
+import dev.cenotaph.protocol.v1.HubDone;
 import dev.cenotaph.protocol.v1.HubGrpc;
 import dev.cenotaph.protocol.v1.Identifier;
 import dev.cenotaph.protocol.v1.Resolved;
@@ -35,7 +39,7 @@ final class HubService extends HubGrpc.HubImplBase {
   @Override
   public void list(HostedRead request, StreamObserver<RowPage> reply) {
     String subject = Ids.subject(request.getSubject());
-    answer(request.getStore(), reply, reads -> reads.list(subject, request.getCursor()));
+    answer(request.getStore(), reply, tenant -> tenant.reads().list(subject, request.getCursor()));
   }
 
   @Override
@@ -44,13 +48,13 @@ final class HubService extends HubGrpc.HubImplBase {
     answer(
         request.getStore(),
         reply,
-        reads -> reads.part(subject, request.getKey(), request.getOffset()));
+        tenant -> tenant.reads().part(subject, request.getKey(), request.getOffset()));
   }
 
   @Override
   public void count(HostedRead request, StreamObserver<CountReply> reply) {
     String subject = Ids.subject(request.getSubject());
-    answer(request.getStore(), reply, reads -> reads.preview(subject));
+    answer(request.getStore(), reply, tenant -> tenant.reads().preview(subject));
   }
 
   @Override
@@ -58,15 +62,32 @@ final class HubService extends HubGrpc.HubImplBase {
     answer(
         request.getStore(),
         reply,
-        reads ->
-            reads
+        tenant ->
+            tenant
+                .reads()
                 .resolve(request.getKind(), request.getValue())
                 .thenApply(found -> Resolved.newBuilder().addAllSubjects(found).build()));
   }
 
+  @Override
+  public void tryLevel(HostedLevel request, StreamObserver<HubDone> reply) {
+    StoreLevel level = StoreLevel.parse(request.getLevel());
+    answer(request.getStore(), reply, tenant -> done(tenant.tryLevel(level)));
+  }
+
+  @Override
+  public void finishCalls(HostedName request, StreamObserver<HubDone> reply) {
+    Callers.requireAuthority(cluster);
+    UnaryCalls.answer(done(tenants.finishCalls(request.getStore())), reply, HubService::statusOf);
+  }
+
+  private static CompletableFuture<HubDone> done(CompletableFuture<?> work) {
+    return work.thenApply(result -> HubDone.getDefaultInstance());
+  }
+
   /** The read runs after the gate has let go of it, so a slow store holds none of its memory. */
   private <R> void answer(
-      String store, StreamObserver<R> reply, Function<StoreReads, CompletableFuture<R>> read) {
+      String store, StreamObserver<R> reply, Function<Tenant, CompletableFuture<R>> read) {
     Callers.requireAuthority(cluster);
     CompletableFuture<R> result =
         gate.read(CompletableFuture::completedFuture)
@@ -74,10 +95,8 @@ final class HubService extends HubGrpc.HubImplBase {
             .thenCompose(
                 tenant ->
                     read.apply(
-                        tenant
-                            .orElseThrow(
-                                () -> new IllegalArgumentException("The hubs serve no such store"))
-                            .reads()));
+                        tenant.orElseThrow(
+                            () -> new IllegalArgumentException("The hubs serve no such store"))));
     UnaryCalls.answer(result, reply, HubService::statusOf);
   }
 

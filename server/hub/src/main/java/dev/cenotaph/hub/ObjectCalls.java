@@ -82,7 +82,10 @@ final class ObjectCalls {
   }
 
   private CompletableFuture<GateCall.Verdict> judge(Folder folder) {
-    return gate.judge(List.of(new GateCall.Asked(0, folder.subject(), folder.generation())))
+    return gate.judge(
+            List.of(
+                new GateCall.Asked(
+                    0, folder.subject(), folder.generation(), UndatedRows.Writer.SPARES)))
         .thenApply(verdicts -> verdicts.get(0));
   }
 

@@ -103,7 +103,7 @@ record ObjectRoutes(GateRoute gate) {
     gate.answer(
         context,
         tenant ->
-            gate.read(List.of(subject))
+            gate.read(tenant, List.of(subject))
                 .thenApply(readings -> new Folder(subject, readings.get(0).generation()))
                 .thenCompose(folder -> reader.apply(tenant.objects(), folder)));
   }

@@ -47,7 +47,7 @@ final class Peers implements AutoCloseable {
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(TIMEOUT);
     Tls tls = config.tls();
-    http = (tls == null ? client : client.sslContext(Trust.only(tls.caPem()))).build();
+    http = (tls == null ? client : client.sslContext(Trust.live(tls))).build();
     config.cluster().hubs().stream().filter(hub -> !hub.name().equals(self)).forEach(this::watch);
   }
 

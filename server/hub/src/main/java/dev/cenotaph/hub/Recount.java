@@ -6,6 +6,7 @@ import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -14,30 +15,77 @@ import java.util.stream.Stream;
  * The patrol of a store whose rows cannot be listed. It goes through the fence log instead, and has
  * the store count each erased subject again. That finds partial restores, and writes that went
  * around the guard. One row stands for all of a subject's.
+ *
+ * <p>A call has a few seconds, whatever the store's speed. So a stretch starts short, grows while
+ * it is quick, and shrinks when it fails. A subject that keeps failing alone is stepped over, and
+ * the pass then goes round again in place of ending.
  */
-record Recount(StoreWork sweeper, Counter counter, Sweeper.Setting setting) implements RowScan {
+final class Recount implements RowScan {
   private static final int ROWS_PER_SWEEP = 16_384;
   private static final int LEAST_ROWS_PER_SUBJECT = 128;
+  private static final int FIRST_FENCES = 16;
   private static final int MOST_FENCES = 512;
+  private static final long QUICK_NANOS = Duration.ofSeconds(2).toNanos();
 
   interface Counter {
     /** Those of these erased subjects that have rows which should be gone. */
     List<Erased> withRows(Stream<String> subjects) throws StoreFailure;
   }
 
+  private final StoreWork sweeper;
+  private final Counter counter;
+  private final Sweeper.Setting setting;
+  private long size = FIRST_FENCES;
+  private long failedAlone;
+  private boolean skipped;
+
+  Recount(StoreWork sweeper, Counter counter, Sweeper.Setting setting) {
+    this.sweeper = sweeper;
+    this.counter = counter;
+    this.setting = setting;
+  }
+
   @Override
   public Stretch scan(String cursor, int limit) throws IOException {
     long first = cursor.isEmpty() ? 1 : Long.parseLong(cursor);
+    skipped &= first > 1;
     long end = setting.horizon().getAsLong();
-    long last = Math.min(end, first + Math.min(limit, MOST_FENCES) - 1);
+    long last = Math.min(end, first + Math.min(limit, size) - 1);
+    long began = System.nanoTime();
+    List<Erased> found;
+    try {
+      found = counter.withRows(setting.fences().read(first, last).stream().map(Fence::getSubject));
+      size = System.nanoTime() - began < QUICK_NANOS ? Math.min(MOST_FENCES, 2 * size) : size;
+    } catch (StoreFailure e) {
+      size = Math.max(1, (last - first + 1) / 4);
+      if (last > first) {
+        return upTo(first - 1, end, List.of());
+      }
+      if (failedAlone != first) {
+        failedAlone = first;
+        throw e;
+      }
+      skipped = true;
+      found = List.of();
+    }
+    failedAlone = 0;
     List<RowScan.Row> rows =
-        counter
-            .withRows(setting.fences().read(first, last).stream().map(Fence::getSubject))
-            .stream()
-            .map(found -> new RowScan.Row(found.subject(), found.tombstone(), ByteString.EMPTY))
+        found.stream()
+            .map(one -> new RowScan.Row(one.subject(), one.tombstone(), ByteString.EMPTY))
             .toList();
+    if (last < end) {
+      return upTo(last, end, rows);
+    }
+    size = FIRST_FENCES;
+    return skipped ? upTo(0, end, rows) : Stretch.last(rows);
+  }
+
+  /**
+   * The next incarnation would not know of a subject that was stepped over, so it starts afresh.
+   */
+  private Stretch upTo(long last, long end, List<RowScan.Row> rows) {
     String next = Long.toString(last + 1);
-    return last == end ? Stretch.last(rows) : new Stretch(rows, next, next, (double) last / end);
+    return new Stretch(rows, next, skipped ? "1" : next, (double) last / end);
   }
 
   @Override

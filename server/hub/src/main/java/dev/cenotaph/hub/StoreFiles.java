@@ -3,8 +3,11 @@ package dev.cenotaph.hub;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.Connector;
+import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.hub.connector.UnfencedStore;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.io.IOException;
@@ -32,10 +35,21 @@ final class StoreFiles implements AutoCloseable {
       }
       return role.cast(store);
     }
+
+    /** Throws unless the store answers at the level for which it was opened. */
+    void reach(StoreLevel level) throws StoreFailure {
+      if (level != StoreLevel.FENCED) {
+        as(UnfencedStore.class).needs();
+      } else if (store instanceof ObjectStore objects) {
+        objects.check();
+      } else {
+        as(GuardedStore.class).state();
+      }
+    }
   }
 
   /** {@code opened} is null if the connector refused the settings. */
-  private record Known(ByteString settings, StoreLevel level, @Nullable Opened opened) {}
+  private record Known(ByteString settings, @Nullable Opened opened) {}
 
   private final String hub;
   private final Path folder;
@@ -55,11 +69,11 @@ final class StoreFiles implements AutoCloseable {
           hub + " has no connector for a " + hosting.getLevel() + " " + hosting.getKind());
     }
     ByteString settings = connector.takesSettings() ? read(store + ".json") : ByteString.EMPTY;
-    Known now = known.get(store);
-    StoreLevel level = StoreLevel.of(hosting);
-    if (now == null || !now.settings.equals(settings) || now.level != level) {
-      now = new Known(settings, level, parse(store, connector, settings, level));
-      known.put(store, now);
+    String key = store + "/" + hosting.getLevel();
+    Known now = known.get(key);
+    if (now == null || !now.settings.equals(settings)) {
+      now = new Known(settings, parse(store, connector, settings, StoreLevel.of(hosting)));
+      known.put(key, now);
     }
     if (now.opened == null) {
       throw new StoreFailure(hub + " has an invalid " + store + ".json; see its log");

@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
@@ -12,6 +13,8 @@ import dev.cenotaph.protocol.v1.CountReply;
 import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.SubjectPreview;
 import dev.cenotaph.protocol.v1.ValuePart;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +32,7 @@ final class StoreReads {
   private final StoreLevel level;
   private final MarkedStore.Opener opener;
   private final FenceLog fences;
-  private final Predicate<String> undecided;
+  private final Predicate<String> undated;
   private final Function<String, Loop> loops;
   private final Semaphore room = new Semaphore(MOST_WAITING);
 
@@ -37,12 +40,12 @@ final class StoreReads {
       StoreLevel level,
       MarkedStore.Opener opener,
       FenceLog fences,
-      Predicate<String> undecided,
+      Predicate<String> undated,
       Function<String, Loop> loops) {
     this.level = level;
     this.opener = opener;
     this.fences = fences;
-    this.undecided = undecided;
+    this.undated = undated;
     this.loops = loops;
   }
 
@@ -52,7 +55,7 @@ final class StoreReads {
   }
 
   CompletableFuture<List<String>> resolve(String kind, String value) {
-    return run("preview", () -> opener.open().as(Directory.class).resolve(kind, value));
+    return run("preview", () -> resolveNow(kind, value));
   }
 
   /** Like {@link #count}, with the same person's other subjects that are not erased. */
@@ -93,6 +96,32 @@ final class StoreReads {
                             .setTag(found.tag())
                             .build())
                 .orElse(ValuePart.getDefaultInstance()));
+  }
+
+  /** A restore can bring back the address that a subject had before it was erased and reopened. */
+  private List<String> resolveNow(String kind, String value) throws StoreFailure {
+    StoreFiles.Opened opened = opener.open();
+    List<String> found = new ArrayList<>(opened.as(Directory.class).resolve(kind, value));
+    List<String> reopened =
+        found.stream().filter(one -> fences.generation(one) > Generations.FIRST + 1).toList();
+    for (List<String> batch : Lists.partition(reopened, opened.can().batch())) {
+      Iterator<ReadableStore.Count> counts = opened.store().count(batch).iterator();
+      for (String subject : batch) {
+        ReadableStore.Count count = counts.next();
+        long now = fences.generation(subject);
+        if (count.rows() > 0
+            && (Generations.isTombstone(now)
+                ? count.generation() < now - 1
+                : !shows(subject, count.generation()))) {
+          found.removeIf(subject::equals);
+        }
+      }
+    }
+    if (!reopened.isEmpty()) {
+      // Old rows may have been swept between the look-up and the count.
+      found.retainAll(opened.as(Directory.class).resolve(kind, value));
+    }
+    return found;
   }
 
   private ReadableStore.Count countNow(String subject) throws StoreFailure {
@@ -152,7 +181,7 @@ final class StoreReads {
           "the subject's guard is above any generation that the subject has had");
     }
     boolean current = Math.max(Generations.FIRST, guard) == generation;
-    if (!current && undecided.test(subject)) {
+    if (!current && undated.test(subject)) {
       throw new StoreFailure("it has rows of the subject that nobody has yet called old or new");
     }
     return current;

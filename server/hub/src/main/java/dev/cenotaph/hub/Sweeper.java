@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.GuardedStore;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,7 +60,7 @@ final class Sweeper implements StoreWork {
   private final Setting setting;
   private final MarkedStore store;
   private final LongSweeps longSweeps = new LongSweeps();
-  private final DirectoryTurns turns = new DirectoryTurns();
+  private final Turns turns = new Turns();
 
   Sweeper(Setting setting, MarkedStore store) {
     this.setting = setting;
@@ -111,7 +113,9 @@ final class Sweeper implements StoreWork {
     List<Erased> all = setting.standing(targets.stream().map(Target::subject));
     Hosting hosting = listed.getHosting();
     if (hosting.getDirectory()) {
-      all = turns.ready(all);
+      List<Erased> ready = turns.ready(all);
+      sweepEarlierGenerations(Sets.difference(Set.copyOf(all), Set.copyOf(ready)), limit);
+      all = ready;
     }
     Map<String, ReadableStore.Count> brought =
         look(
@@ -131,7 +135,8 @@ final class Sweeper implements StoreWork {
       }
       if (!one.reopenedBefore(hosting) || names(listed.getDirectives().getOldRows(), one)) {
         old.add(new GuardedStore.Target(one.subject(), one.tombstone()));
-      } else if (names(listed.getDirectives().getNewRows(), one)) {
+      } else if (names(listed.getDirectives().getNewRows(), one)
+          && turns.refused(List.of(one)).isEmpty()) {
         kept.add(new GuardedStore.Target(one.subject(), one.tombstone() + 1));
       } else {
         throw undated(hosting, requireNonNull(count).rows());
@@ -150,6 +155,20 @@ final class Sweeper implements StoreWork {
     return targets.stream()
         .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
         .toArray();
+  }
+
+  /** Rows that a restore has brought back from before an earlier erasure wait for no turn. */
+  private void sweepEarlierGenerations(Set<Erased> waiting, int limit) throws StoreFailure {
+    erase(
+        waiting.stream()
+            .filter(
+                one ->
+                    one.again()
+                        && !Erased.of(one.subject(), setting.fences, one.position() - 1)
+                            .reopenedBefore(setting.listed.get().getHosting()))
+            .map(one -> new GuardedStore.Target(one.subject(), one.tombstone() - 2))
+            .toList(),
+        limit);
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.HostedStore;
+import dev.cenotaph.protocol.v1.Hosting;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,22 @@ final class Tenant {
   private static final int FAILURES_FOR_A_FAULT = 2;
 
   /** What a hub's stores share. {@code threads} never makes a task wait. */
-  record Commons(String clusterId, Host host, StoreFiles files, Executor threads) {}
+  record Commons(
+      String clusterId, Host host, StoreFiles files, Executor threads, Map<String, Loop> loops) {
+    Commons(String clusterId, Host host, StoreFiles files, Executor threads) {
+      this(clusterId, host, files, threads, new ConcurrentHashMap<>());
+    }
+
+    /** A store keeps its loops for good, so it holds few threads, and its calls stay in order. */
+    Loop loop(String store, String name) {
+      return loops.computeIfAbsent(
+          store + "/" + name, first -> new SerialLoop(threads, host.loop()));
+    }
+
+    Loop engineLoop(String store) {
+      return loop(store, "engine");
+    }
+  }
 
   private final Commons commons;
   private final Host host;
@@ -47,7 +63,6 @@ final class Tenant {
   private final StoreReads reads;
   private final ObjectCalls objects;
   private final MarkedStore.Opener directory;
-  private final Map<String, Loop> loops = new ConcurrentHashMap<>();
   private volatile HostedStore listed;
 
   private volatile @Nullable String trouble;
@@ -82,18 +97,20 @@ final class Tenant {
             opener,
             new Breaker(nanos),
             new Breaker(nanos));
-    undated = new UndatedRows(host.fences());
-    gate = host.gateFor(identity, undated::holdBack);
+    undated = new UndatedRows(host.fences(), listed);
+    gate =
+        host.gateFor(
+            identity,
+            write -> undated.holdBack(write.subject(), ((GateCall.Asked) write).writer()));
     reads =
         new StoreReads(
             StoreLevel.of(listed.getHosting()),
             opener,
             host.fences(),
-            undated::holdBack,
+            undated::possible,
             this::loop);
     objects = new ObjectCalls(opener, this::judge, commons.threads);
     nextTakeAt = nanos.getAsLong();
-    update(listed);
   }
 
   void update(HostedStore now) {
@@ -114,11 +131,21 @@ final class Tenant {
     if (writes.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    GateCall call = new GateCall(writes);
-    return undated
-        .lookBefore(writes, reads::count)
-        .thenRun(() -> gate.accept(call))
-        .thenCompose(asked -> call.judged());
+    GateCall call = new GateCall(writes, undated::possible);
+    gate.accept(call);
+    return call.judged();
+  }
+
+  UndatedRows undated() {
+    return undated;
+  }
+
+  /** Fails unless the store answers as one of this level. */
+  CompletableFuture<?> tryLevel(StoreLevel level) {
+    Hosting raised = listed.getHosting().toBuilder().setLevel(level.text()).build();
+    return CompletableFuture.runAsync(
+        () -> Io.run(() -> commons.files.open(listed.getName(), raised).reach(level)),
+        loop("preview"));
   }
 
   /** Opens whichever store is the directory. */
@@ -143,12 +170,11 @@ final class Tenant {
   }
 
   Loop engineLoop() {
-    return loop("engine");
+    return commons.engineLoop(listed.getName());
   }
 
-  /** Its incarnations share their loops, so that one store never holds more than a few threads. */
   Loop loop(String name) {
-    return loops.computeIfAbsent(name, first -> new SerialLoop(commons.threads, host.loop()));
+    return commons.loop(listed.getName(), name);
   }
 
   /** Whether it has no saga left. */

@@ -78,6 +78,11 @@ final class Tenants {
                 tenant.listed().getHosting().getJoinedAt() <= commons.host().fences().position());
   }
 
+  /** A call is announced and sent in one task of the engine loop, so this waits for that loop. */
+  CompletableFuture<?> finishCalls(String store) {
+    return CompletableFuture.runAsync(() -> {}, commons.engineLoop(store));
+  }
+
   /** Stops every saga. The result completes once the authority has their counts, if ever. */
   CompletableFuture<Void> leave() {
     leaving = true;

@@ -2,86 +2,84 @@ package dev.cenotaph.hub;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.hub.connector.ReadableStore;
-import dev.cenotaph.participant.Claim;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.HostedStore;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import dev.cenotaph.protocol.v1.Hosting;
 import java.util.stream.LongStream;
 
 /**
- * Says which reopened subjects a store must not write yet. Such a subject's first write deletes the
- * rows under a lower guard, and those that the store had when it joined may be new. Thread-safe.
+ * Says whether a reopened subject's rows under a low guard are known to be old. That is so only if
+ * the store was fenced at the reopening, or an operator has said so. Any other such rows are
+ * <em>undated</em>: a writer that raises no guard may have added them since. Thread-safe.
  *
- * <p>That is so until the store has confirmed the subject's erasures. It is so again if rows that
- * an operator called new are restored with their old guard. Only the sweeping hub sees the mark, so
- * for those few subjects every hub asks the store before each write.
- *
- * <p>In a counted store, any reopened subject may have new rows from a writer that raises no guard.
+ * <p>Only the writer can look for them safely, since it holds the guard's lock. So the gate never
+ * asks the store, and tells the writer instead.
  */
 final class UndatedRows {
-  private record Orders(Positions joining, Positions calledNew, boolean counted) {}
+  /** What a writer does on finding undated rows. */
+  enum Writer {
+    /** It deletes all rows under a low guard. */
+    DELETES,
+    SPARES,
+    /** It has found some, and asks for its refusal to be put on record. */
+    HAS_FOUND
+  }
+
+  private record Orders(
+      Hosting hosting, Positions joining, Positions calledOld, Positions calledNew) {
+    static Orders of(HostedStore listed) {
+      return new Orders(
+          listed.getHosting(),
+          Positions.from(listed.getJoining()),
+          Positions.from(listed.getDirectives().getOldRows()),
+          Positions.from(listed.getDirectives().getNewRows()));
+    }
+
+    boolean fenced() {
+      return StoreLevel.of(hosting) == StoreLevel.FENCED;
+    }
+  }
 
   private final FenceLog fences;
-  private final Set<String> unguarded = ConcurrentHashMap.newKeySet();
-  private volatile Orders orders = new Orders(Positions.NONE, Positions.NONE, false);
+  private volatile Orders orders;
 
-  UndatedRows(FenceLog fences) {
+  UndatedRows(FenceLog fences, HostedStore listed) {
     this.fences = fences;
+    orders = Orders.of(listed);
   }
 
   void update(HostedStore listed) {
-    orders =
-        new Orders(
-            Positions.from(listed.getJoining()),
-            Positions.from(listed.getDirectives().getNewRows()),
-            StoreLevel.of(listed.getHosting()) == StoreLevel.COUNTED);
+    orders = Orders.of(listed);
   }
 
-  boolean holdBack(String subject) {
-    return unguarded.contains(subject) || anyFenceIn(orders.joining, subject);
-  }
-
-  /** Completes, and never fails, once {@link #holdBack} is right for these writes. */
-  CompletableFuture<?> lookBefore(
-      List<? extends Claim> writes,
-      Function<String, CompletableFuture<ReadableStore.Count>> count) {
-    Positions calledNew = orders.calledNew;
-    return CompletableFuture.allOf(
-        writes.stream()
-            .filter(write -> write.generation() > Generations.FIRST)
-            .map(Claim::subject)
-            .filter(
-                subject ->
-                    orders.counted
-                        ? fences.generation(subject) > Generations.FIRST
-                        : anyFenceIn(calledNew, subject))
-            .distinct()
-            .map(
-                subject ->
-                    count
-                        .apply(subject)
-                        .handle(
-                            (found, failure) ->
-                                note(subject, failure == null && isSafe(subject, found))))
-            .toArray(CompletableFuture<?>[]::new));
-  }
-
-  private boolean isSafe(String subject, ReadableStore.Count found) {
+  /** Whether the subject is live, and any rows that it has under a low guard are undated. */
+  boolean possible(String subject) {
+    if (fences.generation(subject) == Generations.FIRST) {
+      return false;
+    }
+    Orders now = orders;
     Erased latest = Erased.of(subject, fences, Long.MAX_VALUE);
-    return found.rows() == 0
-        || found.generation() > latest.tombstone()
-        || found.generation() == ReadableStore.NO_GUARD
-        || !(orders.counted || orders.calledNew.contains(latest.position()));
+    return now.fenced()
+        ? latest.reopenedBefore(now.hosting) && !now.calledOld.contains(latest.position())
+        : latest.reopenedAt() != 0;
   }
 
-  private boolean note(String subject, boolean safe) {
-    return safe ? unguarded.remove(subject) : unguarded.add(subject);
+  /** A fenced store hides them while an operator is asked. In a weaker one nobody is asked. */
+  boolean failReads(String subject) {
+    return !orders.fenced() && possible(subject);
+  }
+
+  /** Whether the gate must refuse a reopened subject's write. */
+  boolean holdBack(String subject, Writer writer) {
+    Orders now = orders;
+    return anyFenceIn(now.joining, subject)
+        || switch (writer) {
+          case DELETES ->
+              possible(subject) && (!now.fenced() || anyFenceIn(now.calledNew, subject));
+          case SPARES -> false;
+          case HAS_FOUND -> true;
+        };
   }
 
   private boolean anyFenceIn(Positions positions, String subject) {

@@ -6,9 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import dev.cenotaph.core.Positions;
-import dev.cenotaph.hub.connector.Directory;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.connector.UnfencedStore;
@@ -17,6 +15,7 @@ import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.StoreCalls;
 import dev.cenotaph.protocol.v1.Testimony;
@@ -31,7 +30,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +52,7 @@ final class UnfencedSweeper implements StoreWork {
   private final boolean counts;
   private volatile Guest.@Nullable Announcer announcer;
 
-  // These three are for the engine loop only.
+  // These four are for the engine loop only.
   private final LongSweeps longSweeps = new LongSweeps();
 
   /** The subjects that the store has begun and not finished, with the pause that it asked for. */
@@ -62,6 +60,9 @@ final class UnfencedSweeper implements StoreWork {
 
   /** Erasures that were done with so many rows that the saga will ask once more. */
   private final Set<Long> doneAtTheLimit = new HashSet<>();
+
+  /** The subjects of the last sweep for which the store gave no final number of rows. */
+  private final Set<String> uncounted = new HashSet<>();
 
   UnfencedSweeper(Sweeper.Setting setting, MarkedStore.Opener directory, LongSupplier epochMillis) {
     this.setting = setting;
@@ -91,8 +92,7 @@ final class UnfencedSweeper implements StoreWork {
   @Override
   public void check() throws StoreFailure {
     if (!hosting.getNeedsList().containsAll(store().needs())) {
-      throw new StoreFailure(
-          "it needs identifiers that it was not added with; see store add --needs");
+      throw new StoreFailure(Hubs.LACKS_NEEDS);
     }
   }
 
@@ -106,6 +106,7 @@ final class UnfencedSweeper implements StoreWork {
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
+    uncounted.clear();
     Map<String, Long> removed = new HashMap<>();
     for (List<Erased> batch :
         setting.batches(setting.standing(targets.stream().map(Target::subject)))) {
@@ -133,27 +134,42 @@ final class UnfencedSweeper implements StoreWork {
     return unfinished.getOrDefault(target.subject(), Duration.ZERO);
   }
 
+  @Override
+  public boolean removedUncounted(Target target) {
+    return !counts || uncounted.contains(target.subject());
+  }
+
   private void sweepBatch(List<Erased> batch, int limit, Map<String, Long> removed)
       throws StoreFailure {
-    StoreCalls.Builder opening = StoreCalls.newBuilder();
+    StoreCalls.Builder unasked = StoreCalls.newBuilder();
     Map<Long, UnfencedStore.Request> requests = new LinkedHashMap<>();
-    batch.forEach(one -> opening.addAllNotChecked(reopenedErasures(one.subject())));
+    batch.forEach(one -> unasked.addAllNotChecked(reopenedErasures(one.subject())));
     for (Erased one : worthACall(batch)) {
-      Map<String, JsonNode> identifiers = identifiers(one.subject());
+      Map<String, JsonNode> identifiers =
+          hosting.getNeedsCount() == 0
+              ? Map.of()
+              : Identifiers.fetch(directory, one, hosting.getNeedsList());
       if (identifiers.isEmpty() && hosting.getNeedsCount() > 0) {
-        opening.addNotChecked(one.position());
+        unasked.addNotChecked(one.position());
       } else {
         requests.put(
             one.position(), new UnfencedStore.Request(one.subject(), one.tombstone(), identifiers));
       }
     }
-    requests.keySet().removeAll(announce(opening.addAllOpening(requests.keySet())));
+    if (!announce(unasked).isEmpty()) {
+      throw Identifiers.lost();
+    }
+    requests.keySet().removeAll(announce(StoreCalls.newBuilder().addAllOpening(requests.keySet())));
     Iterator<UnfencedStore.Answer> answers = call(requests, limit).iterator();
     batch.forEach(one -> unfinished.remove(one.subject()));
     for (var request : requests.entrySet()) {
       UnfencedStore.Answer answer = answers.next();
       String subject = request.getValue().subject();
-      removed.put(subject, answer.removed());
+      removed.put(subject, Math.max(0, answer.removed()));
+      if (answer.removed() == UnfencedStore.UNCOUNTED
+          || answer.status() == UnfencedStore.Status.WAITING) {
+        uncounted.add(subject);
+      }
       if (answer.status() == UnfencedStore.Status.DONE) {
         longSweeps.finished(subject);
         if (answer.removed() >= limit && counts) {
@@ -207,17 +223,9 @@ final class UnfencedSweeper implements StoreWork {
 
   /** A reference is kept for good, so an identifier that the store repeats in it is left out. */
   private Testimony testimony(UnfencedStore.Request request, UnfencedStore.Answer answer) {
-    String reference = answer.reference();
-    for (JsonNode given : request.identifiers().values()) {
-      for (JsonNode value : given.isContainerNode() ? given : List.of(given)) {
-        if (!value.asText().isEmpty()) {
-          reference = reference.replaceAll("(?iu)" + Pattern.quote(value.asText()), "*");
-        }
-      }
-    }
     boolean waits = answer.status() == UnfencedStore.Status.WAITING;
     return Testimony.newBuilder()
-        .setReference(reference)
+        .setReference(Identifiers.hide(request.identifiers().values(), answer.reference()))
         .setWaitingUntilMs(waits ? epochMillis.getAsLong() + pauseAfter(answer).toMillis() : 0)
         .build();
   }
@@ -227,19 +235,6 @@ final class UnfencedSweeper implements StoreWork {
     return counts && answer.status() == UnfencedStore.Status.MORE
         ? Duration.ZERO
         : Comparators.min(LONGEST_PAUSE, Comparators.max(SHORTEST_PAUSE, answer.retryAfter()));
-  }
-
-  private Map<String, JsonNode> identifiers(String subject) throws StoreFailure {
-    if (hosting.getNeedsCount() == 0) {
-      return Map.of();
-    }
-    try {
-      return Maps.filterKeys(
-          directory.open().as(Directory.class).identifiers(subject),
-          hosting.getNeedsList()::contains);
-    } catch (StoreFailure e) {
-      throw new StoreFailure("the directory gave no identifiers: " + e, e.timedOut());
-    }
   }
 
   private List<Long> reopenedErasures(String subject) {
@@ -252,11 +247,11 @@ final class UnfencedSweeper implements StoreWork {
   public long[] count(List<Target> targets) throws StoreFailure {
     Map<String, Long> rows =
         counts ? rows(setting.standing(targets.stream().map(Target::subject))) : Map.of();
-    StoreCalls.Builder uncounted = StoreCalls.newBuilder();
+    StoreCalls.Builder unasked = StoreCalls.newBuilder();
     targets.stream()
         .filter(one -> counts && !rows.containsKey(one.subject()))
-        .forEach(one -> uncounted.addAllNotChecked(reopenedErasures(one.subject())));
-    announce(uncounted);
+        .forEach(one -> unasked.addAllNotChecked(reopenedErasures(one.subject())));
+    announce(unasked);
     return targets.stream().mapToLong(one -> rows.getOrDefault(one.subject(), 0L)).toArray();
   }
 

@@ -1,25 +1,33 @@
 package dev.cenotaph.hub;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.Connector;
+import dev.cenotaph.hub.connector.Directory;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** A guarded store that only counts its rows. */
-final class FakeStore implements GuardedStore {
+final class FakeStore implements GuardedStore, Directory {
   final Map<String, Long> rows = new HashMap<>();
   final Map<String, Long> guards = new HashMap<>();
   State state = new State("", "");
   boolean losesAnswers;
   boolean setsNoGuard;
+  Predicate<List<String>> failsCount = subjects -> false;
+  JsonNode address = TextNode.valueOf("ann@example.com");
 
   StoreFiles.Opened opened() {
-    return new StoreFiles.Opened(this, new Connector.Capabilities(Set.of("fenced"), false, 2));
+    return new StoreFiles.Opened(this, new Connector.Capabilities(Set.of("fenced"), true, 2));
   }
 
   @Override
@@ -50,7 +58,10 @@ final class FakeStore implements GuardedStore {
   }
 
   @Override
-  public List<Count> count(List<String> subjects) {
+  public List<Count> count(List<String> subjects) throws StoreFailure {
+    if (failsCount.test(subjects)) {
+      throw new StoreFailure("no count");
+    }
     return subjects.stream()
         .map(one -> new Count(rows.getOrDefault(one, 0L), guards.getOrDefault(one, 1L)))
         .toList();
@@ -58,6 +69,19 @@ final class FakeStore implements GuardedStore {
 
   @Override
   public Optional<Page> export(String subject, String cursor) {
-    return Optional.empty();
+    List<Item> items =
+        Collections.nCopies(
+            rows.getOrDefault(subject, 0L).intValue(), new Item("key", ByteString.EMPTY));
+    return Optional.of(new Page(guards.getOrDefault(subject, 1L), items, ""));
+  }
+
+  @Override
+  public List<String> resolve(String kind, String value) {
+    return List.copyOf(rows.keySet());
+  }
+
+  @Override
+  public Map<String, JsonNode> identifiers(String subject) {
+    return Map.of("email", address);
   }
 }

@@ -17,10 +17,10 @@ import org.junit.jupiter.api.Test;
  * The order of an upload's steps, with a gate that the test plays, and a store that records calls.
  */
 class ObjectCallsTest {
-  private static final GateCall.Verdict ERASED = new GateCall.Verdict(false, "erased", 2);
+  private static final GateCall.Verdict ERASED = new GateCall.Verdict(false, "erased", 2, false);
 
   private final List<String> calls = new ArrayList<>();
-  private GateCall.Verdict verdict = new GateCall.Verdict(true, null, 1);
+  private GateCall.Verdict verdict = new GateCall.Verdict(true, null, 1, false);
 
   private CompletableFuture<?> upload(GateCall.Verdict onceReserving) {
     ObjectStore store =
@@ -55,7 +55,7 @@ class ObjectCallsTest {
 
   @Test
   void aGateThatCannotTellDeletesNothing() {
-    assertThatThrownBy(upload(new GateCall.Verdict(false, "unverified", 1))::join)
+    assertThatThrownBy(upload(new GateCall.Verdict(false, "unverified", 1, false))::join)
         .hasMessageContaining("unverified");
     assertThat(calls).containsExactly("reserve");
   }

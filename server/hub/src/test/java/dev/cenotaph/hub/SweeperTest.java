@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.HostedStore;
@@ -13,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +29,7 @@ class SweeperTest {
   private FenceLog fences;
   private long horizon;
   private Sweeper sweeper;
+  private Set<Long> refused = Set.of();
 
   @BeforeEach
   void take(@TempDir Path folder) throws IOException {
@@ -39,6 +44,7 @@ class SweeperTest {
             new Breaker(() -> 0));
     sweeper = new Sweeper(setting, new MarkedStore(store::opened));
     sweeper.shutOutEarlierWriters();
+    sweeper.announceWith(calls -> refused);
   }
 
   @AfterEach
@@ -162,5 +168,55 @@ class SweeperTest {
               }
             })
         .hasMessageContaining("does not fall");
+  }
+
+  @Test
+  void rowsAreNotKeptOnAnAnswerThatTheAuthorityHasEnded() {
+    fence("ann", "ann");
+    join();
+    store.rows.put("ann", 2L);
+    listed.getDirectivesBuilder().setNewRows(Positions.of(1).toMessage());
+    refused = Set.of(1L);
+
+    assertThatThrownBy(() -> sweeper.sweep(targets("ann"), 10)).hasMessageContaining("old or new");
+    assertThat(store.guards).isEmpty();
+    assertThat(store.rows).containsEntry("ann", 2L);
+  }
+
+  @Test
+  void aDirectoryThatAwaitsItsTurnIsSweptOnlyOfEarlierGenerations() throws IOException {
+    listed.getHostingBuilder().setDirectory(true);
+    fence("restored", "restored", "restored", "sound", "sound", "sound");
+    store.rows.putAll(Map.of("restored", 1L, "sound", 1L));
+    store.guards.put("sound", 3L);
+    refused = Set.of(3L, 6L);
+
+    sweeper.sweep(targets("restored", "sound"), 10);
+
+    assertThat(store.rows).isEqualTo(Map.of("restored", 0L, "sound", 1L));
+  }
+
+  @Test
+  void thePatrolGetsPastSlowCountsAndASubjectThatAlwaysFails() throws IOException {
+    IntStream.range(0, 100).forEach(i -> fence("s" + i));
+    store.rows.put("s99", 1L);
+    store.failsCount = subjects -> subjects.size() > 40 || subjects.contains("s7");
+    RowScan patrol = sweeper.patrol();
+    RowScan.Stretch stretch = RowScan.Stretch.last(List.of());
+    for (int step = 0; step < 100 && stretch.rows().isEmpty(); step++) {
+      try {
+        stretch = patrol.scan(stretch.next(), 2048);
+      } catch (StoreFailure triedAgain) {
+        // As the patrol does.
+      }
+    }
+    assertThat(stretch.rows()).map(RowScan.Row::subject).containsExactly("s99");
+    assertThat(stretch.next()).as("a pass that skipped a subject is not clean").isNotEmpty();
+
+    store.failsCount = subjects -> subjects.size() > 40;
+    for (int step = 0; step < 100 && !stretch.next().isEmpty(); step++) {
+      stretch = patrol.scan(stretch.next(), 2048);
+    }
+    assertThat(stretch.next()).isEmpty();
   }
 }

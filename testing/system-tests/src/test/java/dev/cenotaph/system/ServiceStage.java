@@ -112,6 +112,25 @@ final class ServiceStage implements AutoCloseable {
     return verdict.get("accepted").asBoolean() ? "accepted" : verdict.get("reason").asText();
   }
 
+  /** The same for a writer that deletes no undated rows. It may also be "undated". */
+  String sparingVerdict(String hub, String store, String subject, long generation) {
+    String body = Json.MAPPER.valueToTree(write(subject, generation)).toString();
+    JsonNode verdict =
+        cluster
+            .send(
+                hub,
+                cluster.tokens.writer(),
+                "POST",
+                "/v1/stores/" + store + "/gate?undated=spared",
+                body)
+            .expect(200)
+            .json()
+            .at("/writes/0");
+    return verdict.get("undated").asBoolean()
+        ? "undated"
+        : verdict.get("reason").asText("accepted");
+  }
+
   /** The running hubs that say that they sweep the store. */
   List<String> sweepersOf(String store) {
     return hubs.stream().filter(hub -> sweeps(hub, store)).toList();

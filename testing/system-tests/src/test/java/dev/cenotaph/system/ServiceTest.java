@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
@@ -13,6 +14,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -208,7 +210,7 @@ class ServiceTest {
     cluster.awaitComplete(ids.get("stale"));
     assertThat(late.rows("stale")).isEmpty();
     assertThat(cluster.audit("kept", "reopened_rows_declared")).hasSize(1);
-    soon().until(() -> stage.verdict("hub-1", "late", "kept", 3).equals("accepted"));
+    soon().until(() -> stage.sparingVerdict("hub-1", "late", "kept", 3).equals("undated"));
 
     // While no sweep can raise the guard again, a write would delete the rows that were called new.
     late.tampering =
@@ -220,14 +222,24 @@ class ServiceTest {
     } finally {
       late.tampering = (path, honest) -> honest.get();
     }
-    soon()
-        .until(
-            () ->
-                late.rows("stale").isEmpty()
-                    && late.rows("erased").isEmpty()
-                    && late.guard("kept") == 3);
-    assertThat(late.rows("kept")).hasSize(2);
-    assertThat(stage.verdict("hub-0", "late", "kept", 3)).isEqualTo("accepted");
+    soon().until(() -> late.rows("stale").isEmpty() && late.rows("erased").isEmpty());
+
+    // The answer was given for other data, so it is asked for again.
+    stage.awaitError(ids.get("kept"), "late", "old or new");
+    assertThat(late.guard("kept")).isEqualTo(1);
+    stage.command(
+        0,
+        "store",
+        "reopened-rows",
+        "late",
+        ids.get("kept"),
+        "new",
+        "--reason",
+        "The same two",
+        "--yes");
+    cluster.awaitComplete(ids.get("kept"));
+    assertThat(late.read("kept", 3)).hasSize(2);
+    assertThat(stage.sparingVerdict("hub-0", "late", "kept", 3)).isEqualTo("undated");
   }
 
   @Test
@@ -420,5 +432,29 @@ class ServiceTest {
   private static MemoryService.Reply hang(CountDownLatch until) {
     Uninterruptibles.awaitUninterruptibly(until);
     return new MemoryService.Reply(500, "");
+  }
+
+  @Test
+  void anExportGoesThroughWhicheverHubReachesTheService() throws IOException {
+    stage.join("one-sided").write("gus", 1, () -> {});
+    for (String hub : stage.hubs) {
+      Path file = Hubs.storesFolder(cluster.layout.spec(hub)).resolve("one-sided.json");
+      Path aside = Files.move(file, file.resolveSibling("aside"));
+      try {
+        assertThat(
+                cluster
+                    .send(
+                        "authority-0",
+                        cluster.tokens.operator(),
+                        "GET",
+                        "/v1/subjects/gus/export",
+                        "")
+                    .expect(200)
+                    .body())
+            .contains("one-sided");
+      } finally {
+        Files.move(aside, file);
+      }
+    }
   }
 }

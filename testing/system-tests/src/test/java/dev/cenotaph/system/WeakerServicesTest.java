@@ -140,6 +140,10 @@ class WeakerServicesTest {
         "--level",
         "counted");
 
+    // A refused command leaves the hubs with the first address.
+    stage.service("another");
+    stage.add(4, "legacy", stage.url("another"));
+
     assertThat(stage.command(9, "erase", "ann", "--yes", "--wait"))
         .contains("is settled, with weaker evidence from legacy");
     String id = cluster.erase("ann");
@@ -201,6 +205,7 @@ class WeakerServicesTest {
     assertThat(stage.command(2, "store", "add", "paper", "--kind", "manual", "--level", "counted"))
         .contains("is attested");
     stage.command(0, "store", "add", "paper", "--kind", "manual", "--level", "attested");
+    assertThat(stage.command(4, "store", "level", "paper", "counted")).contains("keeps its level");
     String id = cluster.erase("filed");
     assertThat(await(id, "/stores/paper/waiting", "true").get("state").asText())
         .isEqualTo("partial");
@@ -270,7 +275,25 @@ class WeakerServicesTest {
 
     assertThat(stage.command(4, "reopen", "orphan")).contains("under way in stalled");
     released.complete(null);
-    cluster.restart("hub-1");
+    String[] attest = {"attest", id, "--store", "stalled", "--reference", "None is running"};
+    try {
+      assertThat(stage.command(4, attest))
+          .as("a silent hub may only be paused")
+          .contains("hub-1 did not answer");
+    } finally {
+      cluster.restart("hub-1");
+    }
+    soon()
+        .until(
+            () ->
+                cluster
+                        .operate(
+                            "POST",
+                            "/v1/erasures/" + id + "/attest",
+                            Map.of("store", "stalled", "reference", "None is running"))
+                        .status()
+                    == 200);
+    stage.reopen("orphan");
   }
 
   @Test
@@ -353,7 +376,7 @@ class WeakerServicesTest {
             Map.of("store", "shop", "rows", "new", "reason", "Ordered today"))
         .expect(202);
     cluster.awaitComplete(returned);
-    soon().until(() -> stage.verdict("hub-0", "shop", "returned", 3), "accepted"::equals);
+    soon().until(() -> stage.sparingVerdict("hub-0", "shop", "returned", 3), "undated"::equals);
     assertThat(shop.read("returned", 3)).hasSize(1);
   }
 

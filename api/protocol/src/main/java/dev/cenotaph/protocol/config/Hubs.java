@@ -13,6 +13,10 @@ public final class Hubs {
   /** The hubs register as the copies of one shard that holds nothing. */
   public static final StoreSpec SPEC = new StoreSpec(NAME, StoreKind.EXTERNAL, 1, null);
 
+  /** The fault of a store that asks for identifiers. The directory waits while a store has it. */
+  public static final String LACKS_NEEDS =
+      "it needs identifiers that it was not added with; see store add --needs";
+
   private Hubs() {}
 
   /** A hub's folder of {@code NAME.json} files, which say where its stores are. */

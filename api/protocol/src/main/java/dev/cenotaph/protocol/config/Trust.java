@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
 /** Makes TLS connections trust the given certificate authorities, and no other. */
@@ -28,11 +29,24 @@ public final class Trust {
       checkArgument(anchors.size() > 0, "The CA's PEM text has no certificate");
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(anchors);
-      SSLContext tls = SSLContext.getInstance("TLS");
-      tls.init(null, trust.getTrustManagers(), null);
-      return tls;
+      return trusting(trust.getTrustManagers());
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalArgumentException("Cannot read the CA's PEM text: " + e.getMessage(), e);
+    }
+  }
+
+  /** For a node. It follows a change of the CA. */
+  public static SSLContext live(Tls first) {
+    return trusting(LiveTls.of(first).trust());
+  }
+
+  private static SSLContext trusting(TrustManager... managers) {
+    try {
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, managers, null);
+      return tls;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("This JVM has no TLS", e);
     }
   }
 }

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** The rules that the gate applies, by the fences that the node holds at the moment. */
 public final class Judge implements ReadFilter, Writes.Fences {
   private final FenceLog fences;
-  private final Predicate<String> undecided;
+  private final Predicate<Claim> undecided;
 
   public Judge(FenceLog fences) {
-    this(fences, subject -> false);
+    this(fences, write -> false);
   }
 
-  /** {@code undecided} says of a reopened subject that its writes cannot be judged yet. */
-  public Judge(FenceLog fences, Predicate<String> undecided) {
+  /** {@code undecided} says of a reopened subject's write that it cannot be judged yet. */
+  public Judge(FenceLog fences, Predicate<Claim> undecided) {
     this.fences = fences;
     this.undecided = undecided;
   }
@@ -59,9 +59,7 @@ public final class Judge implements ReadFilter, Writes.Fences {
       return refusal(write, expected, Reason.ERASED);
     }
     if (observed == expected) {
-      return expected > Generations.FIRST && undecided.test(write.subject())
-          ? unverified(write)
-          : null;
+      return expected > Generations.FIRST && undecided.test(write) ? unverified(write) : null;
     }
     if (observed == Generations.MISSING) {
       return refusal(write, expected, Reason.MISSING_GENERATION);

@@ -6,6 +6,7 @@ import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.StoreFaultException;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.participant.saga.NewerRows;
+import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.NodeCustody;
@@ -38,6 +39,9 @@ final class Patrol {
   private static final long LONGEST_NAP_NANOS = Duration.ofMillis(500).toNanos();
   private static final long REPORT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
+
+  /** How many of the lapses that wait for a failing patrol show its error. */
+  private static final int MOST_TOLD = 512;
 
   private record Step(RowScan.Stretch stretch, Suspects suspects, long workNanos) {}
 
@@ -245,6 +249,12 @@ final class Patrol {
   private void failed(Exception error) {
     failures.increment();
     LOG.warn("The patrol failed, and will try again: {}", error.toString());
+    if (!(error instanceof StoreFaultException)) {
+      String why = "The patrol failed: " + Receipts.describe(error);
+      long retryAtMs = loop.epochMillis() + AFTER_FAILURE.toMillis();
+      lapses.committed().lowest(MOST_TOLD).stream()
+          .forEach(position -> context.receipts().failed(position, why, retryAtMs));
+    }
     if (error instanceof IllegalArgumentException || error instanceof StoreFaultException) {
       // The bookmark does not fit these files, or the pass may have missed a table.
       pass = null;

@@ -122,6 +122,11 @@ public final class SweepCounts {
     }
   }
 
+  /** Gives up on the count of a sweep whose store removes rows without saying how many. */
+  void uncounted(Sweep sweep) {
+    lostThrough(sweep.position);
+  }
+
   void swept(List<Sweep> part, long[] removed, Receipts receipts) {
     unreported--;
     for (int i = 0; i < removed.length; i++) {

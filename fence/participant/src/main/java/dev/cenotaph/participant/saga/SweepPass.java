@@ -6,6 +6,7 @@ import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Engine;
+import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.participant.calls.Worker;
@@ -54,7 +55,12 @@ public final class SweepPass {
 
   @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
   private record Swept(
-      long[] removed, BitSet stoppedShort, List<Duration> pauses, long nanos, long atMs) {}
+      long[] removed,
+      BitSet stoppedShort,
+      BitSet uncounted,
+      List<Duration> pauses,
+      long nanos,
+      long atMs) {}
 
   /** Rows that the verifier found after a sweep. */
   private record Left(Sweep sweep, long rows, boolean onlyNewer) {}
@@ -134,11 +140,16 @@ public final class SweepPass {
           List<Target> targets = deletable(part);
           long[] removed = checked(tools.engine.sweep(targets, limit), part);
           BitSet stoppedShort = new BitSet();
+          BitSet uncounted = new BitSet();
           for (int i = 0; i < removed.length; i++) {
             stoppedShort.set(i, tools.engine.stoppedShort(targets.get(i)));
+            uncounted.set(
+                i,
+                tools.engine instanceof RemoteEngine remote
+                    && remote.removedUncounted(targets.get(i)));
           }
           List<Duration> pauses = targets.stream().map(tools.engine::pauseFor).toList();
-          return new Swept(removed, stoppedShort, pauses, loop.nanos() - began, atMs);
+          return new Swept(removed, stoppedShort, uncounted, pauses, loop.nanos() - began, atMs);
         },
         swept -> {
           long[] removed = swept.removed;
@@ -148,6 +159,7 @@ public final class SweepPass {
             part.get(i).sweptAtMs = swept.atMs;
             part.get(i).pause = swept.pauses.get(i);
           }
+          swept.uncounted.stream().mapToObj(part::get).forEach(tools.counts::uncounted);
           tools.counts.swept(part, removed, receipts);
           if (tools.budget.idle()) {
             tools.counts.countRest(part, this::deletable, receipts);

@@ -52,7 +52,7 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
     new TokenRoutes(config, authority.controls(), stores).addTo(routes);
     new StoreRoutes(config, authority, stores, audit).addTo(routes);
     new ShardRoutes(config, authority.controls(), directory).addTo(routes);
-    new HostingRoutes(authority, stores).addTo(routes);
+    new HostingRoutes(authority, stores, directory.hubs()).addTo(routes);
     routes.post(
         "/v1/resolve",
         new ResolveRoute(authority.controls(), directory.hubs(), audit),

@@ -4,22 +4,27 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.LevelledFields;
 import dev.cenotaph.protocol.v1.Hosting;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Registers the stores that the hubs serve, and takes operators' orders for them. */
-record HostingRoutes(Authority authority, RegisteredStores stores) {
+record HostingRoutes(Authority authority, RegisteredStores stores, HubReads hubs) {
   private static final int MOST_NEEDS = 8;
 
   record Join(
@@ -35,6 +40,8 @@ record HostingRoutes(Authority authority, RegisteredStores stores) {
   record Move(@Nullable String hub) {}
 
   record Dating(@Nullable String store, @Nullable String rows, @Nullable String reason) {}
+
+  private record CallsSeen(boolean anyOpen, Set<String> nodesInService, ControlView controls) {}
 
   void addTo(Routes routes) {
     routes.post("/v1/stores/{store}/host", this::register, Role.OPERATOR);
@@ -72,6 +79,18 @@ record HostingRoutes(Authority authority, RegisteredStores stores) {
   private void raise(Context context) throws IOException {
     String store = stores.find(context.pathParam("store")).name();
     StoreLevel level = StoreLevel.parse(Bodies.read(context, Raise.class).level);
+    if (Calls.await(authority.controls().read(view -> view.hosting(store)))
+        .filter(now -> StoreLevel.of(now).isBelow(level))
+        .isPresent()) {
+      try {
+        hubs.tryLevel(store, level).join();
+      } catch (CompletionException e) {
+        throw new Problem(
+            409,
+            "%s keeps its level, since it does not answer as a %s store: %s"
+                .formatted(store, level.text(), RegisteredStores.explain(e)));
+      }
+    }
     give(HostingOrder.newBuilder().setStore(store).setLevel(level.text()), context);
     Bodies.write(context, stores.find(store));
   }
@@ -80,13 +99,42 @@ record HostingRoutes(Authority authority, RegisteredStores stores) {
     Attestation word = Bodies.read(context, Attestation.class);
     String reference = Strings.nullToEmpty(word.reference);
     checkArgument(Ids.isReference(reference), "\"reference\" must be %s", Ids.REFERENCE_RULE);
-    give(
+    HostingOrder.Builder order =
         HostingOrder.newBuilder()
             .setStore(name(word.store, "\"store\""))
             .setReason(reference)
-            .setAttest(Calls.position(authority, context)),
-        context);
+            .setAttest(Calls.position(authority, context));
+    give(afterUnsentCalls(order), context);
     Bodies.write(context, word);
+  }
+
+  /** A store's owner cannot know of a call that a paused hub has yet to send. */
+  private HostingOrder.Builder afterUnsentCalls(HostingOrder.Builder order) {
+    CallsSeen seen =
+        Calls.await(
+            authority
+                .controls()
+                .read(
+                    view ->
+                        new CallsSeen(
+                            view.catalog().hasOpenCall(order.getStore(), order.getAttest()),
+                            view.startedNodes(),
+                            view.controls())));
+    if (seen.anyOpen()) {
+      List<String> silent =
+          hubs.finishCalls(order.getStore()).stream()
+              .filter(seen.nodesInService()::contains)
+              .toList();
+      if (!silent.isEmpty()) {
+        throw new Problem(
+            409,
+            "%s did not answer, and may yet send %s a call for this erasure. Restart it or write it off, and attest again"
+                .formatted(String.join(", ", silent), order.getStore()));
+      }
+    }
+    order.setCallsSentThrough(seen.controls().saved().getMark().getNumber());
+    return LevelledFields.asAt(seen.controls().level(), order.build(), HostingOrder.class)
+        .toBuilder();
   }
 
   private void move(Context context) throws IOException {

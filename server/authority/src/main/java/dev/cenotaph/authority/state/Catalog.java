@@ -6,6 +6,7 @@ import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
@@ -53,6 +54,16 @@ public final class Catalog {
 
   public Unconfirmed unconfirmed() {
     return Unconfirmed.of(completion.registry(), completion.nodes(), end);
+  }
+
+  /** Whether a hub has announced a call to this store for an erasure, and has not seen it end. */
+  public boolean hasOpenCall(String store, long position) {
+    Registration known = completion.registry().store(store);
+    if (known == null || !known.hasHosting()) {
+      return false;
+    }
+    int copy = completion.registry().copiesOf(known).present().get(0).number();
+    return completion.records().testimonies().get(copy, position).getOpenCalls() > 0;
   }
 
   /** A subject's entries. */

@@ -83,9 +83,12 @@ final class Completion {
       return StoreLevel.of(store().getHosting());
     }
 
-    /** Whether the store has confirmed with less than a fenced count. */
+    /**
+     * Whether the store is not fenced, and has confirmed or was retired while the erasure waited.
+     */
     boolean weaker() {
-      return confirmed && level() != StoreLevel.FENCED;
+      return level() != StoreLevel.FENCED
+          && (confirmed || position() <= store().getRetired().getPosition());
     }
 
     String name() {
@@ -121,7 +124,7 @@ final class Completion {
     return weakened.get().contains(position);
   }
 
-  /** The positions that some store has confirmed below the level fenced. */
+  /** The positions that some store below the level fenced has confirmed, or was retired after. */
   Positions weakened() {
     return weakened.get();
   }
@@ -129,7 +132,12 @@ final class Completion {
   private Positions findWeakened() {
     return registry.copies().stream()
         .filter(copies -> StoreLevel.of(copies.store().getHosting()) != StoreLevel.FENCED)
-        .map(copies -> nodes.get(copies.present().get(0).number()).confirmed())
+        .map(
+            copies ->
+                nodes
+                    .get(copies.present().get(0).number())
+                    .confirmed()
+                    .plus(Positions.range(1, copies.store().getRetired().getPosition())))
         .reduce(Positions.NONE, Positions::plus);
   }
 

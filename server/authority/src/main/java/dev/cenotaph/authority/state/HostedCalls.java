@@ -1,40 +1,85 @@
 package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.testimony.Testimonies;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.StoreCalls;
+import dev.cenotaph.protocol.v1.Testimony;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Decides which of the calls that a hub announces it may make, and keeps their record. */
-record HostedCalls(FenceLog log, Registry registry, NodeLedger nodes, Testimonies testimonies) {
+record HostedCalls(
+    FenceLog log,
+    Registry registry,
+    NodeLedger nodes,
+    ProgressTable records,
+    ControlLedger controls,
+    ReopenedRows reopened) {
+  /** From this feature level on, calls and operators' answers are bound to what was seen. */
+  private static final int STRICT_LEVEL = 5;
+
+  static boolean strict(ControlLedger controls) {
+    return controls.levels().saved().getLevel() >= STRICT_LEVEL;
+  }
+
   /** Call it before the receipt is applied. It gives the erasures that the hub must spare. */
   Set<Long> judge(Member copy, Receipt receipt) {
     Set<Long> spared = new TreeSet<>();
     NodeState node = nodes.get(copy);
+    boolean fresh = receipt.getSequence() > node.sequence();
+    boolean strict = copy.store().hasHosting() && strict(controls);
     for (Observation seen : receipt.getObservationsList()) {
       StoreCalls calls = seen.getCalls();
       calls.getOpeningList().stream().filter(at -> needsNoCall(copy, at)).forEach(spared::add);
-      calls.getAsksTurnList().stream().filter(this::needsIdentifiers).forEach(spared::add);
-      if (seen.hasCalls() && receipt.getSequence() > node.sequence()) {
-        testimonies.record(copy.number(), calls, spared, node.confirmed());
+      calls.getAsksTurnList().stream()
+          .filter(at -> strict ? lacksTurn(copy, at) : needsIdentifiers(at))
+          .forEach(spared::add);
+      calls.getNotCheckedList().stream()
+          .filter(at -> strict && mayHaveHadIdentifiers(copy, at))
+          .forEach(spared::add);
+      if (seen.hasCalls() && fresh) {
+        testimonies().record(copy.number(), calls, spared, node.confirmed());
+        if (strict) {
+          dateCalls(copy, calls, spared);
+        }
       }
     }
+    if (strict && fresh) {
+      reopened.confirmed(copy, Positions.from(receipt.getVerified()));
+    }
     return spared;
+  }
+
+  private void dateCalls(Member copy, StoreCalls calls, Set<Long> spared) {
+    long mark = controls.commands() + 1;
+    for (long position : calls.getOpeningList()) {
+      if (!spared.contains(position)) {
+        testimonies().edit(copy.number(), position, next -> next.setLastCalledIn(mark));
+      }
+    }
+    for (long position : calls.getEndedList()) {
+      if (!isAttested(copy) && testimonies().get(copy.number(), position).getOpenCalls() == 0) {
+        testimonies().edit(copy.number(), position, Testimony.Builder::clearLastCalledIn);
+      }
+    }
   }
 
   /** The stores, retired ones too, that may yet delete rows for an erasure. */
   List<String> underWay(long position) {
     return registry.copies().stream()
         .filter(copies -> copies.store().hasHosting())
-        .filter(copies -> testimonies.callUnderWay(copies.present().get(0).number(), position))
+        .filter(copies -> testimonies().callUnderWay(copies.present().get(0).number(), position))
         .map(copies -> copies.store().getStore())
         .toList();
   }
@@ -45,7 +90,8 @@ record HostedCalls(FenceLog log, Registry registry, NodeLedger nodes, Testimonie
         .filter(copies -> copies.store().hasHosting() && wasEverWeaker(copies.store().getHosting()))
         .forEach(
             copies ->
-                testimonies.recovered(copies.present().get(0).number(), recovery, log.position()));
+                testimonies()
+                    .recovered(copies.present().get(0).number(), recovery, log.position()));
   }
 
   private static boolean wasEverWeaker(Hosting store) {
@@ -53,22 +99,79 @@ record HostedCalls(FenceLog log, Registry registry, NodeLedger nodes, Testimonie
   }
 
   private boolean needsNoCall(Member copy, long position) {
+    return !stands(position)
+        || (isAttested(copy)
+            && !testimonies().get(copy.number(), position).getReference().isEmpty());
+  }
+
+  /** Whether this is an erasure whose subject has not been reopened since. */
+  private boolean stands(long position) {
     if (position < 1 || position > log.position()) {
-      return true;
+      return false;
     }
     Fence tombstone = log.get(position);
-    boolean reopened = log.generation(tombstone.getSubject()) != tombstone.getGeneration();
-    return reopened
-        || (StoreLevel.of(copy.store().getHosting()) == StoreLevel.ATTESTED
-            && !testimonies.get(copy.number(), position).getReference().isEmpty());
+    return log.generation(tombstone.getSubject()) == tombstone.getGeneration();
+  }
+
+  /** Whether a fenced store must leave the subject's rows as they are for now. */
+  private boolean lacksTurn(Member copy, long position) {
+    return !stands(position)
+        ? !reopened.letKeep(copy, position)
+        : needsIdentifiers(position)
+            || awaited(position).anyMatch(store -> mayYetNeedIdentifiers(store, position));
   }
 
   /** Whether some store has yet to confirm, and is told by the directory whom to erase. */
   private boolean needsIdentifiers(long position) {
+    return awaited(position).anyMatch(copy -> copy.store().getHosting().getNeedsCount() > 0);
+  }
+
+  /** An attested store shows that it needs none by answering without them. */
+  private boolean mayYetNeedIdentifiers(Member copy, long position) {
+    NodeState node = nodes.get(copy);
+    return isAttested(copy)
+        && ((node.progress().isEmpty()
+                && testimonies().get(copy.number(), position).getWaitingUntilMs() == 0)
+            || node.kept().record().getFaultsList().stream()
+                .anyMatch(fault -> fault.getName().contains(Hubs.LACKS_NEEDS)));
+  }
+
+  /** Whether the directory's "no address" may only mean that it has lost the address. */
+  private boolean mayHaveHadIdentifiers(Member copy, long position) {
+    if (needsNoCall(copy, position) || nodes.get(copy).covers(position)) {
+      return false;
+    }
+    Testimony known = testimonies().get(copy.number(), position);
+    return known.getLastCalledIn() != 0
+        || known.getWaitingUntilMs() != 0
+        || awaited(position)
+            .filter(store -> store.store().getHosting().getDirectory())
+            .anyMatch(directory -> restoredSince(directory, records.intent(position).getAtMs()));
+  }
+
+  private boolean restoredSince(Member copy, long atMs) {
+    return Stream.concat(
+            Stream.of(nodes.get(copy).kept().record().getRestoring()),
+            records.custody().restores(copy.number()).stream())
+        .anyMatch(restore -> restore.getNoticedAtMs() > atMs);
+  }
+
+  /** The hosted stores that have yet to confirm an erasure. */
+  private Stream<Member> awaited(long position) {
     return registry
         .active()
-        .filter(store -> store.getHosting().getNeedsCount() > 0)
-        .map(store -> nodes.get(registry.copiesOf(store).present().get(0)))
-        .anyMatch(node -> !node.covers(position) || node.kept().withholds(position));
+        .filter(Registration::hasHosting)
+        .map(store -> registry.copiesOf(store).present().get(0))
+        .filter(
+            copy ->
+                !nodes.get(copy).covers(position) || nodes.get(copy).kept().withholds(position));
+  }
+
+  private static boolean isAttested(Member copy) {
+    return StoreLevel.of(copy.store().getHosting()) == StoreLevel.ATTESTED;
+  }
+
+  private Testimonies testimonies() {
+    return records.testimonies();
   }
 }

@@ -9,10 +9,10 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.testimony.Testimonies;
 import dev.cenotaph.core.FenceLog;
-import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Hosting;
+import dev.cenotaph.protocol.v1.Testimony;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -23,6 +23,7 @@ record HostingOrders(
     FenceLog log,
     NodeLedger nodes,
     Testimonies testimonies,
+    ReopenedRows reopened,
     Consumer<Registration> register) {
   Outcome.Builder apply(HostingOrder order, Registry registry, Stamp stamp) {
     Intent intent = stamp.getIntent();
@@ -33,10 +34,9 @@ record HostingOrders(
     Member copy = registry.copiesOf(store).present().get(0);
     return switch (order.getKindCase()) {
       case LEVEL -> raise(copy, StoreLevel.parse(order.getLevel()), intent);
-      case ATTEST -> attest(copy, order.getAttest(), order.getReason(), stamp);
+      case ATTEST -> attest(copy, order, stamp);
       case HUB -> move(order, registry, intent);
-      case OLD_ROWS -> date(order, order.getOldRows(), store.getHosting(), intent);
-      case NEW_ROWS -> date(order, order.getNewRows(), store.getHosting(), intent);
+      case OLD_ROWS, NEW_ROWS -> reopened.declare(order, copy, intent);
       case KIND_NOT_SET -> throw FenceState.fromLaterRelease();
     };
   }
@@ -64,7 +64,9 @@ record HostingOrders(
   }
 
   /** It ends the erasure's calls at any level, and is evidence only in an attested store. */
-  private Outcome.Builder attest(Member copy, long position, String reference, Stamp stamp) {
+  private Outcome.Builder attest(Member copy, HostingOrder order, Stamp stamp) {
+    long position = order.getAttest();
+    String reference = order.getReason();
     if (position < 1
         || position > log.position()
         || !Generations.isTombstone(log.get(position).getGeneration())) {
@@ -78,7 +80,17 @@ record HostingOrders(
           store.getStore()
               + " is no attested store in service, and has no call under way for this erasure");
     }
-    testimonies.endCalls(copy.number(), position);
+    Testimony known = testimonies.get(copy.number(), position);
+    if (!order.hasCallsSentThrough()
+        || known.getOpenCalls() == 0
+        || known.getLastCalledIn() <= order.getCallsSentThrough()) {
+      testimonies.endCalls(copy.number(), position);
+    } else if (!evidence) {
+      return FenceState.conflict(
+          "A hub has just begun another call to "
+              + store.getStore()
+              + ". Attest once that has ended");
+    }
     if (evidence) {
       if (testimonies.get(copy.number(), position).getReference().isEmpty()) {
         testimonies.attest(copy.number(), position, reference, stamp.getIntent().getBy());
@@ -144,37 +156,6 @@ record HostingOrders(
         Events.of("store_moved", intent)
             .setStore(order.getStore())
             .putDetails("hub", order.getHub()));
-    return Outcome.newBuilder();
-  }
-
-  /** The answer is kept under the subject's latest erasure, and holds for its earlier ones too. */
-  private Outcome.Builder date(HostingOrder order, long position, Hosting hosting, Intent intent) {
-    if (position < 1 || position > log.position()) {
-      return FenceState.conflict("No erasure has this id");
-    }
-    String subject = log.get(position).getSubject();
-    long[] history = log.history(subject);
-    if (history.length % 2 == 1
-        || history[history.length - 1] > Math.max(hosting.getJoinedAt(), hosting.getRaisedAt())) {
-      return FenceState.conflict(
-          "Only a subject that was reopened before %s joined has rows of unknown age there"
-              .formatted(order.getStore()));
-    }
-    Positions erasure = Positions.of(history[history.length - 2]);
-    Positions old = order.hasOldRows() ? erasure : Positions.NONE;
-    orders.change(
-        order.getStore(),
-        next ->
-            next.setOldRows(Positions.from(next.getOldRows()).minus(erasure).plus(old).toMessage())
-                .setNewRows(Positions.from(next.getNewRows()).plus(erasure).minus(old).toMessage())
-                .setRetries(next.getRetries() + 1));
-    events.add(
-        Events.of("reopened_rows_declared", intent)
-            .setStore(order.getStore())
-            .setSubject(subject)
-            .putDetails("erasure_id", events.erasureId(position))
-            .putDetails("rows", order.hasOldRows() ? "old" : "new")
-            .putDetails("reason", order.getReason()));
     return Outcome.newBuilder();
   }
 }

@@ -73,7 +73,7 @@ final class RegistryLedger {
   }
 
   HostedCalls hostedCalls() {
-    return new HostedCalls(log, registry, nodes, records.testimonies());
+    return new HostedCalls(log, registry, nodes, records, controls, reopenedRows());
   }
 
   Outcome.Builder register(Register request, Intent intent) {
@@ -228,6 +228,11 @@ final class RegistryLedger {
         log,
         nodes,
         records.testimonies(),
+        reopenedRows(),
         store -> registry = registry.with(store));
+  }
+
+  private ReopenedRows reopenedRows() {
+    return new ReopenedRows(log, orders, nodes, records.testimonies(), controls);
   }
 }

@@ -76,7 +76,7 @@ public record Testimonies(Table table) {
                       next.setWaitingUntilMs(answer.getWaitingUntilMs());
                     }));
     for (long position : calls.getNotCheckedList()) {
-      if (!confirmed.contains(position)) {
+      if (!confirmed.contains(position) && !spared.contains(position)) {
         edit(copy, position, next -> next.setNotChecked(true));
       }
     }
@@ -96,7 +96,7 @@ public record Testimonies(Table table) {
     edit(copy, position, next -> next.setReference(reference).setAttestedBy(by));
   }
 
-  private void edit(int copy, long position, Consumer<Testimony.Builder> change) {
+  public void edit(int copy, long position, Consumer<Testimony.Builder> change) {
     Testimony.Builder next = get(copy, position).toBuilder();
     change.accept(next);
     byte[] value = next.build().toByteArray();

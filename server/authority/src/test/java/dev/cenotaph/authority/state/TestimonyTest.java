@@ -2,9 +2,12 @@ package dev.cenotaph.authority.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.HostingOrder;
+import dev.cenotaph.authority.state.v1.PolicyChange;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.testimony.SettledCensus;
 import dev.cenotaph.protocol.v1.Hosting;
@@ -28,6 +31,10 @@ class TestimonyTest extends CopiesFixture {
 
   private void join(String level, String... needs) {
     register(1, 1);
+    host(level, needs);
+  }
+
+  private void host(String level, String... needs) {
     apply(Change.newBuilder().setRegister(Placement.ofHubs(1)));
     Hosting hosting =
         Hosting.newBuilder().setKind("service").setLevel(level).addAllNeeds(List.of(needs)).build();
@@ -227,6 +234,121 @@ class TestimonyTest extends CopiesFixture {
 
     assertThat(erasure(before).getWeakerStoresList()).containsExactly("vendor");
     assertThat(erasure(after).getWeakerStoresList()).isEmpty();
+    assertThat(new SettledCensus().count(this::look)).isEqualTo(1);
+  }
+
+  @Test
+  void anAttestationEndsNoCallThatBeganAfterTheHubsWereAsked() {
+    join("counted");
+    long id = erase();
+    announce(StoreCalls.newBuilder().addOpening(id));
+    confirmBoth();
+
+    assertThat(order(HostingOrder.newBuilder().setAttest(id).setCallsSentThrough(0)))
+        .contains("another call");
+    assertThat(reopen()).contains("under way");
+  }
+
+  @Test
+  void aVendorThatWasGivenAnAddressIsNotExcusedOnceTheDirectoryLosesIt() {
+    join("attested", "email");
+    long id = erase();
+    announce(StoreCalls.newBuilder().addOpening(id));
+    announce(StoreCalls.newBuilder().addEnded(id));
+
+    assertThat(announce(StoreCalls.newBuilder().addNotChecked(id))).containsExactly(id);
+    assertThat(attest(id)).isEmpty();
+    assertThat(erasure(id).getStoresOrThrow("vendor").getTestimony().getNotChecked()).isFalse();
+  }
+
+  @Test
+  void theDirectoryWaitsForAVendorThatHasYetToAnswerWithoutIdentifiers() {
+    join("attested");
+    long id = erase();
+    assertThat(announce(StoreCalls.newBuilder().addAsksTurn(id))).containsExactly(id);
+
+    announce(
+        StoreCalls.newBuilder()
+            .putAnswers(id, Testimony.newBuilder().setWaitingUntilMs(9).build()));
+    assertThat(announce(StoreCalls.newBuilder().addAsksTurn(id))).isEmpty();
+  }
+
+  /** Gives the erasure of a subject that was reopened before the store joined. */
+  private long joinAfterAReopening() {
+    register(1, 1);
+    long id = erase();
+    confirm(0);
+    assertThat(reopen()).isEmpty();
+    host("fenced");
+    return id;
+  }
+
+  private String callOld(String by, long id) {
+    return control(
+        by,
+        Control.newBuilder()
+            .setHosting(HostingOrder.newBuilder().setStore("vendor").setOldRows(id)));
+  }
+
+  private String control(String by, Control.Builder control) {
+    return apply(Change.newBuilder().setBy(by).setControl(control)).getConflict();
+  }
+
+  private boolean mayKeep(long id) {
+    return announce(StoreCalls.newBuilder().addAsksTurn(id)).isEmpty();
+  }
+
+  @Test
+  void anAnswerOfNewHoldsForOneIncarnationAndOneUse() {
+    long id = joinAfterAReopening();
+    order(HostingOrder.newBuilder().setNewRows(id));
+    takeOver("fenced");
+    assertThat(mayKeep(id)).isFalse();
+
+    order(HostingOrder.newBuilder().setNewRows(id));
+    assertThat(mayKeep(id)).isTrue();
+    confirmBoth();
+    assertThat(mayKeep(id)).isFalse();
+  }
+
+  @Test
+  void rowsThatAHubHasKeptCannotBeCalledOld() {
+    long id = joinAfterAReopening();
+    order(HostingOrder.newBuilder().setNewRows(id));
+    assertThat(mayKeep(id)).isTrue();
+    assertThat(callOld("olga", id)).contains("count as new already");
+    confirmBoth();
+    assertThat(callOld("olga", id)).contains("count as new already");
+  }
+
+  @Test
+  void rowsAreCalledOldOnlyPastTheHoldsAndBothBrakes() {
+    long id = joinAfterAReopening();
+    control("olga", Control.newBuilder().setPlace(Hold.newBuilder().setSubject(subject())));
+    assertThat(callOld("olga", id)).contains("legal hold");
+    assertThat(control("olga", Control.newBuilder().setLift(1))).isEmpty();
+
+    control(
+        "olga",
+        Control.newBuilder()
+            .setBrakes(
+                BrakeOrder.newBuilder()
+                    .setSet(PolicyChange.newBuilder().setGraceS(2).setApproveAbove(0))));
+    assertThat(callOld("olga", id)).contains("other than olga");
+    assertThat(callOld("pat", id)).contains("nothing is deleted yet");
+    now += 2000;
+    assertThat(callOld("olga", id)).contains("other than olga");
+    assertThat(callOld("pat", id)).isEmpty();
+  }
+
+  @Test
+  void retiringTheStoreCompletesNoErasureThatItNeverCarriedOut() {
+    join("counted");
+    long id = erase();
+    confirm(0);
+    apply(Change.newBuilder().setRetire("vendor"));
+
+    assertThat(erasure(id).getWeakerStoresList()).containsExactly("vendor");
     assertThat(new SettledCensus().count(this::look)).isEqualTo(1);
   }
 }

@@ -8,6 +8,9 @@ import java.util.Map;
 
 /** A store at the level counted or attested, which needs no guard, mark or progress. */
 public interface UnfencedStore extends ReadableStore {
+  /** What a store has removed if it does not say. */
+  long UNCOUNTED = -1;
+
   /** It may be repeated for days. The subject and the generation identify it. */
   record Request(
       String subject,

@@ -46,7 +46,7 @@ public record UnfencedClient(ServiceClient service, StoreLevel level) implements
   }
 
   private UnfencedStore.Answer answer(AnswerFields result) throws StoreFailure {
-    long removed = result.json().hasNonNull("removed") ? result.number("removed") : 0;
+    long removed = result.json().hasNonNull("removed") ? result.number("removed") : UNCOUNTED;
     result.require(removed <= Integer.MAX_VALUE, "removed", "a likely number");
     String status = result.text("status");
     if (status.equals("waiting")) {

@@ -114,6 +114,7 @@ final class HostedStoreOptions {
         hosted.add(name);
       }
     }
+    Object settings = null;
     if (url != null && tokenFile != null) {
       checkArgument(
           cluster.caPem() == null,
@@ -121,17 +122,17 @@ final class HostedStoreOptions {
           store);
       checkArgument(kind.equals(ServiceConnector.KIND), "--url is for --kind service");
       checkArgument(Files.isRegularFile(tokenFile), "%s: no such file", tokenFile);
-      tellHubs(
-          Layout.open(dir),
-          store,
-          new ServiceAddress(url, Files.readString(tokenFile).strip()),
-          hosted);
+      settings =
+          unclaimed(
+              Layout.open(dir),
+              new ServiceAddress(url, Files.readString(tokenFile).strip()),
+              hosted);
     } else if (bucketFile != null) {
       checkArgument(
           cluster.caPem() == null,
           "Put %s.json in each hub's folder of stores, and leave out --bucket-file",
           store);
-      tellHubs(Layout.open(dir), store, Json.read(bucketFile, BucketSettings.class), hosted);
+      settings = unclaimed(Layout.open(dir), Json.read(bucketFile, BucketSettings.class), hosted);
     } else if (cluster.caPem() == null && !kind.equals(ManualConnector.KIND)) {
       Path file = HubFiles.first(Layout.open(dir), store);
       checkArgument(
@@ -145,6 +146,10 @@ final class HostedStoreOptions {
         api.post(
             path + "/host",
             Map.of("kind", kind, "level", level, "directory", directory, "needs", needs));
+    // Only now, or a refused command would point the hubs at another team's service.
+    if (settings != null) {
+      HubFiles.write(Layout.open(dir), store, settings);
+    }
     return hub == null ? added : api.post(path + "/move", Map.of("hub", hub));
   }
 
@@ -160,8 +165,8 @@ final class HostedStoreOptions {
         "A manual store is attested, and is given no identifiers");
   }
 
-  private static void tellHubs(
-      Layout layout, String store, BucketSettings bucket, List<String> others) throws IOException {
+  private static BucketSettings unclaimed(Layout layout, BucketSettings bucket, List<String> others)
+      throws IOException {
     for (String other : others) {
       Path file = HubFiles.first(layout, other);
       checkArgument(
@@ -170,12 +175,12 @@ final class HostedStoreOptions {
           bucket,
           other);
     }
-    HubFiles.write(layout, store, bucket);
+    return bucket;
   }
 
   /** Two stores with one database would take its mark from each other for ever. */
-  private static void tellHubs(
-      Layout layout, String store, ServiceAddress address, List<String> others) throws IOException {
+  private static ServiceAddress unclaimed(
+      Layout layout, ServiceAddress address, List<String> others) throws IOException {
     for (String other : others) {
       Path file = HubFiles.first(layout, other);
       checkArgument(
@@ -185,6 +190,6 @@ final class HostedStoreOptions {
           address.url(),
           other);
     }
-    HubFiles.write(layout, store, address);
+    return address;
   }
 }

@@ -16,10 +16,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the directory from being swept of a subject while another store still needs that subject's
- * identifiers from it. Engine loop only.
+ * Asks the authority before a fenced store does what cannot be taken back. The directory must keep
+ * a subject's identifiers while another store needs them, and an answer of new may have been given
+ * for other data. Engine loop only.
  */
-final class DirectoryTurns {
+final class Turns {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
 
@@ -30,14 +31,17 @@ final class DirectoryTurns {
     announcer = authority;
   }
 
-  /** Those that may be swept now. The others get a pause. */
+  /** The positions of those that must be left as they are. */
+  Set<Long> refused(List<Erased> all) throws IOException {
+    return requireNonNull(announcer)
+        .announce(
+            StoreCalls.newBuilder().addAllAsksTurn(Lists.transform(all, Erased::position)).build());
+  }
+
+  /** Those that the directory may sweep now. The others get a pause. */
   List<Erased> ready(List<Erased> all) throws IOException {
-    Set<Long> awaited =
-        requireNonNull(announcer)
-            .announce(
-                StoreCalls.newBuilder()
-                    .addAllAsksTurn(Lists.transform(all, Erased::position))
-                    .build());
+    // No other store is asked about a reopened subject.
+    Set<Long> awaited = refused(all.stream().filter(one -> one.reopenedAt() == 0).toList());
     List<Erased> ready = new ArrayList<>();
     for (Erased one : all) {
       if (awaited.contains(one.position())) {

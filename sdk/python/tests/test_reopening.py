@@ -1,0 +1,56 @@
+"""A reopened subject's first write, which finds a guard below its generation."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from rig import PATIENCE_S, RunningCluster, ports, serving, soon, unique
+from shop import Shop
+from test_service import NewDatabase, joined
+
+import cenotaph
+from cenotaph.database import Purpose
+
+
+def test_rows_from_an_old_writer_are_neither_deleted_nor_hidden(
+    new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, ann, bo, port = unique("shop"), unique("ann"), unique("bo"), ports()
+    shop = Shop(cluster.app.gate(name), cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with joined(cluster, name, port, "counted"):
+        with serving(shop.application(), port):
+            for subject in (ann, bo):
+                cluster.erase(subject)
+                cluster.authority.reopen(subject)
+        with shop.database.transaction(Purpose.WRITE) as tx:
+            shop.fill(tx, ann)
+
+        # The service no longer answers the hubs, as when its only worker is busy with this write.
+        shop.write(bo, 3)
+        with pytest.raises(cenotaph.Unavailable, match="unknown age"):
+            shop.write(ann, 3)
+        with pytest.raises(cenotaph.Unavailable, match="unknown age"):
+            shop.shown(ann)
+        assert (shop.stored(ann), shop.shown(bo)) == (2, 2)
+        soon(lambda: "write_refused" in cluster.run("audit", ann, "--json"))
+
+
+def test_two_first_writes_do_not_block_each_other_on_mysql(
+    new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, subjects, port = unique("shop"), [unique("ann"), unique("bo")], ports()
+    shop = Shop(cluster.app.gate(name), cenotaph.MySQL, new_database(cenotaph.MySQL))
+    both_begun = threading.Barrier(2, timeout=PATIENCE_S)
+
+    def write(subject: str) -> None:
+        with shop.service.write(subject, 3) as tx:
+            both_begun.wait()
+            shop.fill(tx, subject)
+
+    with serving(shop.application(), port), joined(cluster, name, port):
+        for subject in subjects:
+            cluster.erase(subject)
+            cluster.authority.reopen(subject)
+        with ThreadPoolExecutor(2) as threads:
+            list(threads.map(write, subjects))
+        assert [shop.shown(subject) for subject in subjects] == [2, 2]

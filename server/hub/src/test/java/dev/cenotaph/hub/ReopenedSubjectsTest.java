@@ -1,0 +1,91 @@
+package dev.cenotaph.hub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.HostedStore;
+import dev.cenotaph.protocol.v1.Hosting;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ann was reopened before the store joined, and Bo after. */
+class ReopenedSubjectsTest {
+  private final FakeStore store = new FakeStore();
+  private final HostedStore.Builder listed =
+      HostedStore.newBuilder().setHosting(Hosting.newBuilder().setLevel("fenced").setJoinedAt(2));
+  @AutoClose private final ThreadLoop loop = new ThreadLoop("reads");
+  @AutoClose private FenceLog fences;
+
+  @BeforeEach
+  void reopen(@TempDir Path folder) {
+    fences = new FenceLog(new FolderDisk(folder), "test");
+    for (String subject : List.of("ann", "ann", "bo", "bo")) {
+      fences.append(
+          List.of(
+              Fence.newBuilder()
+                  .setSubject(subject)
+                  .setGeneration(fences.generation(subject) + 1)
+                  .build()));
+    }
+  }
+
+  private UndatedRows undated() {
+    return new UndatedRows(fences, listed.build());
+  }
+
+  private StoreReads reads() {
+    return new StoreReads(
+        StoreLevel.FENCED, store::opened, fences, undated()::possible, name -> loop);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"counted", "attested"})
+  void inAWeakerStoreOnlyAWriterThatSparesRowsMayWrite(String level) {
+    assertThat(undated().possible("bo")).isFalse();
+    assertThat(undated().holdBack("bo", UndatedRows.Writer.DELETES)).isFalse();
+
+    listed.getHostingBuilder().setLevel(level);
+
+    assertThat(undated().possible("bo")).isTrue();
+    assertThat(undated().failReads("bo")).isTrue();
+    assertThat(undated().holdBack("bo", UndatedRows.Writer.DELETES)).isTrue();
+    assertThat(undated().holdBack("bo", UndatedRows.Writer.SPARES)).isFalse();
+    assertThat(undated().possible("never-erased")).isFalse();
+  }
+
+  @Test
+  void anExportFailsOnRestoredRowsThatWereCalledNew() {
+    listed.getDirectivesBuilder().setNewRows(Positions.of(1).toMessage());
+    store.rows.put("ann", 3L);
+    assertThatThrownBy(reads().list("ann", "")::join).hasMessageContaining("old or new");
+
+    store.guards.put("ann", 3L);
+    assertThat(reads().list("ann", "").join().getRowsCount()).isEqualTo(3);
+  }
+
+  @Test
+  void anErasedGenerationsAddressFindsNobodyAndReachesNoVendor() throws StoreFailure {
+    store.rows.put("bo", 1L);
+    Erased again = new Erased("bo", 4, 5, 0);
+    assertThat(reads().resolve("email", "old@example.com").join()).isEmpty();
+    assertThatThrownBy(() -> Identifiers.fetch(store::opened, again, List.of("email")))
+        .hasMessageContaining("has lost");
+
+    store.guards.put("bo", 3L);
+    assertThat(reads().resolve("email", "new@example.com").join()).containsExactly("bo");
+    assertThat(Identifiers.fetch(store::opened, again, List.of("email"))).containsKey("email");
+  }
+}
