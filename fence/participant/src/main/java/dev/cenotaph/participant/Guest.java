@@ -34,6 +34,13 @@ public interface Guest {
     return level() == StoreLevel.FENCED;
   }
 
+  /**
+   * Whether its rows carry a true generation, so that those above a tombstone wait for an operator.
+   */
+  default boolean keepsNewerRows() {
+    return false;
+  }
+
   /** Gives it the way to announce its calls, before the first sweep. */
   default void announceWith(Announcer announcer) {}
 

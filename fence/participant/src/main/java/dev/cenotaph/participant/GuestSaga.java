@@ -56,7 +56,11 @@ public final class GuestSaga {
     calls = new AuthorityCalls(loop, env.link(), env.random().nextInt(members));
     tools =
         node.toolsFor(
-            guest.identity(), storage, new Worker(guest.engineLoop(), loop), guest::newLoop);
+            guest.identity(),
+            storage,
+            new Worker(guest.engineLoop(), loop),
+            guest::newLoop,
+            guest.keepsNewerRows());
   }
 
   void start() {

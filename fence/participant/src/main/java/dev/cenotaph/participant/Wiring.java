@@ -24,6 +24,7 @@ import dev.cenotaph.participant.saga.Surveyor;
 import dev.cenotaph.participant.saga.SweepBudget;
 import dev.cenotaph.participant.saga.SweepCounts;
 import dev.cenotaph.participant.saga.SweepPass;
+import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,13 @@ final class Wiring {
     }
     witness = new Witness(loop, identity, env, bootId, node::condition);
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier, witness);
-    tools = toolsFor(identity, storage, new Worker(env.engineLoop(), loop), env.loops());
+    tools =
+        toolsFor(
+            identity,
+            storage,
+            new Worker(env.engineLoop(), loop),
+            env.loops(),
+            identity.store().kind() != StoreKind.EXTERNAL);
     if (mirror != null) {
       tools.drain().include(mirror::at);
     }
@@ -125,7 +132,8 @@ final class Wiring {
       Identity identity,
       Participant.Storage storage,
       Worker engineWorker,
-      Function<String, Loop> loops) {
+      Function<String, Loop> loops,
+      boolean keepsNewerRows) {
     Loop home = engineWorker.home();
     Drain drain = new Drain(home);
     SweepBudget budget = new SweepBudget(home, identity.store().shards());
@@ -142,7 +150,7 @@ final class Wiring {
         drain,
         budget,
         counts,
-        new NewerRows(identity.store().kind(), fences),
+        new NewerRows(keepsNewerRows, fences),
         fences);
   }
 }

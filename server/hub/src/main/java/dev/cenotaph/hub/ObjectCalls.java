@@ -54,7 +54,7 @@ final class ObjectCalls {
         .thenCompose(live -> remove(folder, name));
   }
 
-  CompletableFuture<Optional<String>> download(Folder folder, String name) {
+  CompletableFuture<Optional<ObjectStore.Download>> download(Folder folder, String name) {
     return run(store -> store.download(folder, name));
   }
 

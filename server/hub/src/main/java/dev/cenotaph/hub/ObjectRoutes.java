@@ -29,7 +29,7 @@ record ObjectRoutes(GateRoute gate) {
 
   record Wanted(@Nullable String subject, @Nullable String name) {}
 
-  record Download(String url, long generation) {}
+  record Download(String url, Map<String, String> headers, long generation) {}
 
   record Browse(@Nullable String subject, @Nullable String cursor) {}
 
@@ -69,10 +69,8 @@ record ObjectRoutes(GateRoute gate) {
           }
           return objects
               .download(folder, name)
-              .thenApply(
-                  url ->
-                      new Download(
-                          url.orElseThrow(ObjectRoutes::noSuchObject), folder.generation()));
+              .thenApply(found -> found.orElseThrow(ObjectRoutes::noSuchObject))
+              .thenApply(link -> new Download(link.url(), link.headers(), folder.generation()));
         });
   }
 

@@ -3,7 +3,9 @@ package dev.cenotaph.hub;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.ObjectStore;
@@ -63,7 +65,7 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
       }
     }
     Map<String, Long> removed =
-        ask(old, setting.erases(), folders -> store().removeThrough(folders, limit));
+        ask(old, targets, setting.erases(), folders -> store().removeThrough(folders, limit));
     return targets.stream()
         .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
         .toArray();
@@ -71,19 +73,21 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
 
   /** Objects of unknown age are never removed unasked. New ones are in the wrong folder. */
   private void requireNone(Erased one, HostedStore listed) throws StoreFailure {
-    long found = requireNonNull(look(List.of(one)).get(one.subject()));
+    long found = requireNonNull(look(List.of(one), List.of()).get(one.subject()));
     if (found > 0) {
       throw Sweeper.names(listed.getDirectives().getNewRows(), one)
           ? new StoreFailure(
               "the subject's objects were called new. Move them to its folder for generation "
-                  + (one.tombstone() + 1))
+                  + (one.tombstone() + 1)
+                  + ", and remove the versions, delete markers and subfolders that stay behind")
           : Sweeper.undated(listed.getHosting(), found);
     }
   }
 
   @Override
   public long[] count(List<Target> targets) throws StoreFailure {
-    Map<String, Long> found = look(setting.standing(targets.stream().map(Target::subject)));
+    Map<String, Long> found =
+        look(setting.standing(targets.stream().map(Target::subject)), targets);
     return targets.stream().mapToLong(one -> requireNonNull(found.get(one.subject()))).toArray();
   }
 
@@ -106,11 +110,15 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
     return page.next().isEmpty() ? Stretch.last(rows) : new Stretch(rows, page.next(), "", 0);
   }
 
-  /** A subject's first fence ends generation 1, and each later one ends the next. */
+  /**
+   * A subject's first fence ends generation 1, and each later one ends the next. A tombstone that
+   * stands covers the rest.
+   */
   private boolean isErased(Folder folder) {
     long[] history = setting.fences().history(folder.subject());
-    return folder.generation() <= history.length
-        && history[(int) folder.generation() - 1] <= setting.horizon().getAsLong();
+    return (folder.generation() <= history.length || history.length % 2 == 1)
+        && history[(int) Math.min(folder.generation(), history.length) - 1]
+            <= setting.horizon().getAsLong();
   }
 
   @Override
@@ -123,9 +131,10 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
   }
 
   /** The check comes first, since the store's file may now name a server that has not passed it. */
-  private Map<String, Long> look(List<Erased> subjects) throws StoreFailure {
+  private Map<String, Long> look(List<Erased> subjects, List<Target> targets) throws StoreFailure {
     return ask(
         subjects,
+        targets,
         setting.counts(),
         folders -> {
           ObjectStore store = store();
@@ -134,12 +143,14 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
         });
   }
 
-  private Map<String, Long> ask(List<Erased> subjects, Breaker breaker, Question question)
+  private Map<String, Long> ask(
+      List<Erased> subjects, List<Target> targets, Breaker breaker, Question question)
       throws StoreFailure {
     Map<String, Long> answers = new HashMap<>();
+    ListMultimap<String, Target> bySubject = Multimaps.index(targets, Target::subject);
     for (List<Erased> batch : setting.batches(subjects)) {
       List<Folder> last =
-          Lists.transform(batch, one -> new Folder(one.subject(), one.tombstone() - 1));
+          batch.stream().map(one -> lastFolder(one, bySubject.get(one.subject()))).toList();
       Iterator<Long> each =
           breaker
               .call(Lists.transform(batch, Erased::subject), () -> question.about(last))
@@ -147,6 +158,24 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
       batch.forEach(one -> answers.put(one.subject(), each.next()));
     }
     return answers;
+  }
+
+  /**
+   * Folders above a tombstone that stands are newer rows. The saga and the patrol always count
+   * them, and name them for removal only on an operator's order.
+   */
+  private Folder lastFolder(Erased one, List<Target> targets) {
+    boolean stands = setting.fences().generation(one.subject()) == one.tombstone();
+    long last =
+        targets.stream()
+            .filter(target -> stands && target.throughGeneration() > one.tombstone())
+            .filter(
+                target ->
+                    target.throughGeneration() != Long.MAX_VALUE
+                        || target.tombstone() == one.tombstone())
+            .mapToLong(Target::throughGeneration)
+            .reduce(one.tombstone() - 1, Math::max);
+    return new Folder(one.subject(), last);
   }
 
   private ObjectStore store() throws StoreFailure {

@@ -5,6 +5,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.hub.connector.Directory;
+import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.Generations;
@@ -25,6 +26,8 @@ import java.util.function.Predicate;
 /** Reads one store for previews and exports. Each kind of read makes one call at a time. */
 final class StoreReads {
   private static final int MOST_WAITING = 128;
+  private static final String UNDATED =
+      "it has rows of the subject that nobody has yet called old or new";
 
   /** A store whose pages never end must not hold an export for ever. */
   private static final int MOST_PAGES = 1_000_000;
@@ -134,6 +137,16 @@ final class StoreReads {
     int pages = colon < 0 ? 0 : Integer.parseInt(cursor.substring(0, colon));
     String own = cursor.substring(colon + 1);
     StoreFiles.Opened opened = opener.open();
+    if (pages == 0
+        && level == StoreLevel.FENCED
+        && opened.store() instanceof ObjectStore objects
+        && undated.test(subject)) {
+      // Such a store can have undated rows beside present ones, and exports only the latter.
+      var earlier = new ObjectStore.Folder(subject, fences.generation(subject) - 2);
+      if (objects.countThrough(List.of(earlier)).get(0) > 0) {
+        throw new StoreFailure(UNDATED);
+      }
+    }
     ReadableStore.Page page =
         (opened.can().export()
                 ? opened.store().export(subject, own)
@@ -182,7 +195,7 @@ final class StoreReads {
     }
     boolean current = Math.max(Generations.FIRST, guard) == generation;
     if (!current && undated.test(subject)) {
-      throw new StoreFailure("it has rows of the subject that nobody has yet called old or new");
+      throw new StoreFailure(UNDATED);
     }
     return current;
   }

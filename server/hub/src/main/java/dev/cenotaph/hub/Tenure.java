@@ -52,6 +52,14 @@ record Tenure(
     return engine instanceof Sweeper;
   }
 
+  /**
+   * An object's folder gives its true generation, so newer ones are kept as in a built-in store.
+   */
+  @Override
+  public boolean keepsNewerRows() {
+    return engine instanceof ObjectSweeper;
+  }
+
   @Override
   public Identity identity() {
     return tenant.identity();

@@ -219,16 +219,18 @@ class BucketsTest {
     BucketSettings bucket = s3.createBucket("older", /* versioned= */ false);
     s3.plant("older", "people/returned/file", "of unknown age");
 
+    s3.plant("older", "people/returned@3/later", "of the present generation");
     add(0, "older", bucket, "fenced");
     stage.awaitError(id, "older", "Say whether they are old or new");
+    assertThat(stage.command(5, "export", "returned")).contains("old or new");
     stage.command(0, "store", "reopened-rows", "older", id, "new", "--reason", "A guess", "--yes");
     stage.awaitError(id, "older", "Move them to its folder for generation 3");
-    assertThat(s3.keys("older", "people/returned")).hasSize(1);
+    assertThat(s3.keys("older", "people/returned/")).hasSize(1);
 
     stage.command(
         0, "store", "reopened-rows", "older", id, "old", "--reason", "Dated 2019", "--yes");
     cluster.awaitComplete(id);
-    assertThat(s3.keys("older", "people/returned")).isEmpty();
+    assertThat(s3.keys("older", "people/returned/")).isEmpty();
     retire("older");
   }
 
@@ -245,6 +247,20 @@ class BucketsTest {
   }
 
   @Test
+  void objectsThatAreNewerThanTheErasureWaitForAnOperator() {
+    s3.plant("files", "people/ahead@3/file", "from a reopening that was forgotten");
+    String id = cluster.erase("ahead");
+    stage.awaitError(id, "files", "newer than the erasure");
+    assertThat(s3.keys("files", "people/ahead")).hasSize(1);
+
+    cluster
+        .operate("POST", "/v1/erasures/" + id + "/delete-newer-rows", Map.of("reason", "Planted"))
+        .expect(202);
+    cluster.awaitComplete(id);
+    assertThat(s3.keys("files", "people/ahead")).isEmpty();
+  }
+
+  @Test
   void mistakesGetClearErrors() throws IOException {
     ask("uploads", change("dee", 1, "../bo/file")).expect(400);
     ask("uploads", Map.of("subject", "dee", "name", "file")).expect(409);
@@ -256,7 +272,13 @@ class BucketsTest {
     Function<String, BucketSettings> whole =
         name ->
             new BucketSettings(
-                other.endpoint(), other.region(), name, "", other.accessKey(), other.secretKey());
+                other.endpoint(),
+                other.region(),
+                name,
+                "",
+                other.accessKey(),
+                other.secretKey(),
+                null);
     assertThat(add(2, "twice", whole.apply("files"), "fenced"))
         .contains("overlaps the store files");
     assertThat(add(2, "other", other, "attested")).contains("fenced or counted");

@@ -4,12 +4,11 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Directives;
 
 /**
- * Keeps a built-in store from deleting <em>newer rows</em>: those of an erased subject whose
- * generation is above the tombstone's. Thread-safe.
+ * Keeps a built-in store or a bucket from deleting <em>newer rows</em>: those of an erased subject
+ * whose generation is above the tombstone's. Thread-safe.
  *
  * <p>The gate admits no such row. So it was planted, or the authority has forgotten a reopening and
  * it is a live customer's. Only an operator can tell which. Until one reopens the subject or orders
@@ -22,8 +21,8 @@ public final class NewerRows {
   private final FenceLog fences;
   private volatile Positions ordered = Positions.NONE;
 
-  public NewerRows(StoreKind kind, FenceLog fences) {
-    spared = kind != StoreKind.EXTERNAL;
+  public NewerRows(boolean spared, FenceLog fences) {
+    this.spared = spared;
     this.fences = fences;
   }
 

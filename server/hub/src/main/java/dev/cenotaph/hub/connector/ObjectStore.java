@@ -18,6 +18,9 @@ public interface ObjectStore extends ReadableStore {
   /** A PUT to the URL, with the headers, stores an object once. */
   record Upload(String url, Map<String, String> headers) {}
 
+  /** A GET of the URL, with the headers, gives the object as it was, or fails. */
+  record Download(String url, Map<String, String> headers) {}
+
   /** One page of a listing. {@code next} is empty on the last. */
   record Listing<T>(List<T> items, String next) {}
 
@@ -42,8 +45,8 @@ public interface ObjectStore extends ReadableStore {
    */
   Upload reserve(Folder folder, String name) throws StoreFailure;
 
-  /** A URL for a GET. Empty if the object is absent, or is a placeholder. */
-  Optional<String> download(Folder folder, String name) throws StoreFailure;
+  /** Empty if the object is absent, or is a placeholder. */
+  Optional<Download> download(Folder folder, String name) throws StoreFailure;
 
   /** Lists the folder's objects, without placeholders. The first cursor is empty. */
   Listing<String> names(Folder folder, String cursor) throws StoreFailure;

@@ -1,10 +1,12 @@
 package dev.cenotaph.hub.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.http.Download;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.connector.UnfencedStore;
@@ -13,10 +15,11 @@ import dev.cenotaph.protocol.StoreLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -26,7 +29,10 @@ final class Bucket implements ObjectStore, UnfencedStore {
   private static final int NAMES_PER_PAGE = 256;
   private static final int PART_BYTES = 1 << 20;
 
-  /** An export's page has the values up to this size. */
+  /** A server with real folders may refuse a longer name. */
+  private static final int SAFE_NAME_BYTES = 246;
+
+  /** An export's page has its first few values, up to this size. */
   private static final int INLINE_BYTES = 64 << 10;
 
   private final S3Calls calls;
@@ -34,24 +40,32 @@ final class Bucket implements ObjectStore, UnfencedStore {
   private final SideBySide each;
   private final StoreLevel level;
   private final ConditionProbe probe;
+  private final PrefixCheck prefix;
+  private final FolderSweep sweep;
+  private final FolderPages pages;
 
-  Bucket(S3Calls calls, BucketKeys keys, SideBySide each, StoreLevel level) {
+  Bucket(S3Calls calls, BucketKeys keys, SideBySide each, StoreLevel level, boolean prefixIsRight) {
     this.calls = calls;
     this.keys = keys;
     this.each = each;
     this.level = level;
     probe = new ConditionProbe(calls, keys, each);
+    prefix = new PrefixCheck(calls, keys, prefixIsRight);
+    sweep = new FolderSweep(calls);
+    pages = new FolderPages(calls, each);
   }
 
   @Override
   public void check() throws StoreFailure {
     calls.ping();
+    prefix.requireNotMistyped();
     probe.require();
   }
 
   @Override
   public List<String> needs() throws StoreFailure {
     calls.ping();
+    prefix.requireNotMistyped();
     return List.of();
   }
 
@@ -62,7 +76,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
         last -> {
           long removed = 0;
           for (Folder folder : through(last)) {
-            removed += calls.removeAll(keys.of(folder), limit - removed);
+            removed += sweep.remove(keys.of(folder), limit - removed);
           }
           return removed;
         });
@@ -80,27 +94,33 @@ final class Bucket implements ObjectStore, UnfencedStore {
 
   @Override
   public List<Long> countThrough(List<Folder> folders) throws StoreFailure {
-    return each.map(folders, last -> versionsThrough(last, S3Calls.PAGE));
+    return countEach(folders, S3Calls.PAGE);
   }
 
   @Override
   public List<Count> count(List<String> subjects) throws StoreFailure {
-    return each.map(
-        subjects,
-        subject -> new Count(versionsThrough(everything(subject), Long.MAX_VALUE), NO_GUARD));
+    return countEach(Lists.transform(subjects, Bucket::everything), Long.MAX_VALUE).stream()
+        .map(rows -> new Count(rows, NO_GUARD))
+        .toList();
   }
 
-  private long versionsThrough(Folder last, long enough) throws StoreFailure {
-    long found = 0;
-    for (Folder folder : through(last)) {
-      String cursor = "";
-      do {
-        S3Calls.Versions page = calls.versions(keys.of(folder), cursor, S3Calls.PAGE);
-        found += page.all().size();
-        cursor = page.next();
-      } while (!cursor.isEmpty() && found < enough);
-    }
-    return found;
+  private List<Long> countEach(List<Folder> folders, long enough) throws StoreFailure {
+    List<Long> counts =
+        each.map(
+            folders,
+            last -> {
+              long found = 0;
+              for (Folder folder : through(last)) {
+                found += sweep.count(keys.of(folder), enough - found);
+              }
+              if (found == 0) {
+                prefix.requireNoDeeperFolder(last.subject());
+              }
+              return found;
+            });
+    // A server that is stopping may list nothing, but it no longer finds the bucket either.
+    calls.ping();
+    return counts;
   }
 
   @Override
@@ -114,39 +134,70 @@ final class Bucket implements ObjectStore, UnfencedStore {
   @Override
   public Upload reserve(Folder folder, String name) throws StoreFailure {
     String key = keys.of(folder, name);
+    prefix.requireNotMistyped();
     probe.require();
     for (int attempt = 0; attempt < RESERVE_ATTEMPTS; attempt++) {
       Optional<String> present = calls.head(key).map(S3Calls.Head::tag);
-      // A server with real folders mishandles an object that is also a folder, and hides some
-      // folders.
-      checkArgument(present.isPresent() || !name.contains("/"), "A new object's name has no slash");
-      Optional<String> tag = present.isPresent() ? present : calls.createPlaceholder(key);
+      Optional<String> tag = present.isPresent() ? present : create(key, name);
       if (tag.isPresent()) {
         return calls.signFill(key, tag.get());
       }
     }
+    checkArgument(!calls.isFolder(key + "/"), "The subject has a folder of this name");
     throw new StoreFailure("others keep creating and deleting that object");
   }
 
+  private Optional<String> create(String key, String name) throws StoreFailure {
+    BucketKeys.checkNew(name);
+    try {
+      return calls.createPlaceholder(key);
+    } catch (StoreFailure e) {
+      if (e.mayStillRun() || name.getBytes(UTF_8).length <= SAFE_NAME_BYTES) {
+        throw e;
+      }
+      calls.ping();
+      throw new IllegalArgumentException(
+          "The server refused this name. Keep it within " + SAFE_NAME_BYTES + " bytes");
+    }
+  }
+
   @Override
-  public Optional<String> download(Folder folder, String name) throws StoreFailure {
-    String key = keys.of(folder, name);
-    return isFilled(key) ? Optional.of(calls.signDownload(key)) : Optional.empty();
+  public Optional<Download> download(Folder folder, String name) throws StoreFailure {
+    for (Folder one : Lists.reverse(live(folder))) {
+      Optional<S3Calls.Head> found = pages.filled(keys.of(one, name));
+      if (found.isPresent()) {
+        return found.map(calls::signDownload);
+      }
+    }
+    return Optional.empty();
   }
 
   @Override
   public Listing<String> names(Folder folder, String cursor) throws StoreFailure {
-    String prefix = keys.of(folder);
-    Listing<S3Object> page = filled(prefix, cursor, NAMES_PER_PAGE);
-    return new Listing<>(
-        page.items().stream().map(one -> one.key().substring(prefix.length())).toList(),
-        page.next());
+    List<Folder> all = live(folder);
+    Folder at = folderAt(all, cursor);
+    Listing<S3Object> page = page(all, cursor, NAMES_PER_PAGE);
+    List<String> names =
+        new ArrayList<>(
+            Lists.transform(page.items(), one -> one.key().substring(keys.of(at).length())));
+    for (Folder later : all.subList(all.indexOf(at) + 1, all.size())) {
+      for (List<String> some : Lists.partition(List.copyOf(names), S3Connector.BATCH)) {
+        each.map(some, name -> pages.filled(keys.of(later) + name).map(again -> name))
+            .forEach(again -> again.ifPresent(names::remove));
+      }
+    }
+    return new Listing<>(names, page.next());
+  }
+
+  @Override
+  public void delete(Folder folder, String name) throws StoreFailure {
+    for (Folder one : live(folder)) {
+      delete(keys.of(one, name));
+    }
   }
 
   /** A delete marker could land after a sweep, and would keep the object's name. */
-  @Override
-  public void delete(Folder folder, String name) throws StoreFailure {
-    String key = keys.of(folder, name);
+  private void delete(String key) throws StoreFailure {
     List<ObjectIdentifier> listed =
         calls.first(key, S3Calls.PAGE).stream().filter(one -> one.key().equals(key)).toList();
     if (!listed.isEmpty()) {
@@ -164,38 +215,30 @@ final class Bucket implements ObjectStore, UnfencedStore {
     throw new StoreFailure("the object still has versions; ask again");
   }
 
-  /**
-   * An item's key is its path below the prefix. A cursor is a folder's path and the server's own.
-   */
+  /** An item's key is its path below the prefix. */
   @Override
   public Optional<Page> export(String subject, String cursor) throws StoreFailure {
-    List<Folder> all = through(everything(subject));
-    // Writers that pass no gate go on using the first folder after a reopening.
-    Folder start = level == StoreLevel.FENCED ? all.get(all.size() - 1) : all.get(0);
-    Folder folder = cursor.isEmpty() ? start : ownFolder(subject, cursor);
-    Listing<S3Object> page =
-        filled(keys.of(folder), cursor.substring(cursor.indexOf('/') + 1), S3Connector.BATCH);
-    Optional<String> next =
-        page.next().isEmpty()
-            ? all.stream()
-                .filter(one -> one.generation() > folder.generation())
-                .map(keys::of)
-                .findFirst()
-            : Optional.of(keys.of(folder) + page.next());
-    return Optional.of(
-        new Page(
-            folder.generation(),
-            each.map(page.items(), this::item).stream().flatMap(Optional::stream).toList(),
-            next.map(this::path).orElse("")));
+    List<Folder> all = live(Iterables.getLast(through(everything(subject))));
+    Listing<S3Object> page = page(all, cursor, S3Calls.PAGE);
+    int inline = Math.min(S3Connector.BATCH, page.items().size());
+    List<Item> items = new ArrayList<>();
+    each.map(page.items().subList(0, inline), this::item)
+        .forEach(item -> item.ifPresent(items::add));
+    page.items().stream().skip(inline).map(this::withoutValue).forEach(items::add);
+    calls.ping();
+    return Optional.of(new Page(folderAt(all, cursor).generation(), items, page.next()));
   }
 
   private Optional<Item> item(S3Object object) throws StoreFailure {
-    String path = path(object.key());
     return object.size() == 0 || object.size() > INLINE_BYTES
-        ? Optional.of(new Item(path, ByteString.EMPTY, object.size()))
+        ? Optional.of(withoutValue(object))
         : calls
             .read(object.key(), 0, INLINE_BYTES)
-            .map(whole -> new Item(path, whole.bytes(), whole.size()));
+            .map(whole -> new Item(path(object.key()), whole.bytes(), whole.size()));
+  }
+
+  private Item withoutValue(S3Object object) {
+    return new Item(path(object.key()), ByteString.EMPTY, object.size());
   }
 
   @Override
@@ -214,34 +257,41 @@ final class Bucket implements ObjectStore, UnfencedStore {
     return key.substring(keys.prefix().length());
   }
 
-  /** A page without placeholders, and without the empty objects that only mark folders. */
-  private Listing<S3Object> filled(String prefix, String after, int limit) throws StoreFailure {
-    ListObjectsV2Response page = calls.objects(prefix, after, limit);
-    boolean more = !Boolean.FALSE.equals(page.isTruncated());
-    if (more && Strings.isNullOrEmpty(page.nextContinuationToken())) {
-      throw new StoreFailure("ListObjectsV2 gave neither a cursor nor the end");
-    }
-    List<S3Object> objects = new ArrayList<>(page.contents());
-    objects.removeIf(one -> one.size() == 0 && one.key().endsWith("/"));
-    List<S3Object> doubtful =
-        objects.stream().filter(one -> one.size() == S3Calls.PLACEHOLDER_BYTES).toList();
-    for (List<S3Object> some : Lists.partition(doubtful, S3Connector.BATCH)) {
-      each.map(some, one -> isFilled(one.key()) ? List.of() : List.of(one))
-          .forEach(objects::removeAll);
-    }
-    return new Listing<>(objects, more ? page.nextContinuationToken() : "");
+  /** Goes through the folders in turn. A cursor is a folder's path, and a place in that folder. */
+  private Listing<S3Object> page(List<Folder> all, String cursor, int limit) throws StoreFailure {
+    Folder folder = folderAt(all, cursor);
+    Listing<S3Object> page =
+        pages.page(keys.of(folder), cursor.substring(cursor.indexOf('/') + 1), limit);
+    Optional<String> next =
+        page.next().isEmpty()
+            ? all.stream().skip(all.indexOf(folder) + 1L).map(keys::of).findFirst()
+            : Optional.of(keys.of(folder) + page.next());
+    return new Listing<>(page.items(), next.map(this::path).orElse(""));
   }
 
-  private boolean isFilled(String key) throws StoreFailure {
-    return calls.head(key).filter(found -> !found.placeholder()).isPresent();
+  private Folder folderAt(List<Folder> all, String cursor) {
+    return cursor.isEmpty()
+        ? all.get(0)
+        : keys.folderOf(keys.prefix() + cursor)
+            .filter(all::contains)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "The cursor is from another subject or generation"));
+  }
+
+  /** Below the level fenced, writers that pass no gate go on using an earlier folder. */
+  private List<Folder> live(Folder present) throws StoreFailure {
+    return level == StoreLevel.FENCED ? List.of(present) : through(present);
   }
 
   /** The subject's first folder, and those that it has up to this one, oldest first. */
   private List<Folder> through(Folder last) throws StoreFailure {
-    List<String> later =
-        last.generation() == Generations.FIRST
-            ? List.of()
-            : calls.folders(keys.ofLaterFolders(last.subject()));
+    Set<String> later = new HashSet<>();
+    if (last.generation() > Generations.FIRST) {
+      later.addAll(calls.folders(keys.ofLaterFolders(last.subject())));
+      later.addAll(calls.filledFolders(keys.ofLaterFolders(last.subject()), S3Calls.PAGE));
+    }
     return Stream.concat(
             Stream.of(new Folder(last.subject(), Generations.FIRST)),
             later.stream().flatMap(name -> keys.folderOf(name).stream()))

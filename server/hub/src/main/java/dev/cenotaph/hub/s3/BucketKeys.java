@@ -49,6 +49,16 @@ record BucketKeys(String prefix) {
     return of(folder) + name;
   }
 
+  /**
+   * A server with real folders mishandles an object that is also a folder, and hides some names.
+   */
+  static void checkNew(String name) {
+    checkArgument(!name.contains("/"), "A new object's name has no slash");
+    checkArgument(
+        !name.startsWith(".uploads") && !S3Calls.NOT_XML.matcher(name).find(),
+        "A new object's name does not begin with .uploads, and has no U+FFFE or U+FFFF");
+  }
+
   /** What the subject's folders after the first begin with. So may another subject's. */
   String ofLaterFolders(String subject) {
     return prefix + escape(subject) + "@";

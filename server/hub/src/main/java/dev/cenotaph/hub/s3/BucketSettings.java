@@ -3,14 +3,17 @@ package dev.cenotaph.hub.s3;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.cenotaph.hub.service.ServiceAddress;
 import java.net.URI;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bucket's {@code NAME.json}. The keys and the region come from here alone, and never from a
  * metadata service.
  *
  * @param prefix the folder that holds the subjects' folders. It is empty, or ends with a slash.
+ * @param prefixIsRight an operator's word for a prefix that looks wrong
  */
 public record BucketSettings(
     String endpoint,
@@ -18,7 +21,8 @@ public record BucketSettings(
     String bucket,
     String prefix,
     String accessKey,
-    String secretKey) {
+    String secretKey,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean prefixIsRight) {
   private static final String SECRET = "[!-~]{1,256}";
 
   public BucketSettings {

@@ -10,8 +10,10 @@ import dev.cenotaph.hub.connector.StoreFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -37,12 +39,20 @@ final class ConditionProbe {
 
   private static final Set<Integer> REFUSALS = Set.of(404, 409, 412);
 
+  private static final int ATTEMPTS = 3;
+
+  /** A server may hang up on an upload that it refuses, and such a trial proves nothing. */
+  private static final String HUNG_UP = "the server hung up on a trial upload";
+
   private final S3Calls calls;
   private final BucketKeys keys;
   private final SideBySide threads;
   private final Supplier<Optional<String>> recentFlaw =
       Suppliers.memoizeWithExpiration(() -> Io.call(this::flaw), Duration.ofMinutes(1));
   private volatile boolean passed;
+
+  /** The key of a trial that could not be removed. No other is written until it has gone. */
+  private volatile @Nullable String leftOver;
 
   ConditionProbe(S3Calls calls, BucketKeys keys, SideBySide threads) {
     this.calls = calls;
@@ -59,7 +69,7 @@ final class ConditionProbe {
       throw (StoreFailure) requireNonNull(e.getCause());
     }
     if (flaw.isPresent()) {
-      throw new StoreFailure("the server " + flaw.get() + ", so its buckets can only be counted");
+      throw new StoreFailure("the server " + flaw.get() + ", so this bucket can only be counted");
     }
     passed = true;
   }
@@ -67,11 +77,30 @@ final class ConditionProbe {
   private Optional<String> flaw() throws StoreFailure {
     // Some servers create a mistyped bucket at the first PUT, and it would then count zero.
     calls.ping();
-    String key = keys.forProbe();
-    try {
-      return Optional.ofNullable(flaw(key));
-    } finally {
+    if (calls.locksNewObjects()) {
+      return Optional.of("locks every new object under a default retention");
+    }
+    removeLeftOver();
+    for (int attempt = 1; ; attempt++) {
+      String key = keys.forProbe();
+      leftOver = key;
+      try {
+        return Optional.ofNullable(flaw(key));
+      } catch (StoreFailure e) {
+        if (!HUNG_UP.equals(e.getMessage()) || attempt == ATTEMPTS) {
+          throw e;
+        }
+      } finally {
+        removeLeftOver();
+      }
+    }
+  }
+
+  private void removeLeftOver() throws StoreFailure {
+    String key = leftOver;
+    if (key != null) {
       sweep(key);
+      leftOver = null;
     }
   }
 
@@ -172,7 +201,10 @@ final class ConditionProbe {
         call.disconnect();
       }
     } catch (IOException e) {
-      throw new StoreFailure("a trial upload got no answer");
+      throw new StoreFailure(
+          e instanceof SocketTimeoutException || e instanceof ConnectException
+              ? "a trial upload got no answer"
+              : HUNG_UP);
     }
   }
 }

@@ -1,7 +1,10 @@
 package dev.cenotaph.hub.s3;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ReadableStore;
@@ -10,12 +13,15 @@ import java.net.URI;
 import java.net.URL;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -34,12 +40,15 @@ import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
@@ -59,8 +68,15 @@ final class S3Calls {
   private static final Duration DOWNLOAD_LIFE = Duration.ofMinutes(1);
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** Versions and delete markers, and the cursor that follows them, which is empty at the end. */
-  record Versions(List<ObjectIdentifier> all, String next) {}
+  /** XML cannot carry these. */
+  static final Pattern NOT_XML = Pattern.compile("[\\p{Cc}\\x{FFFE}\\x{FFFF}]");
+
+  /**
+   * Versions and delete markers, and the cursor that follows them, which is empty at the end.
+   *
+   * @param sizes of the objects whose newest version is among them, and is no delete marker
+   */
+  record Versions(List<ObjectIdentifier> all, Map<String, Long> sizes, String next) {}
 
   /** The newest version of an object. */
   record Head(ObjectIdentifier version, String tag, boolean placeholder) {}
@@ -133,13 +149,25 @@ final class S3Calls {
             && (Strings.isNullOrEmpty(page.nextKeyMarker()) || next.equals(cursor)))) {
       throw new StoreFailure("ListObjectVersions ignored its prefix, or its pages do not end");
     }
-    return new Versions(all, next);
+    Map<String, Long> sizes = new HashMap<>();
+    page.versions().stream()
+        .filter(one -> Boolean.TRUE.equals(one.isLatest()))
+        .forEach(one -> sizes.putIfAbsent(one.key(), one.size()));
+    return new Versions(all, sizes, next);
+  }
+
+  /** The first page of {@link #folders}. */
+  List<String> someFolders(String prefix) throws StoreFailure {
+    return Lists.transform(folderPage(prefix).commonPrefixes(), CommonPrefix::prefix);
+  }
+
+  private ListObjectVersionsResponse folderPage(String prefix) throws StoreFailure {
+    return list(ListObjectVersionsRequest.builder().prefix(prefix).delimiter("/"));
   }
 
   /** The folders whose names begin so, each with its last slash. */
   List<String> folders(String prefix) throws StoreFailure {
-    ListObjectVersionsResponse page =
-        list(ListObjectVersionsRequest.builder().prefix(prefix).delimiter("/"));
+    ListObjectVersionsResponse page = folderPage(prefix);
     if (page.isTruncated()) {
       throw new StoreFailure("too many folders begin with the subject's id and an @");
     }
@@ -162,34 +190,77 @@ final class S3Calls {
   }
 
   /** The newest version of each object. The first cursor is empty. */
-  ListObjectsV2Response objects(String prefix, String cursor, int limit) throws StoreFailure {
-    return call(
-        "ListObjectsV2",
-        () ->
-            s3.listObjectsV2(
-                ask ->
-                    ask.bucket(bucket)
-                        .prefix(prefix)
-                        .continuationToken(Strings.emptyToNull(cursor))
-                        .maxKeys(limit)
-                        .encodingType(EncodingType.URL)));
+  ObjectStore.Listing<S3Object> objects(String prefix, String cursor, int limit)
+      throws StoreFailure {
+    ListObjectsV2Response page =
+        list(
+            prefix,
+            ListObjectsV2Request.builder()
+                .continuationToken(Strings.emptyToNull(cursor))
+                .maxKeys(limit));
+    String next = page.isTruncated() ? Strings.nullToEmpty(page.nextContinuationToken()) : "";
+    if (page.isTruncated() && (next.isEmpty() || next.equals(cursor))) {
+      throw new StoreFailure("ListObjectsV2 gave neither a new cursor nor the end");
+    }
+    return new ObjectStore.Listing<>(page.contents(), next);
   }
 
-  /** Deletes the versions that begin so, until none is left or {@code limit} have gone. */
+  /**
+   * Like {@link #folders}, by the other listing. It gives only the first few that are not empty.
+   */
+  List<String> filledFolders(String prefix, int limit) throws StoreFailure {
+    return Lists.transform(
+        list(prefix, ListObjectsV2Request.builder().delimiter("/").maxKeys(limit)).commonPrefixes(),
+        CommonPrefix::prefix);
+  }
+
+  private ListObjectsV2Response list(String prefix, ListObjectsV2Request.Builder ask)
+      throws StoreFailure {
+    ListObjectsV2Response page =
+        call(
+            "ListObjectsV2",
+            () ->
+                s3.listObjectsV2(
+                    ask.bucket(bucket).prefix(prefix).encodingType(EncodingType.URL).build()));
+    if (page.isTruncated() == null
+        || !page.contents().stream().allMatch(one -> one.key().startsWith(prefix))) {
+      throw new StoreFailure("ListObjectsV2 ignored its prefix, or answered with no listing");
+    }
+    return page;
+  }
+
+  boolean hasVersions() throws StoreFailure {
+    return !Strings.isNullOrEmpty(
+        call("GetBucketVersioning", () -> s3.getBucketVersioning(ask -> ask.bucket(bucket)))
+            .statusAsString());
+  }
+
+  /** False too if the server will not say. */
+  boolean locksNewObjects() throws StoreFailure {
+    return unless(
+            Set.of(400, 403, 404, 405, 501),
+            "GetObjectLockConfiguration",
+            () -> s3.getObjectLockConfiguration(ask -> ask.bucket(bucket)))
+        .map(answer -> answer.objectLockConfiguration())
+        .map(lock -> lock.rule())
+        .map(rule -> rule.defaultRetention())
+        .isPresent();
+  }
+
+  /** Deletes the versions that begin so, until {@code limit} have gone or no more will go. */
   long removeAll(String prefix, long limit) throws StoreFailure {
     long removed = 0;
-    List<ObjectIdentifier> before = List.of();
+    Set<ObjectIdentifier> before = Set.of();
     while (removed < limit) {
       List<ObjectIdentifier> found = first(prefix, (int) Math.min(PAGE, limit - removed));
-      if (found.isEmpty()) {
+      // A version that is listed again has not gone.
+      removed -= found.stream().filter(before::contains).count();
+      if (before.containsAll(found)) {
         break;
-      }
-      if (found.equals(before)) {
-        throw new StoreFailure("the server still lists objects that it says it has deleted");
       }
       delete(found);
       removed += found.size();
-      before = found;
+      before = Set.copyOf(found);
     }
     return removed;
   }
@@ -204,6 +275,29 @@ final class S3Calls {
   }
 
   void delete(List<ObjectIdentifier> versions) throws StoreFailure {
+    List<ObjectIdentifier> together = new ArrayList<>();
+    for (ObjectIdentifier one : versions) {
+      if (NOT_XML.matcher(one.key()).find()) {
+        call(
+            "DeleteObject",
+            () ->
+                s3.deleteObject(
+                    ask -> ask.bucket(bucket).key(one.key()).versionId(one.versionId())));
+      } else {
+        together.add(one);
+      }
+    }
+    if (!together.isEmpty()) {
+      deleteTogether(together);
+    }
+  }
+
+  /** A server with real folders removes one only if it is empty. The version makes no marker. */
+  void deleteFolder(String folder) throws StoreFailure {
+    delete(List.of(version(folder, "null")));
+  }
+
+  private void deleteTogether(List<ObjectIdentifier> versions) throws StoreFailure {
     DeleteObjectsResponse answer =
         call(
             "DeleteObjects",
@@ -218,16 +312,29 @@ final class S3Calls {
     }
   }
 
-  Optional<Head> head(String key) throws StoreFailure {
+  /** Whether a path that ends with a slash is a real folder, or an object that marks one. */
+  boolean isFolder(String folder) throws StoreFailure {
+    return rawHead(folder).isPresent();
+  }
+
+  private Optional<HeadObjectResponse> rawHead(String key) throws StoreFailure {
     return unless(
-            Set.of(404), "HeadObject", () -> s3.headObject(ask -> ask.bucket(bucket).key(key)))
-        .map(
-            found ->
-                new Head(
-                    version(key, found.versionId()),
-                    found.eTag(),
-                    found.metadata().keySet().stream()
-                        .anyMatch(name -> Ascii.equalsIgnoreCase(name, PLACEHOLDER))));
+        Set.of(404), "HeadObject", () -> s3.headObject(ask -> ask.bucket(bucket).key(key)));
+  }
+
+  Optional<Head> head(String key) throws StoreFailure {
+    Optional<HeadObjectResponse> answer = rawHead(key);
+    // A server with real folders may answer for one as for an empty object.
+    if (answer.filter(found -> requireNonNullElse(found.contentLength(), 1L) == 0).isPresent()
+        && !key.endsWith("/")
+        && isFolder(key + "/")
+        && first(key, PAGE).stream().noneMatch(one -> one.key().equals(key))) {
+      return Optional.empty();
+    }
+    return answer.map(
+        found ->
+            new Head(
+                version(key, found.versionId()), found.eTag(), isPlaceholder(found.metadata())));
   }
 
   /** Gives the new placeholder's ETag, or nothing if the key is taken. */
@@ -248,21 +355,26 @@ final class S3Calls {
         .map(PutObjectResponse::eTag);
   }
 
-  /** Empty if the object has gone, or has no byte at the offset. */
+  /** Empty if the object has gone, is a placeholder, or has no byte at the offset. */
   Optional<ReadableStore.Part> read(String key, long offset, int bytes) throws StoreFailure {
     String range = "bytes=" + offset + "-" + (offset + bytes - 1);
     return unless(
-        Set.of(404, 416),
-        "GetObject",
-        () ->
-            s3.getObject(
-                ask -> ask.bucket(bucket).key(key).range(range),
-                (answer, body) -> {
-                  String got = answer.contentRange();
-                  long size = Long.parseLong(got.substring(got.indexOf('/') + 1));
-                  return new ReadableStore.Part(
-                      ByteString.copyFrom(body.readNBytes(bytes)), size, answer.eTag());
-                }));
+            Set.of(404, 416),
+            "GetObject",
+            () ->
+                s3.getObject(
+                    ask -> ask.bucket(bucket).key(key).range(range),
+                    (answer, body) -> {
+                      if (isPlaceholder(answer.metadata())) {
+                        return Optional.<ReadableStore.Part>empty();
+                      }
+                      String got = answer.contentRange();
+                      long size = Long.parseLong(got.substring(got.indexOf('/') + 1));
+                      return Optional.of(
+                          new ReadableStore.Part(
+                              ByteString.copyFrom(body.readNBytes(bytes)), size, answer.eTag()));
+                    }))
+        .flatMap(part -> part);
   }
 
   ObjectStore.Upload signFill(String key, String tag) {
@@ -276,14 +388,25 @@ final class S3Calls {
     return new ObjectStore.Upload(url.toString(), Map.of("If-Match", tag));
   }
 
-  String signDownload(String key) {
-    return signer
-        .presignGetObject(
-            sign ->
-                sign.signatureDuration(DOWNLOAD_LIFE)
-                    .getObjectRequest(ask -> ask.bucket(bucket).key(key)))
-        .url()
-        .toString();
+  /** The condition is not signed, since a browser that follows a link could not send it. */
+  ObjectStore.Download signDownload(Head object) {
+    String id = object.version.versionId();
+    URL url =
+        signer
+            .presignGetObject(
+                sign ->
+                    sign.signatureDuration(DOWNLOAD_LIFE)
+                        .getObjectRequest(
+                            ask ->
+                                ask.bucket(bucket)
+                                    .key(object.version.key())
+                                    .versionId("null".equals(id) ? null : id)))
+            .url();
+    return new ObjectStore.Download(url.toString(), Map.of("If-Match", object.tag));
+  }
+
+  private static boolean isPlaceholder(Map<String, String> metadata) {
+    return metadata.keySet().stream().anyMatch(name -> Ascii.equalsIgnoreCase(name, PLACEHOLDER));
   }
 
   private static ObjectIdentifier version(String key, String id) {

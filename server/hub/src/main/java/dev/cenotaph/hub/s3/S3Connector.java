@@ -51,7 +51,8 @@ public final class S3Connector implements Connector {
         new S3Calls(bucket, http.get(), timers),
         new BucketKeys(bucket.prefix()),
         new SideBySide(threads),
-        level);
+        level,
+        Boolean.TRUE.equals(bucket.prefixIsRight()));
   }
 
   /** No request is repeated, so a connection is dropped before a server would close it. */

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
 import dev.cenotaph.hub.connector.ReadableStore;
@@ -104,7 +106,7 @@ class BucketTest {
     for (String id : ids) {
       store(bucket, first(id), "file");
       store(bucket, new Folder(id, 3), "file");
-      urls.put(id, bucket.download(new Folder(id, 3), "file").orElseThrow());
+      urls.put(id, bucket.download(new Folder(id, 3), "file").orElseThrow().url());
     }
     assertThat(bucket.folders("").items())
         .hasSize(2 * ids.size())
@@ -238,7 +240,7 @@ class BucketTest {
     Bucket locked =
         open(
             new BucketSettings(
-                right.endpoint(), right.region(), name, "", right.accessKey(), "wrong"),
+                right.endpoint(), right.region(), name, "", right.accessKey(), "wrong", null),
             StoreLevel.FENCED);
 
     assertThatIOException().isThrownBy(missing::check).withMessageContaining("bucket's name");
@@ -247,6 +249,151 @@ class BucketTest {
     assertThatIOException()
         .isThrownBy(() -> locked.count(List.of("ann")))
         .withMessageContaining("403");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void objectsThatOneListingHidesAreSweptAndThoseThatBothHideFailTheSweep(boolean versioned)
+      throws Exception {
+    Bucket bucket = create(versioned);
+    List<String> hidden =
+        List.of("photo", "photo/thumb", ".uploads.json", ".uploads2/a", "\033c", "\uFFFEd");
+    hidden.forEach(object -> server.plant(name, "people/ann/" + object, "x"));
+    server.plant(name, "people/bo/deed.versions/1", "x");
+
+    bucket.removeThrough(List.of(first("ann")), 100);
+    assertThatIOException()
+        .isThrownBy(() -> bucket.removeThrough(List.of(first("bo")), 100))
+        .withMessageContaining("does not list");
+
+    assertThat(bucket.countThrough(List.of(first("ann"), first("bo")))).containsExactly(0L, 1L);
+    for (String object : hidden) {
+      assertThatThrownBy(
+              () -> server.raw.headObject(ask -> ask.bucket(name).key("people/ann/" + object)))
+          .hasMessageContaining("404");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNameThatTheServerCannotKeepIsRefusedAndAFolderIsNoObject(boolean versioned)
+      throws Exception {
+    Bucket bucket = create(versioned);
+    server.plant(name, "people/ann/scans/1", "x");
+    for (String object : List.of(".uploads.json", "\uFFFEd", "x".repeat(274), "scans")) {
+      assertThatIllegalArgumentException()
+          .as(object)
+          .isThrownBy(() -> bucket.reserve(first("ann"), object));
+    }
+
+    assertThat(bucket.download(first("ann"), "scans")).isEmpty();
+    bucket.delete(first("ann"), "scans");
+    assertThat(server.keys(name, "people/ann/")).containsExactly("people/ann/scans/1");
+  }
+
+  @Test
+  void aCursorServesOnlyItsOwnSubject() throws Exception {
+    Bucket bucket = create(false);
+    IntStream.range(0, 258).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
+    String cursor = bucket.names(first("ann"), "").next();
+
+    assertThatIllegalArgumentException().isThrownBy(() -> bucket.names(first("zoe"), cursor));
+    assertThatIOException()
+        .isThrownBy(() -> bucket.names(first("zoe"), cursor.replaceFirst("ann", "zoe")));
+  }
+
+  @Test
+  void deletedObjectsCutNoListShort() throws Exception {
+    Bucket bucket = create(true);
+    IntStream.range(100, 400).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
+    IntStream.range(100, 105)
+        .forEach(i -> server.raw.deleteObject(ask -> ask.bucket(name).key("people/ann/" + i)));
+
+    assertThat(exported(bucket, "ann")).hasSize(295).doesNotHaveDuplicates();
+    assertThat(all(cursor -> bucket.names(first("ann"), cursor)))
+        .hasSize(295)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aDefaultRetentionIsRefusedBeforeAnythingIsWritten() throws Exception {
+    server.raw.createBucket(ask -> ask.bucket(name).objectLockEnabledForBucket(true));
+    server.raw.putObjectLockConfiguration(
+        ask ->
+            ask.bucket(name)
+                .objectLockConfiguration(
+                    lock ->
+                        lock.objectLockEnabled("Enabled")
+                            .rule(
+                                rule ->
+                                    rule.defaultRetention(
+                                        kept -> kept.mode("COMPLIANCE").days(1)))));
+
+    assertThatIOException()
+        .isThrownBy(open(TestS3.settings(name, server.port), StoreLevel.FENCED)::check)
+        .withMessageContaining("default retention");
+    assertThat(server.keys(name, "")).isEmpty();
+  }
+
+  @Test
+  void aCountedBucketServesAReopenedSubjectsFirstFolderToo() throws Exception {
+    Bucket bucket = open(server.createBucket(name, false), StoreLevel.COUNTED);
+    Folder third = new Folder("ann", 3);
+    List.of("ann/scan", "ann/both", "ann@3/both")
+        .forEach(key -> server.plant(name, "people/" + key, "x"));
+
+    assertThat(all(cursor -> bucket.names(third, cursor))).containsExactly("scan", "both");
+    assertThat(bucket.download(third, "scan")).isPresent();
+    bucket.delete(third, "both");
+    assertThat(exported(bucket, "ann")).containsExactly("ann/scan");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDownloadNeverGivesALaterPlaceholder(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    store(bucket, first("ann"), "avatar");
+    ObjectStore.Download link = bucket.download(first("ann"), "avatar").orElseThrow();
+    bucket.delete(first("ann"), "avatar");
+    bucket.reserve(first("ann"), "avatar");
+
+    assertThat(TestS3.fetch(link).statusCode()).isIn(404, 412);
+    int withoutHeaders = TestS3.fetch(link.url()).statusCode();
+    if (versioned) {
+      assertThat(withoutHeaders).isEqualTo(404);
+    } else {
+      KnownBug.expectedToFail("buckets-10", () -> assertThat(withoutHeaders).isNotEqualTo(200));
+    }
+  }
+
+  @Test
+  void aWrongPrefixIsNotTakenForAnEmptyStore() throws Exception {
+    server.createBucket(name, false);
+    server.plant(name, "app/people/ann/scan", "x");
+    Bucket mistyped = under("app/poeple", false);
+    Bucket right = under("app/people", false);
+
+    assertThatIOException().isThrownBy(mistyped::needs).withMessageContaining("Correct the prefix");
+    assertThatIOException().isThrownBy(() -> mistyped.reserve(first("ann"), "file"));
+    assertThatIOException().isThrownBy(mistyped::check).withMessageContaining("Correct the prefix");
+    for (String tooShort : List.of("", "app")) {
+      assertThatIOException()
+          .isThrownBy(() -> under(tooShort, false).count(List.of("ann")))
+          .withMessageContaining("deeper");
+    }
+    under("new", true).check();
+    right.check();
+    right.removeThrough(List.of(first("ann")), 100);
+    server.plant(name, "logs/1", "x");
+    right.check();
+  }
+
+  private Bucket under(String prefix, boolean vouchedFor) throws IOException {
+    BucketSettings usual = TestS3.settings(name, server.port);
+    return open(
+        new BucketSettings(
+            usual.endpoint(), null, name, prefix, usual.accessKey(), usual.secretKey(), vouchedFor),
+        StoreLevel.FENCED);
   }
 
   private static List<String> exported(Bucket bucket, String subject) throws StoreFailure {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
 import dev.cenotaph.protocol.StoreLevel;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,6 +14,7 @@ class ConditionProbeTest {
   @CsvSource({
     "DROPS_IF_NONE_MATCH, ignores If-None-Match",
     "SIGNS_NO_HEADER, without its If-Match",
+    "HANGS_UP_ONCE_AND_SIGNS_NO_HEADER, without its If-Match",
     "DROPS_IF_MATCH, ignores If-Match",
     "MATCHES_A_MISSING_OBJECT, for an object that was deleted",
     "CHECKS_ONLY_AT_THE_START, deleted meanwhile",
@@ -25,6 +28,15 @@ class ConditionProbeTest {
       assertThatIOException()
           .isThrownBy(() -> bucket.reserve(new Folder("ann", 1), "file"))
           .withMessageContaining(words);
+    }
+  }
+
+  @Test
+  void theEmptyListingsOfAServerThatIsStoppingAreNoCountOfZero() throws Exception {
+    try (FlawedS3 flawed = new FlawedS3(FlawedS3.Flaw.IS_STOPPING)) {
+      Bucket bucket = BucketTest.open(TestS3.settings("files", flawed.port()), StoreLevel.COUNTED);
+
+      assertThatIOException().isThrownBy(() -> bucket.count(List.of("ann")));
     }
   }
 }

@@ -21,8 +21,10 @@ final class FlawedS3 implements AutoCloseable {
     DROPS_IF_NONE_MATCH,
     SIGNS_NO_HEADER,
     DROPS_IF_MATCH,
+    HANGS_UP_ONCE_AND_SIGNS_NO_HEADER,
     MATCHES_A_MISSING_OBJECT,
     CHECKS_ONLY_AT_THE_START,
+    IS_STOPPING,
     LISTS_NOTHING
   }
 
@@ -59,7 +61,8 @@ final class FlawedS3 implements AutoCloseable {
           key = path;
           status(call, put(call));
         }
-        case "HEAD" -> status(call, path.isEmpty() || !tag.isEmpty() ? 200 : 404);
+        case "HEAD" ->
+            status(call, (path.isEmpty() ? flaw != Flaw.IS_STOPPING : !tag.isEmpty()) ? 200 : 404);
         case "GET" -> {
           boolean listed = !tag.isEmpty() && flaw != Flaw.LISTS_NOTHING;
           document(
@@ -88,13 +91,17 @@ final class FlawedS3 implements AutoCloseable {
     return status;
   }
 
-  private int judge(Headers headers) {
+  private int judge(Headers headers) throws IOException {
     if (headers.containsKey("If-None-Match")) {
       placeholders.addAndGet(tag.isEmpty() ? 1 : 0);
       return tag.isEmpty() || flaw == Flaw.DROPS_IF_NONE_MATCH ? 200 : 412;
     }
     if (!headers.containsKey("If-Match")) {
-      return flaw == Flaw.SIGNS_NO_HEADER ? 200 : 403;
+      boolean hangsUp = flaw == Flaw.HANGS_UP_ONCE_AND_SIGNS_NO_HEADER;
+      if (hangsUp && placeholders.get() == 1) {
+        throw new IOException("Hanging up");
+      }
+      return hangsUp || flaw == Flaw.SIGNS_NO_HEADER ? 200 : 403;
     }
     boolean matches =
         tag.isEmpty()

@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -133,7 +134,7 @@ public final class TestS3 implements AutoCloseable {
 
   static BucketSettings settings(String bucket, int port) {
     return new BucketSettings(
-        "http://127.0.0.1:" + port, "us-east-1", bucket, "people", ACCESS_KEY, SECRET_KEY);
+        "http://127.0.0.1:" + port, "us-east-1", bucket, "people", ACCESS_KEY, SECRET_KEY, null);
   }
 
   /** Writes past the gate, as an old program or a restore does. */
@@ -164,9 +165,13 @@ public final class TestS3 implements AutoCloseable {
   }
 
   public static HttpResponse<String> fetch(String url) {
-    return HTTP.sendAsync(
-            HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.ofString())
-        .join();
+    return fetch(new ObjectStore.Download(url, Map.of()));
+  }
+
+  static HttpResponse<String> fetch(ObjectStore.Download link) {
+    var request = HttpRequest.newBuilder(URI.create(link.url()));
+    link.headers().forEach(request::header);
+    return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
   }
 
   @Override

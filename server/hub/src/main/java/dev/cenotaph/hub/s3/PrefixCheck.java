@@ -1,0 +1,94 @@
+package dev.cenotaph.hub.s3;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import dev.cenotaph.core.Io;
+import dev.cenotaph.hub.connector.ObjectStore;
+import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.Generations;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Notices a wrong prefix, under which every subject would count zero. One that is mistyped has no
+ * folder while the bucket has others. One that is too short has a few, with the subjects' folders
+ * inside them. Thread-safe.
+ */
+final class PrefixCheck {
+  private static final int FEW_FOLDERS = 16;
+  private static final int MOST_LISTINGS = 32;
+  private static final String REMEDY =
+      ". Correct the prefix, or set prefix_is_right in the store's file";
+
+  private final S3Calls calls;
+  private final BucketKeys keys;
+  private final boolean vouchedFor;
+  private final Supplier<List<String>> parents =
+      Suppliers.memoizeWithExpiration(() -> Io.call(this::findParents), Duration.ofMinutes(1));
+
+  /** Erasures may empty a prefix that is right. */
+  private volatile boolean hadFolders;
+
+  PrefixCheck(S3Calls calls, BucketKeys keys, boolean vouchedFor) {
+    this.calls = calls;
+    this.keys = keys;
+    this.vouchedFor = vouchedFor;
+  }
+
+  void requireNotMistyped() throws StoreFailure {
+    if (vouchedFor || hadFolders) {
+      return;
+    }
+    if (calls.filledFolders(keys.prefix(), FEW_FOLDERS).stream()
+        .anyMatch(folder -> keys.folderOf(folder).isPresent())) {
+      hadFolders = true;
+    } else if (calls.objects("", "", FEW_FOLDERS).items().stream()
+        .anyMatch(one -> one.size() > 0 && !one.key().startsWith(keys.prefix()))) {
+      throw new StoreFailure(
+          "the bucket has objects, but no subject's folder is under the prefix" + REMEDY);
+    }
+  }
+
+  /** For a subject that has nothing under the prefix. */
+  void requireNoDeeperFolder(String subject) throws StoreFailure {
+    List<String> candidates;
+    try {
+      candidates = vouchedFor ? List.of() : parents.get();
+    } catch (UncheckedIOException e) {
+      throw (StoreFailure) requireNonNull(e.getCause());
+    }
+    for (String parent : candidates) {
+      if (!calls
+          .objects(
+              new BucketKeys(parent).of(new ObjectStore.Folder(subject, Generations.FIRST)), "", 1)
+          .items()
+          .isEmpty()) {
+        throw new StoreFailure(
+            "a folder with the subject's id lies deeper than the prefix" + REMEDY);
+      }
+    }
+  }
+
+  /** The folders below the prefix that hold folders, wherever there are few to look through. */
+  private List<String> findParents() throws StoreFailure {
+    List<String> found = new ArrayList<>();
+    Deque<String> unseen = new ArrayDeque<>(List.of(keys.prefix()));
+    for (int listings = 0; listings < MOST_LISTINGS && !unseen.isEmpty(); listings++) {
+      String folder = unseen.remove();
+      List<String> inner = calls.filledFolders(folder, 4 * FEW_FOLDERS);
+      if (listings > 0 && !inner.isEmpty()) {
+        found.add(folder);
+      }
+      if (inner.size() <= FEW_FOLDERS) {
+        unseen.addAll(inner);
+      }
+    }
+    return found;
+  }
+}
