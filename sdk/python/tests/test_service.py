@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -68,6 +68,31 @@ def test_a_customer_is_exported_erased_restored_and_reopened(
         assert (shop.stored(ann), shop.shown(ann)) == (2, 2)
         with pytest.raises(cenotaph.Refused, match="stale_generation"):
             shop.write(ann, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="open-26")
+def test_a_write_that_reached_no_hub_is_audited_later(
+    new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, ann, port = unique("shop"), unique("ann"), ports()
+    hubs = {
+        node["name"]: node["http"] for node in cluster.file["nodes"] if node.get("store") == "(hub)"
+    }
+    hasty = cenotaph.Gate(name, list(hubs.values()), cluster.file["tokens"]["writer"], timeout_s=2)
+    shop = Shop(hasty, cenotaph.SQLite, new_database(cenotaph.SQLite))
+
+    def written() -> bool:
+        with suppress(cenotaph.Unavailable):
+            shop.write(ann)
+        return shop.stored(ann) > 0
+
+    with serving(shop.application(), port), joined(cluster, name, port):
+        with cluster.without(*hubs):
+            soon(lambda: not any(listening(int(url.rsplit(":", 1)[1])) for url in hubs.values()))
+            assert not written()
+        soon(written)
+        if "write_refused" not in cluster.run("audit", ann, "--json"):
+            pytest.fail("The refusal left no event")
 
 
 def test_autocommit_is_refused(new_database: NewDatabase) -> None:

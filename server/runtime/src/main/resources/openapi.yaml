@@ -1262,9 +1262,10 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [url, generation]
+                required: [url, headers, generation]
                 properties:
                   url: {type: string}
+                  headers: {type: object, additionalProperties: {type: string}}
                   generation: {type: integer, minimum: 0}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/lists:
@@ -1333,7 +1334,12 @@ paths:
       tags: [hub]
       summary: Judge a service's writes and reads. Any status but 200 means refuse, and no answer may be cached
       security: [{token: [writer]}]
-      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      parameters:
+        - {name: store, in: path, required: true, schema: {type: string}}
+        - name: undated
+          in: query
+          description: "The caller deletes no undated rows, or has found some and wants its refusal on record"
+          schema: {type: string, enum: [spared, found]}
       requestBody:
         required: true
         content:
@@ -1373,6 +1379,7 @@ paths:
                         accepted: {type: boolean}
                         reason: {enum: [null, erased, stale_generation, future_generation, missing_generation, unverified, audit_pending]}
                         expected_generation: {type: integer}
+                        undated: {type: boolean, description: Rows under a lower guard must not be deleted}
                   reads:
                     type: array
                     items:
@@ -1382,6 +1389,7 @@ paths:
                       properties:
                         generation: {type: integer}
                         erased: {type: boolean}
+                        undated: {type: boolean, description: Rows under a lower guard must fail the read}
         default: {$ref: "#/components/responses/Problem"}
   /v1/moves:
     get:

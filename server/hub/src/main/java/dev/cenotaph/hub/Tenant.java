@@ -145,7 +145,7 @@ final class Tenant {
     Hosting raised = listed.getHosting().toBuilder().setLevel(level.text()).build();
     return CompletableFuture.runAsync(
         () -> Io.run(() -> commons.files.open(listed.getName(), raised).reach(level)),
-        loop("preview"));
+        loop("reach"));
   }
 
   /** Opens whichever store is the directory. */

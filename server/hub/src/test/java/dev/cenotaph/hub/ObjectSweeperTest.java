@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.common.reflect.Reflection;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.Connector;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
@@ -87,5 +88,15 @@ class ObjectSweeperTest {
         .withMessageContaining("old or new");
     assertThatIOException().isThrownBy(() -> sweeper.remove(sweeper.scan("", 10).rows()));
     assertThat(removedThrough).isEmpty();
+  }
+
+  @Test
+  void objectsThatWereCalledNewMustLeaveNoVersionBehind() {
+    listed.getHostingBuilder().setJoinedAt(2);
+    listed.getDirectivesBuilder().setNewRows(Positions.of(1).toMessage());
+
+    assertThatIOException()
+        .isThrownBy(() -> sweeper.sweep(ANN, 10))
+        .withMessageContaining("remove the versions");
   }
 }

@@ -44,8 +44,7 @@ class UnfencedSweeperTest {
       }
       long removed = rows;
       rows = 0;
-      return List.of(
-          new UnfencedStore.Answer(UnfencedStore.Status.DONE, removed, Duration.ZERO, ""));
+      return List.of(new UnfencedStore.Answer(status, removed, Duration.ZERO, ""));
     }
 
     @Override
@@ -62,6 +61,7 @@ class UnfencedSweeperTest {
   private final List<String> steps = new ArrayList<>();
   private Set<Long> spared = Set.of();
   private long rows = 3;
+  private UnfencedStore.Status status = UnfencedStore.Status.DONE;
   private StoreFailure failure;
   private FenceLog fences;
   private UnfencedSweeper sweeper;
@@ -135,5 +135,15 @@ class UnfencedSweeperTest {
     assertThatThrownBy(() -> sweeper.recount(ANN.get(0))).hasMessageContaining("no fence");
     assertThat(steps).containsOnly("not checked");
     assertThat(rows).isEqualTo(3);
+  }
+
+  @Test
+  void rowsThatGoOutsideACallLeaveTheCountInexact() throws IOException {
+    sweeper.sweep(ANN, 10);
+    assertThat(sweeper.removedUncounted(ANN.get(0))).isFalse();
+
+    status = UnfencedStore.Status.WAITING;
+    sweeper.sweep(ANN, 10);
+    assertThat(sweeper.removedUncounted(ANN.get(0))).isTrue();
   }
 }

@@ -4,6 +4,7 @@ import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.s3.BucketSettings;
 import dev.cenotaph.hub.s3.TestS3;
@@ -258,6 +259,16 @@ class BucketsTest {
         .expect(202);
     cluster.awaitComplete(id);
     assertThat(s3.keys("files", "people/ahead")).isEmpty();
+  }
+
+  @Test
+  void aLateUploadThatTheServerRefusesIsAudited() {
+    TestCluster.Answer late = ask("uploads", change("tardy", 1, "file"));
+    cluster.awaitComplete(cluster.erase("tardy"));
+    assertThat(fill(late, new byte[10])).isEqualTo(412);
+
+    var refusals = cluster.audit("tardy", "write_refused");
+    KnownBug.expectedToFail("open-26", () -> assertThat(refusals).isNotEmpty());
   }
 
   @Test

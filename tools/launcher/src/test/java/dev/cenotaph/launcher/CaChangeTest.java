@@ -7,11 +7,19 @@ import dev.cenotaph.launcher.CaChange.OwnCa;
 import dev.cenotaph.launcher.CaChange.Step;
 import dev.cenotaph.protocol.config.LiveTls;
 import dev.cenotaph.protocol.config.Tls;
+import dev.cenotaph.protocol.config.Trust;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Map;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +47,30 @@ class CaChangeTest {
     assertThat(node.trusted()).hasSize(2);
     node.replace(after(Step.FINISH));
     assertThat(node.trusted()).hasSize(1).doesNotContain(first);
+  }
+
+  @Test
+  void aNodesOwnClientTrustsAPeerUnderTheNewCa() throws Exception {
+    Tls first = material();
+    SSLContext client = Trust.live(first);
+    for (Step step : List.of(Step.TRUST, Step.SWITCH, Step.FINISH)) {
+      LiveTls.of(first).replace(after(step));
+    }
+    SSLContext peer = SSLContext.getInstance("TLS");
+    peer.init(new KeyManager[] {LiveTls.of(material()).keys()}, null, null);
+    InetAddress here = InetAddress.getLoopbackAddress();
+    try (var listener = new ServerSocket(0, 1, here);
+        var out = new Socket(here, listener.getLocalPort());
+        var in = listener.accept()) {
+      out.setSoTimeout(60_000);
+      var caller =
+          (SSLSocket)
+              client.getSocketFactory().createSocket(out, "a.example", out.getPort(), false);
+      var called = (SSLSocket) peer.getSocketFactory().createSocket(in, null, false);
+      new Thread(called::getSession).start();
+      caller.startHandshake();
+      assertThat(caller.getSession().getPeerPrincipal().getName()).contains("kv-0");
+    }
   }
 
   @Test

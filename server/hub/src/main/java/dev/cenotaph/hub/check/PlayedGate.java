@@ -22,6 +22,7 @@ final class PlayedGate implements AutoCloseable {
   static final class Subject {
     final String id;
     volatile long generation = Generations.FIRST;
+    volatile boolean undated;
 
     /** The status of every answer that names the subject. */
     volatile int status = 200;
@@ -62,11 +63,12 @@ final class PlayedGate implements AutoCloseable {
       ObjectNode answer = Json.MAPPER.createObjectNode();
       var writes = answer.putArray("writes");
       var reads = answer.putArray("reads");
+      boolean spares = "undated=spared".equals(exchange.getRequestURI().getQuery());
       int status = 200;
       for (JsonNode write : request.path("writes")) {
         Subject subject = subject(write.path("subject").asText());
         status = Math.max(status, subject.status);
-        judge(subject, write.path("generation").asLong(), writes.addObject());
+        judge(subject, write.path("generation").asLong(), spares, writes.addObject());
       }
       for (JsonNode read : request.path("reads")) {
         Subject subject = subject(read.asText());
@@ -82,10 +84,14 @@ final class PlayedGate implements AutoCloseable {
     }
   }
 
-  private static void judge(Subject subject, long generation, ObjectNode verdict) {
+  private static void judge(Subject subject, long generation, boolean spares, ObjectNode verdict) {
     long now = subject.generation;
     String stale = generation < now ? "stale_generation" : "future_generation";
     String reason = Generations.isTombstone(now) ? "erased" : generation == now ? null : stale;
+    if (reason == null && subject.undated && !spares) {
+      reason = "unverified";
+    }
+    verdict.put("undated", subject.undated);
     verdict.put("accepted", reason == null).put("reason", reason).put("expected_generation", now);
     if (reason == null) {
       subject.accepted.release();

@@ -41,13 +41,33 @@ record ProtocolChecks(Deployment target) {
     for (var call : calls.entrySet()) {
       requireToken(target.service, call.getKey(), call.getValue());
     }
+    requireTokenOfOptionalCalls(target.service);
   }
 
   static void requireToken(ServiceClient service, String path, @Nullable Object body)
       throws StoreFailure {
-    ServiceAddress wrong = new ServiceAddress(service.address().url(), "not-the-token");
-    int status = service.calls().send(wrong, path, body, Duration.ofSeconds(10)).status();
+    int status = withWrongToken(service, path, body);
     require(status == 401, path + " answered a wrong token with " + status);
+  }
+
+  static void requireTokenOfOptionalCalls(ServiceClient service) throws StoreFailure {
+    Map<String, Object> calls =
+        Map.of(
+            "/export", Map.of("subject", "check-nobody", "cursor", ""),
+            "/resolve", Map.of("kind", "email", "value", "nobody@example.com"),
+            "/identifiers", Map.of("subject", "check-nobody"));
+    for (var call : calls.entrySet()) {
+      int status = withWrongToken(service, call.getKey(), call.getValue());
+      require(
+          status == 401 || ServiceClient.NO_SUCH_CALL.contains(status),
+          call.getKey() + " answered a wrong token with " + status);
+    }
+  }
+
+  private static int withWrongToken(ServiceClient service, String path, @Nullable Object body)
+      throws StoreFailure {
+    ServiceAddress wrong = new ServiceAddress(service.address().url(), "not-the-token");
+    return service.calls().send(wrong, path, body, Duration.ofSeconds(10)).status();
   }
 
   void mark() throws StoreFailure {
@@ -173,6 +193,16 @@ record ProtocolChecks(Deployment target) {
             && target.count(subject).equals(renewed),
         "a late sweep touched a reopened subject");
     require(target.shown(subject) > 0, "a reopened subject's new rows are not shown");
+  }
+
+  void undatedRows() throws StoreFailure {
+    PlayedGate.Subject subject = target.knownSubject();
+    ReadableStore.Count before = target.count(subject);
+    subject.generation = TOMBSTONE + 1;
+    subject.undated = true;
+    require(
+        target.write(subject, TOMBSTONE + 1, 0) != 200 && target.count(subject).equals(before),
+        "a write that finds undated rows must fail, and change nothing");
   }
 
   void restoring() throws StoreFailure {

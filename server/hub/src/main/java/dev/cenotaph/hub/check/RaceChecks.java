@@ -10,8 +10,8 @@ import dev.cenotaph.hub.connector.StoreFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** The checks in which writes overlap a sweep. */
@@ -104,18 +104,20 @@ record RaceChecks(Deployment target) {
   }
 
   void races() throws StoreFailure {
+    RaceTiming timing = new RaceTiming(new Random());
     for (int race = 0; race < RACES; race++) {
       PlayedGate.Subject subject = race % 2 == 0 ? target.newSubject() : target.knownSubject();
-      // The verdicts are let go at a random moment near the sweep's start.
+
       subject.release = new CompletableFuture<>();
       List<CompletableFuture<Integer>> writes = new ArrayList<>();
       for (int i = 0; i < WRITERS; i++) {
         writes.add(target.startAcceptedWrite(subject, i % 2));
       }
-      subject.release.completeOnTimeout(
-          null, ThreadLocalRandom.current().nextInt(8000), TimeUnit.MICROSECONDS);
+      subject.release.completeOnTimeout(null, timing.nextDelayNanos(), TimeUnit.NANOSECONDS);
+      Stopwatch sweeping = Stopwatch.createStarted();
       target.erase(subject);
-      writes.forEach(CompletableFuture::join);
+      Duration sweep = sweeping.elapsed();
+      timing.ended(writes.stream().map(CompletableFuture::join).toList().contains(200), sweep);
       target.requireErased(subject, "after a race with its writers. Lock the guard with an upsert");
     }
   }

@@ -68,6 +68,7 @@ public final class ServiceCheck {
       checks.put("look-alike ids", calls::lookAlikes);
       checks.put("dead gate", calls::deadGate);
       checks.put("reopening", calls::reopening);
+      checks.put("undated rows", calls::undatedRows);
       checks.put("restoring", calls::restoring);
       checks.put("export", calls::export);
       checks.put("held verdicts", races::heldVerdicts);

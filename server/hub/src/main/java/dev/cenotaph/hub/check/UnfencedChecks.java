@@ -49,6 +49,7 @@ record UnfencedChecks(UnfencedClient store) {
     if (store.level() == StoreLevel.COUNTED) {
       ProtocolChecks.requireToken(store.service(), "/count", Map.of("subjects", List.of()));
     }
+    ProtocolChecks.requireTokenOfOptionalCalls(store.service());
   }
 
   /** The client checks the form of each answer. */

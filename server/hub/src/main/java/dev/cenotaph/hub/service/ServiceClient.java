@@ -23,7 +23,7 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
   private static final int MOST_RESOLVED = 1000;
   private static final Duration STATE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Set<Integer> NO_SUCH_CALL = Set.of(404, 405, 501);
+  public static final Set<Integer> NO_SUCH_CALL = Set.of(404, 405, 501);
 
   @Override
   public State state() throws StoreFailure {
