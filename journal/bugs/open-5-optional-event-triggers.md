@@ -1,0 +1,32 @@
+# Partly open: the guard against a damaged fence was optional
+
+## Found by
+
+A review of the limits that the manual and the journal admitted.
+
+## How it showed
+
+With no event triggers, turning row-level security off showed erased rows. So did a view whose owner came to bypass it.
+
+## Cause
+
+Only a `keep` rule required the triggers, and only `attach` bound views.
+
+## Fix
+
+No attach finishes without them, and their loss is a fault. The agent sets `security_invoker` on such a view if it may, and if no reader
+loses access.
+
+## Cost
+
+A server that allows no event triggers cannot be attached.
+
+## What is still open
+
+A superuser can turn the triggers off, or change a role, for which none fires. The server then runs no code of the fence's, either in that
+statement or in the read. A view that the agent cannot bind stays a fault.
+
+## Test
+
+`DriftTest.theEventTriggersAreRequiredThoughNoTableKeepsRows` and `theAgentBindsAViewWhoseOwnerHasComeToBypassTheFence`.
+`BeyondTheFenceTest.aViewShowsNoErasedRowOnceItsOwnerBypassesRowLevelSecurity` is expected to fail.

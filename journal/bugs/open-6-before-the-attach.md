@@ -1,0 +1,33 @@
+# Partly open: a replica or a restore from before the attach showed every row
+
+## Found by
+
+A review of the limits that the manual and the journal admitted.
+
+## How it showed
+
+A standby that crashed soon after an attach served with no fence. A database that was restored from before its attach stayed open.
+
+## Cause
+
+A standby replays from its last checkpoint, and a database with no fence has no lease.
+
+## Fix
+
+Each transaction that fences a table also deletes a file, and a standby never goes back past that. See [standbys](../postgres-standbys.md).
+`LostFence` has the agent close the tables of a database that has lost its fence. A `detach` leaves a setting on the agent's role, so that a
+forgotten agent does not close a database that was detached on purpose.
+
+## Cost
+
+Such a restore needs an `attach` before apps work again. It must be loaded by a role that bypasses row-level security.
+
+## What is still open
+
+The restored database has none of the fence's code, so it is open until an agent reaches it. A cursor `WITH HOLD` has copied its rows at its
+commit. No policy runs when they are fetched, and no other session can see that it exists.
+
+## Test
+
+`StandbysTest.noCrashTakesOneBackToBeforeAnAttachThoughItIsNotListed` and
+`GoingBackTest.oneFromBeforeItsAttachIsClosedUntilItIsAttachedOrDetached`. Two tests of `BeyondTheFenceTest` are expected to fail.
