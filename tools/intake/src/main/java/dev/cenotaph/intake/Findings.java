@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 final class Findings {
   private static final int REMARKS_KEPT = 1000;
   private static final int CHARS_QUOTED = 60;
+  private static final int IDS_TO_SHOW_A_LENGTH = 3;
 
   /**
    * The form ="text", which tells a spreadsheet that a cell is text. An id in this form is taken
@@ -112,6 +113,22 @@ final class Findings {
   void flaw(int line, String text) {
     if (++flawCount <= REMARKS_KEPT) {
       flaws.add(new Remark(line, text));
+    }
+  }
+
+  /** For a last line with no line end. Only ids of one length can show that it was cut off. */
+  void doubtShortEnd(int line, String text) {
+    if (flawCount == 0 && lastPlainLine == line && plain.size() > IDS_TO_SHOW_A_LENGTH) {
+      String last = plain.get(plain.size() - 1);
+      int usual = plain.get(0).length();
+      if (text.endsWith(last)
+          && last.length() < usual
+          && plain.stream().filter(id -> id.length() != usual).count() == 1) {
+        doubt(
+            line,
+            last,
+            "is shorter than every other id and has no line end, and so may be cut off");
+      }
     }
   }
 

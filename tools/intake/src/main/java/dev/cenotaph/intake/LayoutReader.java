@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import dev.cenotaph.intake.Rows.Row;
 import dev.cenotaph.protocol.Ids;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -79,6 +80,9 @@ final class LayoutReader {
     }
     Optional<Header> header = Header.find(text, column);
     header.ifPresentOrElse(this::readWith, this::readWithoutHeader);
+    if (!lastLineEnded && !lines.isEmpty()) {
+      found.doubtShortEnd(lines.size(), line(lines.size()));
+    }
     return found.finish(header.isPresent());
   }
 
@@ -225,19 +229,38 @@ final class LayoutReader {
   }
 
   private void readTable(Table table, Rows rows) {
+    BitSet remarks = new BitSet();
     for (Optional<Row> row = rows.next(); row.isPresent(); row = rows.next()) {
       if (!blank(row.get())) {
         readRow(table, row.get().line(), row.get().cells());
+        remarks.set(row.get().line(), mayBeRemark(table, row.get().cells()));
         if (row.get().lastLine() > row.get().line()) {
           findSwallowedRows(table, row.get());
         }
       }
+    }
+    // Tickets are often written as #311, but then in every row.
+    if (remarks.cardinality() < fullRows + shortRows) {
+      remarks.stream()
+          .forEach(
+              n ->
+                  found.flaw(
+                      n,
+                      quote(line(n))
+                          + " may be commented out. Delete the line, or write its id as =\"ID\""));
     }
     if (rows.broken()) {
       found.flaw(
           rows.line(),
           UNPAIRED + String.format(Locale.ROOT, " within %,d characters", Rows.MAX_CHARS));
     }
+  }
+
+  private static boolean mayBeRemark(Table table, List<String> cells) {
+    String first = cells.get(0);
+    return table.idColumn() > 0
+        && (first.startsWith("#") || first.startsWith("//"))
+        && !cell(cells, table.idColumn()).startsWith("=\"");
   }
 
   /** Two stray quotes, such as ditto marks, make one cell of the rows between them. */

@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -65,7 +66,7 @@ record CheckRoute(Controls controls, AddressGuard addresses) implements Handler 
     for (String subject : subjects) {
       SubjectState now = view.subject(subject);
       if (!now.getErased() && now.getGeneration() > Generations.FIRST) {
-        long position = Iterables.getLast(view.history(subject)).position();
+        long position = requireNonNull(Iterables.getLast(view.history(subject))).position();
         found.add(new Reopened(subject, now.getGeneration(), position > pinned));
       }
     }
