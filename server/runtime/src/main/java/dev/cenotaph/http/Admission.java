@@ -127,7 +127,10 @@ final class Admission extends Handler.Wrapper {
   /** A write to a store gets 503 only as an audited refusal, which stored nothing. */
   private boolean isWrite(Request request) {
     String method = request.getMethod();
-    return onStore && (HttpMethod.PUT.is(method) || HttpMethod.DELETE.is(method));
+    return onStore
+        && (HttpMethod.PUT.is(method)
+            || HttpMethod.DELETE.is(method)
+            || request.getHttpURI().getPath().startsWith(HttpServer.WRITES_PATH));
   }
 
   /** Gives back all that the port still holds, since a stopping Jetty may not report every end. */

@@ -19,6 +19,9 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 public final class HttpServer implements AutoCloseable {
   static final String READY_PATH = "/readyz";
 
+  /** Where a store takes a batch of writes. */
+  public static final String WRITES_PATH = "/v1/writes";
+
   private static final String MIXED = ": mixed releases: ";
   private static final int MIN_THREADS = 2;
 

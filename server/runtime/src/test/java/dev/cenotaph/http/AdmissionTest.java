@@ -84,6 +84,17 @@ class AdmissionTest {
   }
 
   @Test
+  void aBatchOfWritesThatAStopCutsShortIsNoRefusal() throws Exception {
+    start();
+    Socket batch = send(head("POST " + HttpServer.WRITES_PATH, "app", 0));
+    waiting.acquire();
+
+    server.close();
+
+    assertThat(answer(batch)).startsWith("HTTP/1.1 504");
+  }
+
+  @Test
   void aShortPageDoesNotWaitBehindItsTokensLongAnswers() throws Exception {
     start();
     int longAnswers = Admission.SENDER_THREADS * 6 / 16;
@@ -225,13 +236,13 @@ class AdmissionTest {
     routes.get("/block", block, Role.WRITER);
     routes.get("/slow-page", Exchange.costing(Capacity.SMALL_BYTES + 1, block), Role.WRITER);
     routes.get("/page", Exchange.costing(1, call -> call.result("[]")), Role.WRITER);
-    routes.get(
-        "/later",
+    Handler later =
         call -> {
           call.future(() -> released);
           waiting.release();
-        },
-        Role.WRITER);
+        };
+    routes.get("/later", later, Role.WRITER);
+    routes.post(HttpServer.WRITES_PATH, later, Role.WRITER);
   }
 
   /** A call that asks for the connection to close, so that its answer can be read to the end. */

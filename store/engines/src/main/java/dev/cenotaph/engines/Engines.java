@@ -6,18 +6,34 @@ import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.engines.queue.QueueEngine;
 import dev.cenotaph.engines.search.SearchEngine;
 import dev.cenotaph.protocol.config.StoreKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** The engine behind each kind of store. */
 public final class Engines {
   private Engines() {}
 
+  /** An engine that has this file from the moment that it is created. */
+  private record Rooted(RowEngine.Opener engine, String root) implements RowEngine.Opener {
+    @Override
+    public RowEngine open(Path folder) throws IOException {
+      return engine.open(folder);
+    }
+
+    @Override
+    public boolean wouldCreate(Path folder) {
+      return !Files.exists(folder.resolve(root));
+    }
+  }
+
   public static RowEngine.Opener of(StoreKind kind) {
     return switch (kind) {
-      case KEY_VALUE -> KeyValueEngine::new;
-      case QUEUE -> QueueEngine::new;
-      case APPEND_LOG -> AppendLogEngine::new;
-      case BLOB -> BlobEngine::new;
-      case SEARCH -> SearchEngine::new;
+      case KEY_VALUE -> new Rooted(KeyValueEngine::new, "CURRENT");
+      case QUEUE -> new Rooted(QueueEngine::new, "CURRENT");
+      case APPEND_LOG -> new Rooted(AppendLogEngine::new, "manifest");
+      case BLOB -> new Rooted(BlobEngine::new, "index/CURRENT");
+      case SEARCH -> new Rooted(SearchEngine::new, "rows/CURRENT");
       case EXTERNAL ->
           throw new IllegalArgumentException("An external store runs its own agent instead");
     };

@@ -77,7 +77,7 @@ public final class JournaledEngine implements Engine, Closeable {
       Path folder, RowEngine.Opener opener, StoredWrites.Bounds bounds) throws IOException {
     DurableFiles.createFolder(folder);
     ResumePoint saved = ResumePoint.read(folder);
-    if (!Files.isDirectory(folder.resolve(ROWS))
+    if (opener.wouldCreate(folder.resolve(ROWS))
         && (!saved.equals(ResumePoint.NONE) || Files.exists(folder.resolve(JOURNAL)))) {
       throw new IOException(folder + " has lost its rows; empty it or restore a backup");
     }
@@ -105,8 +105,7 @@ public final class JournaledEngine implements Engine, Closeable {
 
   /** Applies the log's next records, on the engine loop. */
   public void apply(List<Change> changes) throws IOException {
-    rows.apply(Changes.withoutBlanks(changes));
-    stamps.add(changes);
+    stamps.apply(rows, changes);
   }
 
   /** A copy of what is remembered of the writes applied so far. */
@@ -216,7 +215,7 @@ public final class JournaledEngine implements Engine, Closeable {
     DurableFiles.createFolder(backup);
     new PurgeMark(backup).write(purged());
     new HeldModulus(backup).write(new HeldModulus(folder).read());
-    stamps.saveAfter(() -> rows.snapshot(backup.resolve(ROWS)), backup);
+    stamps.saveWithSnapshot(rows, backup.resolve(ROWS), backup);
     new ResumePoint(applied, start).write(backup);
   }
 

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.Limits;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,14 @@ public interface RowEngine extends Closeable {
   /** Opens the engine in a folder, which it creates if there is none. */
   interface Opener {
     RowEngine open(Path folder) throws IOException;
+
+    /**
+     * Whether it would create the engine, or a part of it, for want of the file that lists the
+     * rest.
+     */
+    default boolean wouldCreate(Path folder) {
+      return !Files.isDirectory(folder);
+    }
   }
 
   void apply(List<Change> changes) throws IOException;
@@ -55,6 +64,17 @@ public interface RowEngine extends Closeable {
    * crashed. It may share files that never change with the original, as hard links.
    */
   void snapshot(Path folder) throws IOException;
+
+  /**
+   * The offset of a snapshot's newest row, in an engine where a repeated write would add another.
+   * Otherwise 0.
+   */
+  default long lastAddedIn(Path snapshot) throws IOException {
+    return 0;
+  }
+
+  /** Makes its parts agree where a replay of the log would have, while nothing else uses it. */
+  default void level() throws IOException {}
 
   /** Whether it found no trace of a flush when it opened. One that cannot tell says no. */
   default boolean openedUnflushed() {

@@ -12,8 +12,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +28,16 @@ final class StampFile {
   private static final String NAME = "stamps";
   private static final int VERSION = 2;
 
+  /** An engine cuts its snapshot as it begins, however long the copying then takes. */
+  private static final int MOST_SINCE_SNAPSHOT = 200_000;
+
   private final Path folder;
   private final StoredWrites table;
+  private final Object applying = new Object();
   private boolean used;
+
+  /** The stamps that have come since a snapshot began, in order. Null while there is none. */
+  private @Nullable List<Change.Blank> sinceSnapshot;
 
   StampFile(Path folder, StoredWrites.Bounds bounds) throws IOException {
     this.folder = folder;
@@ -36,7 +45,14 @@ final class StampFile {
     table = used ? read(saved -> new StoredWrites(bounds, saved)) : new StoredWrites(bounds);
   }
 
-  /** Notes the stamps of changes that the engine has applied. */
+  /** Has the engine apply changes, and then notes their stamps. */
+  void apply(RowEngine rows, List<Change> changes) throws IOException {
+    synchronized (applying) {
+      rows.apply(Changes.withoutBlanks(changes));
+      add(changes);
+    }
+  }
+
   synchronized void add(List<Change> changes) throws IOException {
     Changes.visit(
         changes,
@@ -45,6 +61,9 @@ final class StampFile {
           public void put(PackedPut put) {
             if (put.sender != null) {
               table.add(put.sender, put.id);
+              if (sinceSnapshot != null) {
+                note(put.offset, new Stamp(put.sender, put.id, false, null));
+              }
               used = true;
             }
           }
@@ -54,10 +73,17 @@ final class StampFile {
             Stamp stamp = change.stamp();
             if (stamp != null) {
               table.add(stamp);
+              note(change.offset(), stamp);
               used = true;
             }
           }
         });
+  }
+
+  private void note(long offset, Stamp stamp) {
+    if (sinceSnapshot != null && sinceSnapshot.size() < MOST_SINCE_SNAPSHOT) {
+      sinceSnapshot.add(new Change.Blank(offset, stamp));
+    }
   }
 
   synchronized StoredWrites copy() {
@@ -74,6 +100,39 @@ final class StampFile {
     if (taken != null) {
       cell(into).write(taken.encoded());
     }
+  }
+
+  /**
+   * Takes a snapshot, and saves the stamps of just its writes, since a repair has no log to replay.
+   */
+  void saveWithSnapshot(RowEngine rows, Path snapshot, Path into) throws IOException {
+    List<Change.Blank> later = new ArrayList<>();
+    StoredWrites taken;
+    synchronized (this) {
+      taken = table.copy();
+      sinceSnapshot = later;
+    }
+    try {
+      rows.snapshot(snapshot);
+    } finally {
+      // The batch that is being applied may be in the snapshot.
+      synchronized (applying) {
+        synchronized (this) {
+          sinceSnapshot = null;
+        }
+      }
+    }
+    long last = later.isEmpty() ? 0 : rows.lastAddedIn(snapshot);
+    later.stream()
+        .filter(each -> each.offset() <= last)
+        .forEach(each -> taken.add(Objects.requireNonNull(each.stamp())));
+    if (isUsed()) {
+      cell(into).write(taken.encoded());
+    }
+  }
+
+  private synchronized boolean isUsed() {
+    return used;
   }
 
   /** The file is edited by itself, because the table may be ahead of the saved rows. */

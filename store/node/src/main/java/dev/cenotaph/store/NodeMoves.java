@@ -2,6 +2,7 @@ package dev.cenotaph.store;
 
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.IdleRequest;
@@ -15,8 +16,10 @@ import io.grpc.StatusRuntimeException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * A node's part in moves, beside what its copies do as members of their shards. It deletes the
  * copies that have moved away, and reports that.
  *
- * <p>The shard map may be behind, so it only prompts a question. Files are deleted on the
- * authority's committed ruling alone.
+ * <p>The shard map may be behind, so it only prompts a question. Files are deleted only on the
+ * authority's committed ruling, and once another copy has shown that it has their rows.
  */
 final class NodeMoves implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeMoves.class);
@@ -49,7 +52,7 @@ final class NodeMoves implements Closeable {
   // These belong to the loop.
   private final Set<Integer> marked = new HashSet<>();
   private final Set<Integer> reported = new HashSet<>();
-  private final Set<Integer> warned = new HashSet<>();
+  private final Map<Integer, String> kept = new HashMap<>();
 
   NodeMoves(
       NodeConfig config,
@@ -106,6 +109,12 @@ final class NodeMoves implements Closeable {
   private void review(int shard) throws IOException {
     List<String> holders = node.peers().copiesOf(shard);
     ShardCopy copy = node.copy(shard);
+    Condition condition = copy == null ? null : copy.condition();
+    if ((condition == Condition.SUPERSEDED
+            || (condition == Condition.UNREGISTERED && holders.contains(node.name())))
+        && reopenIfBack(shard, condition)) {
+      return;
+    }
     if (!holders.contains(node.name())) {
       if (copy != null
           || node.peers().sheds(shard)
@@ -118,9 +127,24 @@ final class NodeMoves implements Closeable {
         marked.remove(shard);
         reported.remove(shard);
       }
+    } else if (copy != null && kept.remove(shard) != null) {
+      copy.keep(null);
     } else if (node.spec().primary() != null && holders.size() > 1 && hasCaughtUp(copy)) {
       report(about(shard).setCaughtUp(true));
     }
+  }
+
+  /** A shard may have left and come back while the node heard nothing. Its copy is then another. */
+  private boolean reopenIfBack(int shard, Condition condition) throws IOException {
+    PlaceRuling ruling = report(about(shard));
+    if (ruling.getUnstarted()) {
+      LOG.info("Shard {} has moved away and back, so its copy starts again", shard);
+      kept.remove(shard);
+      node.reopen(shard);
+    } else if (condition == Condition.SUPERSEDED) {
+      throw ShardCopy.superseded(node.name());
+    }
+    return ruling.getUnstarted();
   }
 
   private static boolean hasCaughtUp(@Nullable ShardCopy replica) {
@@ -135,12 +159,11 @@ final class NodeMoves implements Closeable {
       return;
     }
     String why = copy == null ? null : copy.whyIrreplaceable();
-    if (why != null) {
-      if (warned.add(shard)) {
-        LOG.warn("Shard {} has moved away, but this copy is not deleted yet. {}", shard, why);
-      }
+    if (copy != null && why != null) {
+      keep(copy, why);
       return;
     }
+    kept.remove(shard);
     long diskId = node.delete(shard);
     if (marked.add(shard)) {
       reported.remove(shard);
@@ -152,6 +175,15 @@ final class NodeMoves implements Closeable {
       report(about(shard).setDeleted(deletion));
       reported.add(shard);
     }
+  }
+
+  private void keep(ShardCopy copy, String why) throws IOException {
+    String notice = "Its shard has moved away, but this copy is not deleted yet. " + why;
+    if (!notice.equals(kept.put(copy.shard(), notice))) {
+      LOG.warn("Shard {}: {}", copy.shard(), notice);
+    }
+    copy.keep(notice);
+    report(about(copy.shard()).setKeptOnDisk(copy.diskId()));
   }
 
   private PlaceReport.Builder about(int shard) {

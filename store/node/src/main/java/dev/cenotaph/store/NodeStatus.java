@@ -3,6 +3,7 @@ package dev.cenotaph.store;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -10,33 +11,38 @@ import org.jspecify.annotations.Nullable;
 public final class NodeStatus {
   private NodeStatus() {}
 
-  /** The node serves if all its copies do. Its offsets and counts are their sums. */
+  /**
+   * The node serves if all its copies do. Its offsets and counts are their sums, and its lag is the
+   * largest.
+   */
   public static StoreStatus of(List<Store> copies) {
     List<StoreStatus> each = copies.stream().map(Store::status).toList();
     if (each.size() == 1) {
       return each.get(0);
     }
     return new StoreStatus(
-        notServing(copies, each),
-        null,
+        reason(copies, each, StoreStatus::notServing),
+        reason(copies, each, StoreStatus::notFollowing),
         sum(each, StoreStatus::durableOffset),
         sum(each, StoreStatus::appliedOffset),
         sum(each, StoreStatus::logStartOffset),
-        0,
+        each.stream().mapToLong(StoreStatus::replicaLagMs).max().orElse(0),
         sum(each, StoreStatus::replayedRecords),
         sum(each, StoreStatus::replayRefusedRecords));
   }
 
   /** A reason that all the copies share is the node's. Any other names its shard. */
-  private static @Nullable String notServing(List<Store> copies, List<StoreStatus> each) {
-    String first = each.isEmpty() ? null : each.get(0).notServing();
-    if (each.stream().allMatch(status -> Objects.equals(first, status.notServing()))) {
+  private static @Nullable String reason(
+      List<Store> copies, List<StoreStatus> each, Function<StoreStatus, @Nullable String> of) {
+    String first = each.isEmpty() ? null : of.apply(each.get(0));
+    if (each.stream().allMatch(status -> Objects.equals(first, of.apply(status)))) {
       return first;
     }
     var reasons = new StringJoiner(". ");
     for (int i = 0; i < each.size(); i++) {
-      if (each.get(i).notServing() != null) {
-        reasons.add("Shard " + copies.get(i).shard() + ": " + each.get(i).notServing());
+      String reason = of.apply(each.get(i));
+      if (reason != null) {
+        reasons.add("Shard " + copies.get(i).shard() + ": " + reason);
       }
     }
     return reasons.toString();

@@ -14,9 +14,11 @@ import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Answers;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DiskId;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Peers;
+import dev.cenotaph.store.data.RowDamage;
 import dev.cenotaph.store.data.Scrubber;
 import dev.cenotaph.store.data.StagedUpload;
 import dev.cenotaph.store.replication.NotPrimaryException;
@@ -57,6 +59,7 @@ public final class ShardCopy implements Store, Closeable {
   private @Nullable CompletableFuture<BackupInfo> nextBackup;
   private List<Backup> scrubbedFor = List.of();
   private boolean scrubbing;
+  private volatile @Nullable String keptBecause;
 
   /** It closes the role and the context's upkeep thread. */
   ShardCopy(CopyContext context, NodeRole role, ThreadLoop upkeep, SplitHost node) {
@@ -274,7 +277,22 @@ public final class ShardCopy implements Store, Closeable {
 
   @Override
   public StoreStatus status() {
-    return role.status();
+    StoreStatus status = role.status();
+    String kept = keptBecause;
+    return kept == null || status.notServing() == null ? status : status.outBecause(kept);
+  }
+
+  /** Says why a copy that has left its shard is still here. */
+  void keep(@Nullable String why) {
+    keptBecause = why;
+  }
+
+  Condition condition() {
+    return role.incarnation().fencing().condition();
+  }
+
+  long diskId() throws IOException {
+    return DiskId.of(context.layout()).id();
   }
 
   /** Why its files may hold rows that no other node has, or null if they cannot. */
@@ -282,30 +300,44 @@ public final class ShardCopy implements Store, Closeable {
     if (context.backups().all().size() > context.backups().restorable().size()) {
       return "It has backups that were set aside, in " + context.layout().backups();
     }
-    String trouble = status().notFollowing();
-    return trouble == null || status().appliedOffset() == 0
-        ? null
-        : "It does not follow its primary: " + trouble;
+    return role.whyIrreplaceable();
   }
 
   private void watch() {
-    if (role.incarnation().fencing().condition() == Condition.SUPERSEDED) {
-      throw new IllegalStateException("Another process has started as " + context.config().name());
+    // In a store whose shards move, it takes a ruling to tell a second process from a second copy.
+    if (condition() == Condition.SUPERSEDED && !context.peers().replicated()) {
+      throw superseded(context.config().name());
     }
     split.prompt();
     role.incarnation().checkpointIfDue();
     upkeep.schedule(UPKEEP_INTERVAL, this::watch);
   }
 
+  static IllegalStateException superseded(String node) {
+    return new IllegalStateException("Another process has started as " + node);
+  }
+
   private void maintain() {
     try {
       context.backups().prune();
-      role.maintain();
+      maintainRole();
       scrubIfDue();
       upkeep.schedule(UPKEEP_INTERVAL, this::maintain);
     } catch (IOException | UncheckedIOException e) {
       LOG.error("Cannot back up or trim the node's files; trying again in {}", UPKEEP_RETRY, e);
       upkeep.schedule(UPKEEP_RETRY, this::maintain);
+    }
+  }
+
+  /** Damaged rows are read again now and then, since the app may have replaced them. */
+  private void maintainRole() throws IOException {
+    try {
+      role.maintain();
+    } catch (RowDamage.Refusal e) {
+      LOG.debug("No backup is taken: {}", e.getMessage());
+    }
+    if (context.damage().found() != null && !context.damage().isFresh()) {
+      role.incarnation().damage();
     }
   }
 

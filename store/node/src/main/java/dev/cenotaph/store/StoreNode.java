@@ -19,12 +19,15 @@ import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.LeftShard;
+import dev.cenotaph.store.data.NodeHome;
 import dev.cenotaph.store.data.NodeRole;
 import dev.cenotaph.store.data.Peers;
+import dev.cenotaph.store.data.RowDamage;
 import dev.cenotaph.store.data.Staging;
 import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.replica.Replica;
 import dev.cenotaph.store.replication.Replayer;
+import dev.cenotaph.store.split.ChildFolders;
 import dev.cenotaph.store.split.Portion;
 import dev.cenotaph.store.split.SplitHost;
 import dev.cenotaph.store.writable.SeedSwap;
@@ -86,6 +89,8 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     peers = new Peers(config);
 
     try {
+      NodeHome.settle(config);
+      ChildFolders.dropUnusedFences(config);
       open(Layout.shardsOf(config));
     } catch (IOException | RuntimeException e) {
       close();
@@ -191,6 +196,20 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
 
   /** Closes a copy if it is open, deletes its files, and gives the id of their disk. */
   long delete(int shard) throws IOException {
+    return afterClosing(shard, new LeftShard(config, shard)::delete);
+  }
+
+  /** Starts a copy afresh on the files that it has. */
+  void reopen(int shard) throws IOException {
+    afterClosing(
+        shard,
+        () -> {
+          open(List.of(shard));
+          return true;
+        });
+  }
+
+  private <T> T afterClosing(int shard, Io.Call<T> then) throws IOException {
     ShardCopy splitting = copy(shard);
     if (splitting != null) {
       // Its split may be waiting for this node's lock.
@@ -203,7 +222,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
         primaries.remove(shard);
         copy.close();
       }
-      return new LeftShard(config, shard).delete();
+      return then.call();
     }
   }
 
@@ -227,6 +246,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
             tuning,
             fencing,
             new Backups(spec, layout),
+            new RowDamage(),
             new Staging(layout.staging()),
             new Replayer.Counts(new AtomicLong(), new AtomicLong()),
             new AtomicReference<>(List.of()),
@@ -235,7 +255,9 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     SeedSwap.finish(context);
     context.data().tidy();
     NodeRole role =
-        spec.primary() == null ? new WritableCopy(context, primaries) : new Replica(context);
+        spec.primary() == null
+            ? new WritableCopy(context, primaries, this::report)
+            : new Replica(context);
     if (role instanceof WritableCopy primary) {
       primaries.add(shard, primary);
     }

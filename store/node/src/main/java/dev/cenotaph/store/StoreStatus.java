@@ -27,4 +27,16 @@ public record StoreStatus(
 
   /** The one reason for not serving that may be no fault of the node's. */
   public static final String CUT_OFF = "It cannot reach a majority of the authority";
+
+  StoreStatus outBecause(String why) {
+    return new StoreStatus(
+        why,
+        notFollowing,
+        durableOffset,
+        appliedOffset,
+        logStartOffset,
+        replicaLagMs,
+        replayedRecords,
+        replayRefusedRecords);
+  }
 }

@@ -141,7 +141,23 @@ class BackupsTest {
 
     backups.heardTime(fast.millis());
     backups.prune();
-    assertThat(aside).doesNotExist();
+    assertThat(aside).as("though the authority's clock is as fast").exists();
+
+    var corrected = new Backups(node.config().cluster().store("main"), node.layout());
+    assertThat(corrected.backups().get(0).expiresAtMs()).isLessThan(fast.millis());
+  }
+
+  @Test
+  void aFirstBackupThatWasCutShortIsStillDue() throws Exception {
+    try (TestNode node = new TestNode(dir, StoreKind.APPEND_LOG)) {
+      node.serve(NO_TRIMMING);
+      node.close();
+      InstantSource tomorrow = InstantSource.offset(InstantSource.system(), Duration.ofHours(25));
+      var backups = new Backups(node.config().cluster().store("main"), node.layout(), tomorrow);
+      Files.setLastModifiedTime(node.layout().backups(), FileTime.from(tomorrow.instant()));
+
+      assertThat(backups.anotherIsDue()).isTrue();
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.v1.Position;
@@ -115,6 +116,7 @@ class DamagedSourceTest {
   void aReplicaFollowsAgainOnceItsPrimaryHasASoundBackup() throws Exception {
     sendTheReplicaADamagedBackup();
 
+    primary.put("bob", 10, 200);
     primary.put("ann", 0, 5);
     primary.store().backup().get();
     replica.awaitCaughtUpWith(primary);
@@ -157,6 +159,86 @@ class DamagedSourceTest {
     }
   }
 
+  @Test
+  void aMoveTakesDamagedRowsOnlyOnceNoCopyCanHaveSoundOnes() throws Exception {
+    primary.store().backup().get();
+    replica.close();
+    primary.close();
+    TestNode.damage(primary.layout().data(), IN_THIRD_ROW);
+    primary.serve(NO_TRIMMING);
+    StoreShards.Builder map = moving("main", "main-2", "near-0").toBuilder();
+    map.getShardsBuilder(0)
+        .setPrimary("main-0")
+        .addCopies(CopyPlace.newBuilder().setNode("main-0"))
+        .addCopies(CopyPlace.newBuilder().setNode("main-1"));
+    primary.host().learn(map.build());
+    Position afterTwoRefusals =
+        Position.newBuilder().addDamaged("main-0").addDamaged("main-1").build();
+
+    ManagedChannel channel = Channels.peer(replica.config(), primary.config().self().rpc());
+    try {
+      var source = ReplicationGrpc.newBlockingStub(channel);
+      assertThatThrownBy(source.seed(afterTwoRefusals)::hasNext)
+          .hasMessageContaining("the sound ones may be on main-2.");
+      assertThat(primary.backups().all()).hasSize(1);
+
+      map.getShardsBuilder(0).getCopiesBuilder(0).setWrittenOff(true);
+      primary.host().learn(map.build());
+      assertThat(source.seed(afterTwoRefusals)).toIterable().isNotEmpty();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  void anOnlyCopyIsNotRaisedWhileItsRowsAreDamaged() throws Exception {
+    primary.store().backup().get();
+    TestNode.damage(primary.layout().data(), IN_THIRD_ROW);
+    StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
+    ShardState.Builder state = map.addShardsBuilder().setPrimary("main-0");
+    state.addInSyncBuilder().setNode("main-0");
+    List.of("main-0", "main-1", "near-0").forEach(node -> state.addCopiesBuilder().setNode(node));
+    primary.host().learn(map.build());
+
+    ManagedChannel channel = Channels.peer(replica.config(), primary.config().self().rpc());
+    try {
+      var seed = ReplicationGrpc.newBlockingStub(channel).seed(Position.getDefaultInstance());
+      assertThatThrownBy(seed::hasNext).hasMessageContaining("gains no copy");
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  void replicasThatFollowTakeNoRoomFromASeed() {
+    ManagedChannel channel = Channels.peer(replica.config(), primary.config().self().rpc());
+    try {
+      var source = ReplicationGrpc.newBlockingStub(channel);
+      assertThatThrownBy(
+              () -> {
+                for (int i = 0; i < 100; i++) {
+                  source.follow(Position.getDefaultInstance()).next();
+                }
+              })
+          .hasMessageContaining("Too many replicas");
+
+      assertThat(source.seed(Position.getDefaultInstance())).toIterable().isNotEmpty();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  void anEmptyReplicaFetchesNothingUntilItsStartIsCommitted() throws Exception {
+    replica.loseDisk();
+    replica.record.reachable = false;
+
+    replica.start(NO_TRIMMING);
+    Thread.sleep(1000);
+
+    assertThat(replica.store().status().notFollowing()).contains("not reached its primary");
+  }
+
   private static StoreShards moving(String store, String from, String to) {
     StoreShards.Builder map = StoreShards.newBuilder().setStore(store);
     map.addShardsBuilder()
@@ -170,10 +252,12 @@ class DamagedSourceTest {
   private void sendTheReplicaADamagedBackup() throws Exception {
     replica.close();
     primary.close();
-    TestNode.damage(primary.layout().data(), IN_THIRD_ROW);
     primary.serve(EAGER_TRIMMING);
     primary.put("bob", 10, 200);
     until(() -> primary.store().status().logStartOffset() > 5);
+    primary.close();
+    TestNode.damage(primary.home(), IN_THIRD_ROW);
+    primary.serve(EAGER_TRIMMING);
 
     replica.start(NO_TRIMMING);
     awaitBackupTakenOrRefused();

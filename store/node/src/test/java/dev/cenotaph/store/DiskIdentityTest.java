@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -191,6 +192,7 @@ class DiskIdentityTest {
     until(() -> verdict.call().matches("serves|.*may be lost.*"));
 
     assertThat(verdict.call()).isEqualTo("serves");
+    KnownBug.expectedToFail("open-4", () -> assertThat(node.alerts()).contains("WRITES_LOST"));
   }
 
   /** Returns what the writer of that write was told. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.TestPorts;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.MovesGrpc;
 import dev.cenotaph.protocol.v1.PlaceReport;
@@ -12,9 +13,16 @@ import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.DiskId;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.LeftShard;
+import dev.cenotaph.store.data.ReplicationWire;
+import dev.cenotaph.store.log.Lineage;
+import dev.cenotaph.store.v1.OfferRequest;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -25,6 +33,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +50,10 @@ class NodeMovesTest {
   private TestNode node;
   private NodeMoves moves;
   private long diskId;
+  private int port;
+
+  /** How the shard's new copy answers a question about what it holds. */
+  private volatile Function<Position, OfferRequest> successor;
 
   @BeforeEach
   void fill() throws Exception {
@@ -49,14 +62,32 @@ class NodeMovesTest {
           @Override
           public void report(PlaceReport report, StreamObserver<PlaceRuling> reply) {
             reports.add(report);
-            reply.onNext(PlaceRuling.newBuilder().setKind(ruling).setCopy(7).build());
+            reply.onNext(
+                PlaceRuling.newBuilder()
+                    .setKind(ruling)
+                    .setCopy(7)
+                    .setUnstarted(ruling == PlaceRuling.Kind.HOLD)
+                    .build());
             reply.onCompleted();
           }
         };
-    int port = TestPorts.reserve();
+    var inquiries =
+        new ReplicationGrpc.ReplicationImplBase() {
+          @Override
+          public void inquire(Position question, StreamObserver<OfferRequest> reply) {
+            try {
+              reply.onNext(successor.apply(question));
+              reply.onCompleted();
+            } catch (StatusRuntimeException e) {
+              reply.onError(e);
+            }
+          }
+        };
+    port = TestPorts.reserve();
     authority =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
             .addService(rules)
+            .addService(inquiries)
             .build()
             .start();
     channel = ManagedChannelBuilder.forAddress("127.0.0.1", port).usePlaintext().build();
@@ -66,6 +97,15 @@ class NodeMovesTest {
     node.put("ann", 0, 5);
     node.store().backup().get();
     diskId = DiskId.of(node.layout()).id();
+    LogMarker end = node.backups().newest().orElseThrow().marker();
+    successor = question -> endingAt(end);
+  }
+
+  private static OfferRequest endingAt(LogMarker end) {
+    return OfferRequest.newBuilder()
+        .setReaches(ReplicationWire.position(0, end))
+        .addAllLineage(Lineage.endingAt(end).toMessages())
+        .build();
   }
 
   @AfterEach
@@ -99,6 +139,53 @@ class NodeMovesTest {
 
     spoolIsEmpty = true;
     awaitDeletionReport();
+  }
+
+  @Test
+  void aCopyIsKeptAndNamedUntilItsSuccessorHasItsRows() throws Exception {
+    keepsItsRowsWhileTheSuccessorAnswers(question -> endingAt(new LogMarker(99, 1000)));
+  }
+
+  @Test
+  void aCopyIsKeptUntilItsSuccessorShowsASoundBackup() throws Exception {
+    var whole = successor;
+    keepsItsRowsWhileTheSuccessorAnswers(
+        question -> {
+          if (question.getBackedUp()) {
+            throw Status.DATA_LOSS.asRuntimeException();
+          }
+          return whole.apply(question);
+        });
+  }
+
+  private void keepsItsRowsWhileTheSuccessorAnswers(Function<Position, OfferRequest> lacking)
+      throws Exception {
+    var whole = successor;
+    successor = lacking;
+    hearThatItIsOn("main-1");
+    TestNode.until(() -> reports.size() > 2);
+
+    assertThat(reports)
+        .noneMatch(PlaceReport::hasDeleted)
+        .anyMatch(report -> report.getKeptOnDisk() == diskId);
+    assertThat(node.count("ann")).isEqualTo(5);
+
+    successor = whole;
+    awaitDeletionReport();
+  }
+
+  @Test
+  void aCopyWhoseShardLeftAndCameBackUnseenStartsAgainOnItsFiles() throws Exception {
+    ruling = PlaceRuling.Kind.HOLD;
+    long before = node.record.incarnation;
+    node.record.unregistered = before;
+    hearThatItIsOn("main-0");
+
+    TestNode.until(
+        () -> node.host().copies().stream().anyMatch(copy -> copy.status().notServing() == null));
+
+    assertThat(node.record.incarnation).isEqualTo(before + 1);
+    assertThat(node.host().copy(0).count(List.of("ann"), () -> true).get()).containsExactly(5);
   }
 
   @Test
@@ -162,6 +249,7 @@ class NodeMovesTest {
   private void hearThatItIsOn(String holder) {
     StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
     map.addShardsBuilder().setMoved(true).setPrimary(holder).addCopiesBuilder().setNode(holder);
+    map.addNodesBuilder().setName("main-1").setRpc("127.0.0.1:" + port);
     node.host().learn(map.build());
   }
 

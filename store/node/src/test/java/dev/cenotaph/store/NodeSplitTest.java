@@ -14,12 +14,14 @@ import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.shards.Cuts;
 import dev.cenotaph.protocol.v1.Cut;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.PlaceReport;
 import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.Sender;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.StoreShards;
+import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.split.SplitHost;
 import io.grpc.Status;
 import java.io.IOException;
@@ -91,6 +93,76 @@ class NodeSplitTest {
     assertThat(child.ack(ids.subList(0, 1)).get()).isEmpty();
     assertThat(rowsOf(child)).isEmpty();
     assertThat(rowsOf(node.store())).isEmpty();
+  }
+
+  @Test
+  void aSplitWaitsInItsFirstPhaseWhileTheRowsAreDamaged() throws Exception {
+    start(StoreKind.BLOB);
+    node.put(LEAVES, 0, 5);
+    node.close();
+    TestNode.damage(node.layout().data(), "0000300003");
+    restart();
+
+    node.host().learn(preparing("main"));
+    until(() -> !node.alerts().isEmpty() || !reports.isEmpty());
+    assertThat(reports).isEmpty();
+
+    node.put(LEAVES, 0, 5);
+    until(() -> !reports.isEmpty());
+  }
+
+  @Test
+  void aReplicaIsReadyForASplitOnlyWhileItFollows() throws Exception {
+    start(StoreKind.APPEND_LOG);
+    node.close();
+    node.replicas = List.of("copy");
+    restart();
+    try (TestNode replica = node.replica()) {
+      replica.serve(TestNode.NO_TRIMMING);
+      node.close();
+      until(() -> replica.store().status().notFollowing() != null);
+      replica
+          .host()
+          .reportTo(
+              report -> {
+                reports.add(report);
+                return PlaceRuling.getDefaultInstance();
+              });
+
+      replica.host().learn(preparing("copy"));
+      Thread.sleep(1000);
+      assertThat(reports).isEmpty();
+      assertThat(NodeStatus.of(List.of(replica.store(), replica.store())).notFollowing())
+          .isNotNull();
+
+      restart();
+      until(() -> !reports.isEmpty());
+    }
+  }
+
+  @Test
+  void aChildRefusesABackupThatItsParentTookAfterTheSplit() throws Exception {
+    fillAndCut();
+    awaitChild();
+    hear(CLEANING);
+    until(() -> reports.stream().anyMatch(NodeSplitTest::saysTheParentIsClean));
+    node.store().backup().get();
+    node.close();
+    TestNode.copy(
+        node.backups().newest().orElseThrow().folder(),
+        Layout.of(node.config(), 1).backups().resolve("0000000099"));
+
+    assertThatThrownBy(this::restart).hasMessageContaining("has no rows of shard 1");
+  }
+
+  private static StoreShards preparing(String store) {
+    StoreShards.Builder map = StoreShards.newBuilder().setStore(store);
+    map.addShardsBuilder()
+        .setVersion(2)
+        .setSplit(SplitPhase.PREPARING)
+        .addCopiesBuilder()
+        .setNode(store + "-0");
+    return map.build();
   }
 
   @Test
@@ -211,6 +283,43 @@ class NodeSplitTest {
     release.run();
 
     until(() -> node.host().copy(1) != null);
+  }
+
+  @Test
+  void aStartDeletesTheFencesThatWereCopiedForAChildWhichNeverOpened() throws Exception {
+    start(StoreKind.APPEND_LOG);
+    node.close();
+    Path fences = Files.createDirectories(Layout.of(node.config(), 1).fences());
+    Files.writeString(fences.resolve("copied"), "before a crash");
+
+    restart();
+
+    assertThat(fences).doesNotExist();
+  }
+
+  @Test
+  void theCleaningEndsThoughALossWasAcceptedOnEachSideOfTheCut() throws Exception {
+    start(StoreKind.APPEND_LOG);
+    node.put(STAYS, 0, 3);
+    node.store().backup().get();
+    TestNode.copy(node.layout().backups(), dir.resolve("old"));
+    node.close();
+    TestNode.delete(node.layout().writes());
+    startUnready();
+    node.repair(RepairOptions.NONE);
+    awaitCut();
+    node.loseDisk();
+    Files.createDirectories(node.home());
+    TestNode.copy(dir.resolve("old"), node.layout().backups());
+    // As after a recovery of the authority, which knows the cut but not how far the log went.
+    node.record.log = Optional.of(LogMark.getDefaultInstance());
+
+    startUnready();
+    hear(CLEANING);
+    node.repair(RepairOptions.NONE);
+
+    assertThat(node.store().status().appliedOffset()).isGreaterThan(cut.getOffset());
+    until(() -> reports.stream().anyMatch(NodeSplitTest::saysTheParentIsClean));
   }
 
   private static boolean saysTheParentIsClean(PlaceReport report) {

@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.CopyPlace;
@@ -22,6 +24,7 @@ import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.log.JsonFiles;
 import dev.cenotaph.store.log.Lineage;
+import dev.cenotaph.store.log.WriteLog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -420,5 +423,39 @@ class RepairTest {
     for (TestNode node : List.of(primary, near, far)) {
       assertThat(node.keysOf(subject)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void aRepairThatGivesUpNothingSetsNoBackupAside() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    near.close();
+    far.close();
+    primary.store().backup().get();
+    primary.close();
+    primary.serve(NO_TRIMMING);
+    primary.put("ann", 10, 11);
+    primary.store().backup().get();
+    primary.close();
+    delete(primary.layout().data());
+    delete(primary.layout().writes());
+
+    primary.repair(new RepairOptions(null, List.of("near-0", "far-0")));
+
+    primary.close();
+    assertThat(primary.backups().all()).isEqualTo(primary.backups().restorable());
+  }
+
+  @Test
+  void aBackupThatWasSetAsideIsNoSourceHoweverHighItsOffset() throws Exception {
+    startAll(StoreKind.KEY_VALUE);
+    primary.close();
+    try (var empty = JournaledEngine.open(dir.resolve("empty"), Engines.of(StoreKind.KEY_VALUE))) {
+      primary.backups().takeAside(empty, new LogMarker(7, WriteLog.OFFSETS_SKIPPED));
+    }
+    delete(primary.layout().writes());
+
+    primary.repair(RepairOptions.NONE);
+
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 10));
   }
 }

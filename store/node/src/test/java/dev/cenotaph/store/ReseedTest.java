@@ -6,13 +6,17 @@ import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.text;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Sender;
+import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.log.WriteLog;
 import java.io.IOException;
 import java.io.InputStream;
@@ -134,8 +138,7 @@ class ReseedTest {
     shard.handTo(rotten);
     shard.awaitInSync(3);
     empty.loseDisk();
-    writeUntilTrimmed();
-
+    assertThat(rotten.store().status().logStartOffset()).isPositive();
     shard.start(empty);
     shard.awaitInSync(3);
 
@@ -152,7 +155,50 @@ class ReseedTest {
     assertThat(empty.count("new")).isEqualTo(2);
   }
 
+  @Test
+  void theNewCopyOfAMoveWaitsForTheCopyThatMayBeSoundAndSaysWhy() throws Exception {
+    TestNode empty = emptyBesideDamage(true);
+    StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
+    ShardState.Builder state = map.addShardsBuilder();
+    for (TestNode node : shard.nodes) {
+      state.addCopiesBuilder().setNode(node.name()).setReplaces(node.equals(empty) ? "main-3" : "");
+    }
+    state.addCopiesBuilder().setNode("main-3");
+    List<TestNode> damaged = shard.nodes.stream().filter(node -> !node.equals(empty)).toList();
+    damaged.forEach(node -> node.host().learn(map.build()));
+
+    shard.start(empty);
+    until(() -> String.valueOf(empty.store().status().notServing()).contains("may be on main-3."));
+    assertThat(empty.store().status().appliedOffset()).isZero();
+
+    state.getCopiesBuilder(3).setWrittenOff(true);
+    damaged.forEach(node -> node.host().learn(map.build()));
+    shard.awaitInSync(3);
+  }
+
+  @Test
+  void aFollowerLeavesADamagedSegmentThoughItsShardTakesNoWrite() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, TestNode.NO_TRIMMING);
+    TestNode follower = shard.followers().get(0);
+    write(4);
+    follower.awaitCaughtUpWith(shard.primary());
+    TestNode.damage(follower.layout().writes(), "0000300003");
+    shard.erased.add("gone");
+
+    assertThatThrownBy(() -> follower.purge(Throttle.NONE)).hasMessageContaining("damaged");
+
+    until(() -> follower.store().status().logStartOffset() >= 4);
+    follower.purge(Throttle.NONE);
+  }
+
   private TestNode rebuildBesideDamage(boolean inBoth) throws Exception {
+    TestNode empty = emptyBesideDamage(inBoth);
+    shard.start(empty);
+    shard.awaitInSync(3);
+    return empty;
+  }
+
+  private TestNode emptyBesideDamage(boolean inBoth) throws Exception {
     shard = new ThreeCopies(dir, StoreKind.BLOB, EAGER_TRIMMING);
     TestNode primary = shard.primary();
     TestNode empty = shard.followers().get(0);
@@ -166,8 +212,6 @@ class ReseedTest {
     for (TestNode each : inBoth ? List.of(primary, third) : List.of(primary)) {
       TestNode.damage(each.layout().data(), "0000300003");
     }
-    shard.start(empty);
-    shard.awaitInSync(3);
     return empty;
   }
 

@@ -38,6 +38,9 @@ final class ScriptedFencing implements Fencing, Gate {
     volatile boolean reachable = true;
     volatile long withheldFences;
 
+    /** The incarnation that the registry no longer has. */
+    volatile long unregistered = -1;
+
     /** Runs as a read passes the gate. */
     volatile Runnable onBarrier = () -> {};
 
@@ -163,6 +166,9 @@ final class ScriptedFencing implements Fencing, Gate {
 
   @Override
   public Condition condition() {
+    if (incarnation == record.unregistered) {
+      return Condition.UNREGISTERED;
+    }
     return open ? Condition.SERVING : Condition.STARTING;
   }
 

@@ -82,6 +82,20 @@ class StoppedShardTest {
   }
 
   @Test
+  void aRepairBeginsBeyondWhatAnyCopyHasRecorded() throws Exception {
+    shard.close();
+    first.loseDisk();
+    second.loseDisk();
+    third.highestRecorded = 3 * WriteLog.OFFSETS_SKIPPED;
+    shard.start(first, second, third);
+    shard.awaitStopped();
+
+    acceptLoss(third);
+
+    assertThat(third.store().status().durableOffset()).isGreaterThan(third.highestRecorded);
+  }
+
+  @Test
   void aRepairWorksWhileTheAuthorityIsDown() throws Exception {
     shard.close();
     first.loseDisk();

@@ -29,8 +29,10 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.CopyProcess;
+import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.protocol.v1.TurnedAway;
@@ -87,6 +89,13 @@ final class TestNode implements AutoCloseable {
       () -> CompletableFuture.completedFuture(List.of());
 
   Schedule schedule = Schedule.DEFAULT;
+  volatile long highestRecorded;
+  String address = "127.0.0.1";
+  String backupsFolder = "backups";
+
+  /** Whether its store has one copy, though it has three nodes. */
+  boolean alone;
+
   private final Path dir;
   private final String store;
   private final StoreKind kind;
@@ -94,6 +103,7 @@ final class TestNode implements AutoCloseable {
   private ThreeCopies copies;
   private int number;
   private StoreNode host;
+  private boolean running;
   private volatile ShardCopy node;
   private Server server;
   private volatile LiveParticipant.Store openStore;
@@ -186,22 +196,23 @@ final class TestNode implements AutoCloseable {
   NodeConfig config() {
     List<StoreSpec> stores = new ArrayList<>();
     StoreSpec main = new StoreSpec("main", kind, 1, null).on(schedule);
-    stores.add(copies == null ? main : main.withCopies(3, 0));
+    stores.add(copies == null || alone ? main : main.withCopies(3, 0));
     replicas.forEach(name -> stores.add(new StoreSpec(name, kind, 1, "main").on(schedule)));
     List<NodeSpec> nodes = new ArrayList<>();
     List<Grant> grants = new ArrayList<>();
     for (StoreSpec spec : stores) {
-      for (int i = 0; i < spec.nodeCount(); i++) {
+      for (int i = 0; i < (copies == null ? spec.nodeCount() : 3); i++) {
         String name = spec.nodeName(i);
         String data = dir.resolve(name).resolve("data").toString();
-        String rpc = "127.0.0.1:" + (copies == null ? primaryPort : copies.ports.get(i));
+        String rpc = address + ":" + (copies == null ? primaryPort : copies.ports.get(i));
         nodes.add(new NodeSpec(name, spec.name(), i, "", rpc, List.of(), data, ""));
         grants.add(Grant.of(name, Role.NODE, name));
       }
     }
     String name = name();
     Path home = home();
-    var folders = new NodeConfig.Folders(home + "/log", home + "/backups", home + "/spool");
+    var folders =
+        new NodeConfig.Folders(home + "/log", home + "/" + backupsFolder, home + "/spool");
     var cluster = new ClusterMap("test", stores, nodes);
     return new NodeConfig(
         NodeConfig.FORMAT, name, cluster, "127.0.0.1", name, grants, null, folders);
@@ -306,7 +317,10 @@ final class TestNode implements AutoCloseable {
             },
             nanos -> {});
     host.peers().askAboutStores(authority);
+    host.reportTo(report -> PlaceRuling.newBuilder().setHighestOffset(highestRecorded).build());
+    host.peers().learnLevelFrom(() -> Levels.NEWEST);
     node = host.copy(0);
+    running = true;
     if (!host.services().isEmpty()) {
       server = Servers.start(config(), new Grants(config().grants()), host.services());
     }
@@ -359,8 +373,9 @@ final class TestNode implements AutoCloseable {
       server.shutdownNow().awaitTermination();
       server = null;
     }
-    if (node != null) {
+    if (running) {
       host.close();
+      running = false;
       node = null;
     }
   }

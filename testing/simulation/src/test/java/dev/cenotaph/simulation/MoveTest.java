@@ -124,6 +124,21 @@ class MoveTest extends ShardScript {
   }
 
   @RepeatedTest(FEW_SEEDS)
+  void anOnlyCopyGoesOnIfItsSuccessorDiesDuringTheHandOver(RepetitionInfo repetition) {
+    begin(repetition, 1);
+    StoreHost d = awaitCopy(moves.drain(a));
+    await(() -> shard.state().getClaimant().getNode().equals(d.name()));
+    d.crash(FOR_GOOD);
+    assertThat(set()).containsExactlyInAnyOrder(a, d);
+
+    world.pass(TAKEOVER);
+    await(() -> serves(a));
+
+    assertThat(confirms(a)).isTrue();
+    d.start();
+  }
+
+  @RepeatedTest(FEW_SEEDS)
   void anOnlyCopyThatHasMovedKeepsTheRecordOfItsLog(RepetitionInfo repetition) {
     begin(repetition, 1);
     StoreHost d = awaitCopy(moves.drain(a));

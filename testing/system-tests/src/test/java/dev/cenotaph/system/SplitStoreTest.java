@@ -4,6 +4,7 @@ import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.CenotaphClient;
@@ -13,18 +14,24 @@ import dev.cenotaph.client.Write;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.launcher.NodeFolder;
 import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.ShardMap;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,11 +53,24 @@ class SplitStoreTest {
             new StoreSpec("jobs", StoreKind.QUEUE, 1, null));
     try (TestCluster cluster = TestCluster.up(dir, new Topology(3, stores));
         CenotaphClient app = cluster.client(cluster.tokens.writer())) {
-      for (StoreSpec spec : stores) {
-        fill(cluster, app.store(spec.name()));
-        begin(cluster, spec.name(), 1);
-      }
+      byte[] blob = new byte[8 << 20];
+      new Random(1).nextBytes(blob);
+      assertThat(app.store("files").upload("ann", 1, "scan", new ByteArrayInputStream(blob)))
+          .isInstanceOf(Outcome.Accepted.class);
+      stores.forEach(spec -> fill(cluster, app.store(spec.name())));
+      cluster.node("events-0").kill();
+      stores.forEach(spec -> begin(cluster, spec.name(), 1));
+      cluster.operate("POST", "/v1/holds", Map.of("subject", "ann", "reason", "Audit")).expect(201);
+      String held = cluster.operate("POST", "/v1/erasures", Map.of("subject", "ann")).text("id");
+      restartAuthorityWithANewReplicaOfEvents(cluster);
+      cluster.restart("events-0");
       awaitEnd(cluster);
+
+      soon().until(() -> cluster.look("/v1/stores").body().contains("mirror"));
+      assertThat(cluster.erasure(held).get("state").asText()).isEqualTo("held");
+      var read = new ByteArrayOutputStream();
+      assertThat(app.store("files").download("ann", "scan", read)).isTrue();
+      assertThat(Arrays.mismatch(read.toByteArray(), blob)).isEqualTo(-1);
       for (StoreSpec spec : stores) {
         StoreClient store = app.store(spec.name());
         SUBJECTS.forEach(subject -> put(store, subject, "later"));
@@ -74,6 +94,13 @@ class SplitStoreTest {
       fill(cluster, ledger);
       put(ledger, "ann", "key");
       String before = cluster.awaitComplete(cluster.erase("ann")).get("id").asText();
+      String childs =
+          IntStream.range(0, 100)
+              .mapToObj(n -> "later-" + n)
+              .filter(subject -> new ShardMap(2).shardOf(subject) == 1)
+              .findFirst()
+              .orElseThrow();
+      put(ledger, childs, "key");
       Path oldData = cluster.copyDisk("ledger-0");
 
       try (SteadyWriter writer = new SteadyWriter(ledger);
@@ -93,8 +120,13 @@ class SplitStoreTest {
       assertThat(cluster.erasure(before).at("/stores/ledger/rows_removed").asLong()).isOne();
       soon().until(() -> cluster.erasure(before).at("/stores/ledger/purged_at").isTextual());
 
+      cluster.awaitComplete(cluster.erase(childs));
       cluster.swapDisk("ledger-0", oldData);
       cluster.restart("ledger-0");
+      assertThat(ledger.list(childs, "", 10).join().getRowsList()).isEmpty();
+      assertThat(operator.store("ledger").countEach(0, "ledger-0", List.of(childs)).join())
+          .as("in the parent, as soon as it serves")
+          .containsExactly(0L);
       checkRows(ledger, "key");
       checkEachCopyHasOnlyItsOwn(cluster, "ledger", 1);
       soon().until(() -> cluster.look("/v1/audit?type=split_ended").items().size() == 5);
@@ -115,8 +147,13 @@ class SplitStoreTest {
 
       // No phase ends without the replica, so the first can be held for as long as the test needs.
       cluster.node("copy-0").kill();
-      begin(cluster, "ledger", 1);
+      var refused =
+          new FutureTask<>(
+              () -> Hosts.command(Map.of(), 4, dir, "store", "split", "ledger", "--yes", "--wait"));
+      new Thread(refused).start();
+      soon().until(() -> !phases(cluster).isEmpty());
       Hosts.command(Map.of(), 0, dir, "store", "abandon-split", "ledger");
+      refused.get();
       assertThat(phases(cluster)).isEmpty();
       begin(cluster, "ledger", 1);
       crashThePrimary(cluster, 0, writer);
@@ -139,6 +176,32 @@ class SplitStoreTest {
       checkEachCopyHasOnlyItsOwn(cluster, "copy", 1);
       soon().until(() -> cluster.look("/v1/erasures?state=partial").items().isEmpty());
       assertThat(cluster.look("/v1/alerts").body()).doesNotContain("writes_lost");
+    }
+  }
+
+  private static void restartAuthorityWithANewReplicaOfEvents(TestCluster cluster)
+      throws IOException {
+    List<String> members = List.of("authority-0", "authority-1", "authority-2");
+    for (String member : members) {
+      cluster.node(member).kill();
+      Path file = cluster.node(member).folder().config();
+      JsonNode config = Json.MAPPER.readTree(file.toFile());
+      config
+          .get("cluster")
+          .withArrayProperty("stores")
+          .addPOJO(new StoreSpec("mirror", StoreKind.APPEND_LOG, 1, "events"));
+      ObjectNode node = Json.MAPPER.valueToTree(cluster.layout.spec("events-0"));
+      config
+          .get("cluster")
+          .withArrayProperty("nodes")
+          .add(node.put("name", "mirror-0").put("store", "mirror"));
+      Json.MAPPER.writeValue(file.toFile(), config);
+    }
+    for (String member : members) {
+      cluster.node(member).start();
+    }
+    for (String member : members) {
+      cluster.processes.awaitReady(member);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ReceiptReply;
 import dev.cenotaph.protocol.v1.ShardChangeReply;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
 /** Applies the copies' own commands: their starts, their receipts and their changes to a shard. */
 final class CopyCalls {
   private static final int FIRST_LEVEL_TO_NOTE_WHO_LED = 5;
+  private static final int FIRST_LEVEL_TO_PASS_BACKUPS_ON = 5;
 
   private final FenceLog log;
   private final NodeLedger nodes;
@@ -99,10 +101,15 @@ final class CopyCalls {
       reply.addAllSpared(stores.hostedCalls().judge(member, receipt));
       Verification.Builder heard =
           Verification.newBuilder().setReceivedAtMs(atMs).setRevision(revision.now());
-      if (controls.levels().saved().getLevel() >= FIRST_LEVEL_TO_NOTE_WHO_LED) {
+      int level = controls.levels().saved().getLevel();
+      if (level >= FIRST_LEVEL_TO_NOTE_WHO_LED) {
         shards.ledSinceMs(member).ifPresent(heard::setLedSinceMs);
       }
       nodes.confirm(member, shard, receipt, heard);
+      if (level >= FIRST_LEVEL_TO_PASS_BACKUPS_ON
+          && receipt.getObservationsList().stream().anyMatch(Observation::hasBackups)) {
+        copies.tookOverBackups(stores.registry().copiesOf(member.store()), member);
+      }
       orders.endDeletions(member.store().getStore(), position -> isConfirmed(member, position));
     }
     return reply;

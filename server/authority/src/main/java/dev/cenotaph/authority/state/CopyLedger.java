@@ -12,7 +12,9 @@ import dev.cenotaph.authority.state.v1.WriteOff;
 import dev.cenotaph.authority.state.v1.WrittenOff;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.KnownDisks;
+import dev.cenotaph.protocol.v1.BackupRecord;
 import dev.cenotaph.protocol.v1.KnownDisk;
+import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -278,6 +280,31 @@ record CopyLedger(
       }
     }
     return store.build();
+  }
+
+  /** A backup that a copy lists is no longer on a disk that its place has lost. */
+  void tookOverBackups(StoreCopies copies, Member heir) {
+    List<BackupRecord> listed = nodes.get(heir).kept().record().getBackups().getBackupsList();
+    for (Member lost : copies.all(heir.shard())) {
+      if (lost.leftADisk() && lost.id().equals(heir.id()) && !heir.writtenOff()) {
+        NodeState node = nodes.get(lost);
+        NodeCustody.Builder kept = node.kept().record().toBuilder();
+        List<BackupRecord> left =
+            kept.getBackups().getBackupsList().stream()
+                .filter(
+                    old ->
+                        listed.stream()
+                            .noneMatch(
+                                own ->
+                                    own.getId().equals(old.getId())
+                                        && own.getTakenAtMs() == old.getTakenAtMs()))
+                .toList();
+        if (left.size() < kept.getBackups().getBackupsCount()) {
+          kept.getBackupsBuilder().clearBackups().addAllBackups(left);
+          nodes.set(lost, node.keeping(kept));
+        }
+      }
+    }
   }
 
   /** Names a disk again that has files of a shard which has left its node. */

@@ -101,7 +101,8 @@ final class MoveLedger {
       }
       return PlaceRuling.newBuilder()
           .setKind(PlaceRuling.Kind.HOLD)
-          .setUnstarted(ledger.nodes().get(member).incarnation() == 0)
+          .setUnstarted(ledger.nodes().get(member).bootId() == 0)
+          .setHighestOffset(highestOffset(member.shard()))
           .build();
     }
     if (report.hasDeleted() && report.getDeleted().getCopy() == member.number()) {
@@ -114,6 +115,13 @@ final class MoveLedger {
         .setKind(PlaceRuling.Kind.DELETE)
         .setCopy(member.number())
         .build();
+  }
+
+  private long highestOffset(int shard) {
+    return copies.all(shard).stream()
+        .mapToLong(each -> ledger.nodes().get(each).kept().record().getLog().getOffset())
+        .max()
+        .orElse(0);
   }
 
   /** A node can answer only for the disk that it has now. */

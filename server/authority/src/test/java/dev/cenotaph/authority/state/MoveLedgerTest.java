@@ -175,6 +175,22 @@ class MoveLedgerTest extends CopiesFixture {
   }
 
   @Test
+  void aBackupThatOutlivesItsCopysLogIsListedOnceAndOnlyWhileItExists() {
+    register(1, 1);
+    Observation.Builder listed = Observation.newBuilder();
+    listed.getBackupsBuilder().addBackupsBuilder().setId("1").setTakenAtMs(1);
+    observe(0, listed);
+    start(onDisk(0, 500));
+    observe(0, listed);
+    long id = erase();
+    assertThat(aftermath(id).getBackupsList()).hasSize(1);
+
+    listed.getBackupsBuilder().clearBackups();
+    observe(0, listed);
+    assertThat(aftermath(id).getBackupsList()).isEmpty();
+  }
+
+  @Test
   void aNodeOnAnotherDiskCannotClearTheOldOnesName() {
     begin(plan -> plan);
     lead(0, 1, 3);
@@ -208,8 +224,10 @@ class MoveLedgerTest extends CopiesFixture {
     confirm(0, 1, 2, 3);
     assertThat(waitsFor(id)).as("the earlier copy's process").containsExactly("kv-2");
 
+    assertThat(ask(2).getUnstarted()).isTrue();
     start(onDisk(2, 202));
     start(onDisk(2, 202));
+    assertThat(ask(2).getUnstarted()).isFalse();
     order(MoveOrder.newBuilder().setAbandon(true));
     deleted(2, first, 102);
     assertThat(waitsFor(id)).containsExactly("kv-2");

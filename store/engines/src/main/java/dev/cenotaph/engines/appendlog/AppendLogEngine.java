@@ -79,6 +79,13 @@ public final class AppendLogEngine implements RowEngine {
   }
 
   @Override
+  public long lastAddedIn(Path snapshot) throws IOException {
+    try (var copy = new SegmentFolder(snapshot, SEGMENT_ROWS)) {
+      return copy.lastOffset();
+    }
+  }
+
+  @Override
   public void check() throws IOException {
     RowEngine.super.check();
     for (Segment segment : segments.all()) {

@@ -4,12 +4,14 @@ import static java.lang.Integer.MAX_VALUE;
 
 import dev.cenotaph.engines.WorkBudget;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 
 /** One table of a {@link Rocks} database. */
 public final class Table {
@@ -25,6 +27,14 @@ public final class Table {
 
   public byte @Nullable [] get(byte[] key) throws RocksDBException {
     return db.get(handle, key);
+  }
+
+  public Optional<byte[]> lastKey() throws RocksDBException {
+    try (RocksIterator entries = db.newIterator(handle, tuning.wholeTable)) {
+      entries.seekToLast();
+      entries.status();
+      return entries.isValid() ? Optional.of(entries.key()) : Optional.empty();
+    }
   }
 
   EncodedBatch newEncodedBatch() {

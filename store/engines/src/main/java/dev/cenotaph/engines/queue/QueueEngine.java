@@ -151,6 +151,13 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
+  public long lastAddedIn(Path snapshot) throws IOException {
+    try (var copy = new Rocks(snapshot, JobTables.FAMILIES)) {
+      return copy.call(() -> JobTables.of(copy).records().lastKey().map(JobTables::id).orElse(0L));
+    }
+  }
+
+  @Override
   public void check() throws IOException {
     rocks.check();
   }

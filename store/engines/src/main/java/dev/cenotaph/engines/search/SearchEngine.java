@@ -13,6 +13,7 @@ import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -76,6 +77,34 @@ public final class SearchEngine implements TextSearch {
   public void snapshot(Path folder) throws IOException {
     rows.snapshot(folder.resolve(ROWS));
     index.snapshot(folder.resolve(TEXT));
+  }
+
+  /** Builds the index again from the rows. */
+  @Override
+  public void level() throws IOException {
+    RowScan documents = index.rawScan();
+    String cursor = "";
+    do {
+      RowScan.Stretch stretch = documents.scan(cursor, Limits.PAGE_ROWS);
+      index.sweep(
+          stretch.rows().stream()
+              .map(row -> new Target(row.subject(), Long.MAX_VALUE))
+              .distinct()
+              .toList(),
+          Integer.MAX_VALUE);
+      cursor = stretch.next();
+    } while (!cursor.isEmpty());
+    do {
+      Page page = rows.scan(cursor, Limits.PAGE_ROWS, subject -> 0);
+      index.apply(
+          page.rows().stream()
+              .<Change>map(
+                  row ->
+                      new Change.Put(
+                          row.offset(), row.subject(), row.generation(), row.key(), row.value()))
+              .toList());
+      cursor = page.next();
+    } while (!cursor.isEmpty());
   }
 
   @Override

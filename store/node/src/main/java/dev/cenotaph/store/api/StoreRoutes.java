@@ -11,6 +11,7 @@ import dev.cenotaph.engines.Page;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Download;
 import dev.cenotaph.http.Exchange;
+import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.participant.GateClosedException;
@@ -57,7 +58,7 @@ final class StoreRoutes {
     WriteRoutes writes = new WriteRoutes(requests);
     routes.put(ROW, writes::put, WRITER);
     routes.delete(ROW, writes::delete, WRITER);
-    routes.post("/v1/writes", new BatchRoute(requests)::write, WRITER);
+    routes.post(HttpServer.WRITES_PATH, new BatchRoute(requests)::write, WRITER);
     routes.get(ROW, this::get, WRITER);
     routes.get(
         SUBJECT + "/rows",

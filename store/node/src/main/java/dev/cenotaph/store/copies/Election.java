@@ -138,7 +138,10 @@ final class Election {
         Stream.concat(Stream.of(own), stances.values().stream())
             .filter(answer -> !answer.stance().getHearsPrimary())
             .toList();
-    boolean alone = leaderless.size() < 2 && !peers.isOnly(owner.state().getInSyncList());
+    boolean alone =
+        leaderless.size() < 2
+            && !peers.isOnly(owner.state().getInSyncList())
+            && !new Swap(owner.state(), peers.self().getNode()).canStandAlone();
     if (!alone && peers.self().getLogId() != 0 && wins(own, leaderless)) {
       claim();
     } else if (leaderless.size() > stances.size()) {

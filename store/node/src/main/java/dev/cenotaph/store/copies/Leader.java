@@ -241,7 +241,8 @@ final class Leader {
                 !Messenger.isWrittenOff(state, follower.getNode())
                     && (isMember(follower) || stateOf(follower).isReady()));
     Swap swap = new Swap(state, peers.self().getNode());
-    boolean sole = peers.isOnly(rule.accepted()) || swap.leavesPrimaryAlone();
+    boolean sole =
+        peers.isOnly(rule.accepted()) || swap.leavesPrimaryAlone() || swap.canStandAlone();
     if (chosen.isEmpty() && !sole) {
       chosen = keepingUp(follower -> !Messenger.isWrittenOff(state, follower.getNode()));
     }

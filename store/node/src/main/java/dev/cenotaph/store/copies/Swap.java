@@ -20,6 +20,16 @@ record Swap(ShardState state, String self) {
     return state.getCopiesCount() == 2 && arriving().getNode().equals(self);
   }
 
+  /**
+   * Whether this is either end of an only copy's move, and in sync. It then has every committed
+   * write, so the shard can go on with it alone, as before the move.
+   */
+  boolean canStandAlone() {
+    return state.getCopiesCount() == 2
+        && ShardMaps.arriving(state).isPresent()
+        && state.getInSyncList().stream().anyMatch(member -> member.getNode().equals(self));
+  }
+
   /** Those of the followers that belong in the set, given which ones have swept. */
   List<CopyProcess> choose(List<CopyProcess> followers, Predicate<CopyProcess> swept) {
     CopyPlace arriving = arriving();

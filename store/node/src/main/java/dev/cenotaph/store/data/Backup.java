@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
@@ -11,8 +12,10 @@ import dev.cenotaph.participant.BackupCatalog;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.store.BackupInfo;
 import dev.cenotaph.store.log.JsonFiles;
+import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.replication.Snapshot;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -30,6 +33,7 @@ public record Backup(
     BackupCatalog.Entry entry,
     int heldModulus) {
   static final String MANIFEST = "backup.json";
+  private static final String DAMAGED = "damaged";
 
   record Manifest(int format, long takenAtMs, long bytes, int scrubs, long scrubbedAtMs) {
     static final int FORMAT = 1;
@@ -81,6 +85,24 @@ public record Backup(
 
   public Path data() {
     return dataIn(folder, scrubs);
+  }
+
+  /** Whether it is known to hold damaged rows. */
+  public boolean isDamaged() {
+    return Files.exists(folder.resolve(DAMAGED));
+  }
+
+  /** The epochs that wrote its rows. A backup of 0.4.0 or earlier names none. */
+  public Lineage lineage() {
+    try {
+      return Lineage.read(new FolderDisk(folder));
+    } catch (JsonFiles.DamagedException e) {
+      return Lineage.NONE;
+    }
+  }
+
+  public void markDamaged() throws IOException {
+    DurableFiles.replace(folder.resolve(DAMAGED), new byte[0]);
   }
 
   Positions purged() {

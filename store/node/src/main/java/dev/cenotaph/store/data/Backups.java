@@ -21,6 +21,7 @@ import dev.cenotaph.store.log.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -53,6 +54,9 @@ public final class Backups implements BackupCatalog {
   /** One call of {@link #prune} is short, since checkpoints wait for the same thread. */
   private static final Duration PRUNING_TURN = Duration.ofSeconds(1);
 
+  private static final Duration NOTE_RUNNING_EVERY = Duration.ofMinutes(1);
+  private static final Duration LONG_STOP = Duration.ofHours(1);
+
   record Aside(int format, long atMs) {
     static final int FORMAT = 1;
 
@@ -62,6 +66,8 @@ public final class Backups implements BackupCatalog {
   }
 
   private final Path root;
+  private final Layout layout;
+  private final int laidOutShards;
   private final Duration retention;
   private final Duration every;
   private final boolean blobs;
@@ -77,6 +83,7 @@ public final class Backups implements BackupCatalog {
   private final Map<Path, Long> setAsideAtMs = new HashMap<>();
   private final Multiset<Backup> pinned = HashMultiset.create();
   private long lastNumber;
+  private long notedRunningAtNanos = System.nanoTime();
 
   /** The backup that is being taken, whose files already hold rows. */
   private volatile @Nullable Entry drafted;
@@ -98,6 +105,8 @@ public final class Backups implements BackupCatalog {
     this.clock = clock;
     setAsideClock = new SetAsideClock(clock);
     root = layout.backups();
+    this.layout = layout;
+    laidOutShards = store.shards();
     retention = store.schedule().backupRetention();
     every = store.schedule().backupEvery();
     blobs = store.kind() == StoreKind.BLOB;
@@ -116,7 +125,41 @@ public final class Backups implements BackupCatalog {
     if (!found.stream().allMatch(backup -> backup.entry().id().matches("\\d+"))) {
       found.sort(Comparator.comparingLong(backup -> backup.entry().takenAtMs()));
     }
-    found.forEach(this::add);
+    for (Backup backup : found) {
+      skipStop(backup.folder());
+      add(backup);
+    }
+  }
+
+  /**
+   * A long stop does not count towards a set-aside backup's retention, since it looks just like a
+   * start on clocks that are all ahead. The mark's time says when the node last ran.
+   */
+  private void skipStop(Path folder) throws IOException {
+    Path mark = folder.resolve(SET_ASIDE);
+    long stoppedMs = Files.exists(mark) ? clock.millis() - changedAtMs(mark) : 0;
+    if (Math.abs(stoppedMs) > LONG_STOP.toMillis()) {
+      writeAside(folder, Backup.readFile(folder, SET_ASIDE, Aside.class).atMs() + stoppedMs);
+    }
+  }
+
+  private void noteRunning() throws IOException {
+    if (System.nanoTime() - notedRunningAtNanos > NOTE_RUNNING_EVERY.toNanos()) {
+      notedRunningAtNanos = System.nanoTime();
+      for (Backup backup : all()) {
+        if (!restorable().contains(backup)) {
+          touchAside(backup.folder());
+        }
+      }
+    }
+  }
+
+  private void touchAside(Path folder) throws IOException {
+    Files.setLastModifiedTime(folder.resolve(SET_ASIDE), FileTime.from(clock.instant()));
+  }
+
+  static String nameOf(long number) {
+    return String.format(Locale.ROOT, "%010d", number);
   }
 
   static boolean isBackup(String folderName) {
@@ -126,6 +169,7 @@ public final class Backups implements BackupCatalog {
   /** A scrub that a crash cut short leaves its copy, or the snapshot that it had replaced. */
   private Backup readAndTidy(Path folder) throws IOException {
     Backup backup = Backup.read(folder, retention);
+    FolderOwner.checkBackup(folder, Math.max(laidOutShards, backup.heldModulus()), layout);
     for (Path other : MoreFiles.listFiles(folder)) {
       if (other.getFileName().toString().matches("data(-\\d+)?") && !other.equals(backup.data())) {
         DurableFiles.sync(folder);
@@ -208,18 +252,23 @@ public final class Backups implements BackupCatalog {
     return List.copyOf(byId.values());
   }
 
-  /** Whether the schedule calls for another. The first is timed from the making of the folder. */
+  /** Whether the schedule calls for another. The first is timed from the copy's first start. */
   public boolean anotherIsDue() throws IOException {
     Optional<Backup> newest = newest();
     long sinceMs =
         newest.isPresent()
             ? newest.get().entry().takenAtMs()
-            : Files.getLastModifiedTime(root).toMillis();
+            : Math.min(changedAtMs(root), changedAtMs(FolderOwner.fileIn(layout)));
     return sinceMs + every.toMillis() <= clock.millis();
   }
 
+  private static long changedAtMs(Path path) throws IOException {
+    return Files.exists(path) ? Files.getLastModifiedTime(path).toMillis() : Long.MAX_VALUE;
+  }
+
   /**
-   * Takes a backup while the engine runs.
+   * Takes a backup while the engine runs. It trusts the rows, which {@link CopyContext#backUp} has
+   * read.
    *
    * @param applied how far the log had been applied before this call
    */
@@ -277,12 +326,17 @@ public final class Backups implements BackupCatalog {
   }
 
   private void markAside(Path folder) throws IOException {
-    var now = new Aside(Aside.FORMAT, setAsideClock.latestMs());
-    Io.checked(() -> JsonFiles.write(new FolderDisk(folder), SET_ASIDE, now));
+    writeAside(folder, setAsideClock.latestMs());
+  }
+
+  private void writeAside(Path folder, long atMs) throws IOException {
+    Io.checked(
+        () -> JsonFiles.write(new FolderDisk(folder), SET_ASIDE, new Aside(Aside.FORMAT, atMs)));
+    touchAside(folder);
   }
 
   private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
-    Path folder = root.resolve(String.format(Locale.ROOT, "%010d", ++lastNumber));
+    Path folder = root.resolve(nameOf(++lastNumber));
     long takenAtMs = System.currentTimeMillis();
     String id = folder.getFileName().toString();
     long expiresAtMs = takenAtMs + retention.toMillis();
@@ -293,6 +347,13 @@ public final class Backups implements BackupCatalog {
       engine.snapshot(Backup.dataIn(draft(), 0), applied);
       new Backup.Manifest(Backup.Manifest.FORMAT, takenAtMs, Folders.bytes(draft()), 0, 0)
           .write(draft());
+      FolderOwner.label(draft(), layout);
+      // A split's child counts its own epochs, and may be repaired from this.
+      new DataFolder(layout.data())
+          .lineage()
+          .through(applied.offset())
+          .unnumbered()
+          .write(new FolderDisk(draft()));
       if (aside) {
         markAside(draft());
       }
@@ -369,6 +430,7 @@ public final class Backups implements BackupCatalog {
    * ones take many calls.
    */
   public void prune() throws IOException {
+    noteRunning();
     DiskBudget budget = new DiskBudget();
     long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
     Folders.Deleter inTime = folder -> budget.deleteFolder(folder, blobs, untilNanos);

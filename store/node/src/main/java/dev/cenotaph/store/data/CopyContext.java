@@ -4,6 +4,7 @@ import dev.cenotaph.core.Loop;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.HeldModulus;
 import dev.cenotaph.engines.JournaledEngine;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -13,8 +14,12 @@ import dev.cenotaph.store.split.Ownership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -33,11 +38,17 @@ public record CopyContext(
     Tuning tuning,
     Fencing.Starter fencing,
     Backups backups,
+    RowDamage damage,
     Staging staging,
     Replayer.Counts counts,
     AtomicReference<List<StoreFault>> warnings,
     Loop upkeep,
     LongConsumer logSyncNanos) {
+  /**
+   * An earlier authority would take an alert that it does not know for a reason to stop erasures.
+   */
+  private static final int FIRST_LEVEL_TO_REPORT_DAMAGE = 5;
+
   public Ownership ownership() {
     return peers.ownership(identity.shard());
   }
@@ -56,6 +67,7 @@ public record CopyContext(
         tuning,
         fencing,
         backups,
+        damage,
         staging,
         counts,
         warnings,
@@ -67,27 +79,71 @@ public record CopyContext(
     return new DataFolder(layout.data());
   }
 
+  /** All that the copy wants alerts raised for. */
+  List<StoreFault> alerts() {
+    Optional<StoreFault> damaged =
+        damage.alert(identity.shard()).filter(any -> peers.level() >= FIRST_LEVEL_TO_REPORT_DAMAGE);
+    return Stream.concat(Objects.requireNonNull(warnings.get()).stream(), damaged.stream())
+        .toList();
+  }
+
   /**
-   * Sets closed data aside if the fetched backup that is to replace it is damaged, since it may
-   * hold the last sound copy of some rows. To refuse the backup would keep the copy out for good.
+   * Reads all the rows, and then backs them up. Every backup that can displace another, or let a
+   * log or a copy go, is taken here. Damaged rows are backed up only if nothing is left that could
+   * mend them.
+   *
+   * @param mendable whether something besides the copy's backups could
+   */
+  public Backup backUp(JournaledEngine engine, Supplier<LogMarker> applied, boolean mendable)
+      throws IOException {
+    String found = damage.read(engine.rows());
+    if (found != null && (mendable || !backups.restorable().stream().allMatch(Backup::isDamaged))) {
+      throw new RowDamage.Refusal(found);
+    }
+    Backup taken = backups.take(engine, applied.get());
+    if (found != null) {
+      taken.markDamaged();
+    }
+    return taken;
+  }
+
+  /**
+   * Sets a closed copy's rows aside if the fetched backup that is to replace them is damaged. To
+   * refuse the backup would keep the copy out for good.
    */
   public void setAsideUnlessIncomingIsSound() throws IOException {
-    String damage =
-        data().marker().offset() == 0 ? null : data().damageInIncoming(identity.store().kind());
-    if (damage != null) {
-      try (JournaledEngine engine = openEngine()) {
-        Path aside = backups.takeAside(engine, engine.marker()).folder();
-        LoggerFactory.getLogger(CopyContext.class)
-            .error(
-                "The primary has sent a damaged backup: {}. This copy's rows are kept in {}",
-                damage,
-                aside);
-      }
+    boolean empty = data().marker().offset() == 0 && backups.restorable().isEmpty();
+    String found = empty ? null : data().damageInIncoming(identity.store().kind());
+    if (found != null) {
+      setAllAside("The primary has sent a damaged backup: " + found);
     }
   }
 
+  /** Keeps a closed copy's data and backups, which may hold the last sound copy of some rows. */
+  public void setAllAside(String why) throws IOException {
+    if (data().marker().offset() > 0) {
+      try (JournaledEngine engine = openEngine()) {
+        backups.takeAside(engine, engine.marker());
+      }
+    }
+    backups.setAside(backup -> true);
+    LoggerFactory.getLogger(CopyContext.class)
+        .error("{}. This copy's rows are set aside in {}", why, layout.backups());
+  }
+
   public JournaledEngine openEngine() throws IOException {
-    return openEngine(data().current());
+    try {
+      return openEngine(data().current());
+    } catch (IOException e) {
+      // The engine names a file or a folder of its own, and emptying only that would not do.
+      throw new IOException(
+          "Cannot open "
+              + data().current()
+              + " ("
+              + e.getMessage()
+              + "). If it is damaged, move all of that folder away, and the node rolls forward from its backups and log",
+          e);
+    }
   }
 
   /** Opens this copy's data, or a backup of it, within the copy's share of the heap. */

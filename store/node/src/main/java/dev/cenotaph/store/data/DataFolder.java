@@ -2,6 +2,7 @@ package dev.cenotaph.store.data;
 
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
@@ -11,7 +12,6 @@ import dev.cenotaph.store.log.Lineage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -73,12 +73,22 @@ public record DataFolder(Path root) {
   }
 
   /** Reads all that is ready for {@link #swapIn}, and says how it is damaged, if it is. */
-  public @Nullable String damageInIncoming(StoreKind kind) {
+  public @Nullable String damageInIncoming(StoreKind kind) throws IOException {
     try (JournaledEngine engine = JournaledEngine.open(incoming(), Engines.of(kind))) {
       engine.rows().check();
       return null;
     } catch (IOException | RuntimeException e) {
-      return Objects.requireNonNullElse(e.getMessage(), e.toString());
+      return RowDamage.describe(e);
+    }
+  }
+
+  /** Throws unless an engine can open what is ready for {@link #swapIn}, which then goes. */
+  public void requireIncomingOpens(StoreKind kind) throws IOException {
+    try {
+      Io.checked(() -> JournaledEngine.open(incoming(), Engines.of(kind)).close());
+    } catch (IOException e) {
+      tidy();
+      throw e;
     }
   }
 

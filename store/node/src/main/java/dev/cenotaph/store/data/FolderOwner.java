@@ -2,6 +2,7 @@ package dev.cenotaph.store.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.Formats;
@@ -46,6 +47,38 @@ public record FolderOwner(int format, String store, int shard) {
         JsonFiles.write(new FolderDisk(folder), FILE, self);
       }
     }
+  }
+
+  /** Says in a new backup whose it is. */
+  static void label(Path backup, Layout copy) throws IOException {
+    if (Files.exists(fileIn(copy))) {
+      DurableFiles.replace(backup.resolve(FILE), Files.readAllBytes(fileIn(copy)));
+    }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if a backup that holds this modulus lacks the copy's
+   * subjects.
+   */
+  static void checkBackup(Path backup, int modulus, Layout copy) {
+    if (Files.exists(fileIn(copy)) && Files.exists(backup.resolve(FILE))) {
+      FolderOwner own = read(copy.log());
+      FolderOwner its = read(backup);
+      checkArgument(
+          its.store.equals(own.store) && (its.shard - own.shard) % modulus == 0,
+          "%s is a backup of shard %s of %s from when that had %s shards, so it has no rows of shard %s of %s. Move it away",
+          backup,
+          its.shard,
+          its.store,
+          modulus,
+          own.shard,
+          own.store);
+    }
+  }
+
+  /** The file that is written once, when a copy first opens in its log folder. */
+  static Path fileIn(Layout layout) {
+    return layout.log().resolve(FILE);
   }
 
   static boolean isClaimed(Layout layout) {

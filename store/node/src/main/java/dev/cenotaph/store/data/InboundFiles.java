@@ -10,6 +10,11 @@ public interface InboundFiles {
   /** Waits until the engine has applied every record that the files hold and a purge must reach. */
   default void awaitApplied(Throttle throttle) {}
 
+  /** Whether an empty engine could get every row from these files alone. */
+  default boolean holdEveryRow() {
+    return false;
+  }
+
   /**
    * Purges the records up to an offset that the engine has applied.
    *

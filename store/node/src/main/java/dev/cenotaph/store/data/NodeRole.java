@@ -60,5 +60,8 @@ public interface NodeRole extends Closeable {
   /** Called often on the upkeep thread. */
   void maintain() throws IOException;
 
+  /** Why it may hold rows that no other node has whole, or null if it cannot. It may block. */
+  @Nullable String whyIrreplaceable();
+
   StoreStatus status();
 }

@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.shards.ShardMaps;
 import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.StoreShards;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ public final class Peers {
   private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
   private volatile ShardMap shardMap;
   private volatile boolean replicated;
+  private volatile IntSupplier level = () -> 0;
   private volatile Supplier<CompletableFuture<Collection<StoreShards>>> allStores =
       () -> CompletableFuture.failedFuture(new IllegalStateException("The node is starting"));
 
@@ -90,6 +93,15 @@ public final class Peers {
       replicated = true;
     }
     ownership(shard.getShard()).heard(shard);
+  }
+
+  /** Says how to learn the cluster's feature level. */
+  public void learnLevelFrom(IntSupplier heardLevel) {
+    level = heardLevel;
+  }
+
+  int level() {
+    return level.getAsInt();
   }
 
   public Ownership ownership(int shard) {
@@ -155,6 +167,37 @@ public final class Peers {
         .map(state -> state.getCopiesList().stream().map(CopyPlace::getNode).toList())
         .orElseGet(
             () -> store.nodesOf(shard % store.shards()).stream().map(store::nodeName).toList());
+  }
+
+  /** The same with their parts in moves, or none until the shard map has been heard. */
+  public List<CopyPlace> placesOf(int shard) {
+    return state(store.name(), shard).map(ShardState::getCopiesList).orElse(List.of());
+  }
+
+  /** Whether the shard's primary is the only copy that is in sync. */
+  public boolean hasOneInSync(int shard) {
+    return state(store.name(), shard).filter(state -> state.getInSyncCount() == 1).isPresent();
+  }
+
+  public boolean hasMoved(int shard) {
+    return state(store.name(), shard).filter(ShardState::getMoved).isPresent();
+  }
+
+  /** The store's other nodes, with or without copies. None until the shard map has been heard. */
+  public List<String> otherNodes() {
+    StoreShards map = heard.getOrDefault(store.name(), StoreShards.getDefaultInstance());
+    return Stream.concat(
+            map.getNodesList().stream().map(NodeAddress::getName),
+            map.getShardsList().stream()
+                .flatMap(state -> state.getCopiesList().stream())
+                .map(CopyPlace::getNode))
+        .filter(this::isOtherNode)
+        .distinct()
+        .toList();
+  }
+
+  public boolean isOtherNode(String node) {
+    return !node.equals(config.name()) && StoreSpec.storeOfNode(node).equals(store.name());
   }
 
   /** The shards of which this node is to hold a copy. */

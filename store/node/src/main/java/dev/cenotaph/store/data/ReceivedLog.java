@@ -5,14 +5,11 @@ import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.RecordFile;
-import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.FrameRing;
-import dev.cenotaph.store.log.LogDamagedException;
-import dev.cenotaph.store.log.RecordCodec;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.v1.LogPiece;
 import java.io.IOException;
@@ -92,20 +89,10 @@ public final class ReceivedLog implements AutoCloseable {
 
   /** Takes the frames into the engine of a stopped node, which has no gate to pass them through. */
   public void rollForward(JournaledEngine engine, Tombstones tombstones) throws IOException {
-    long end = engine.marker().offset();
-    try (Reader reader = readAfter(end)) {
-      for (List<Frame> frames = reader.read(); !frames.isEmpty(); frames = reader.read()) {
-        List<Change> changes = new ArrayList<>();
-        for (Frame frame : frames) {
-          RecordCodec.decode(frame.without(tombstones, new HashSet<>()), values, changes);
-        }
-        engine.apply(changes);
-        end = frames.get(frames.size() - 1).last();
-      }
-    } catch (LogDamagedException e) {
-      LOG.error("What the replica received after offset {} is lost: {}", end, e.getMessage());
+    try (Reader reader = readAfter(engine.marker().offset())) {
+      long end = RollForward.apply(engine, reader::read, values, tombstones);
+      engine.checkpoint(new LogMarker(engine.marker().logId(), end));
     }
-    engine.checkpoint(new LogMarker(engine.marker().logId(), end));
   }
 
   /** Deletes an earlier process's files, once a checkpoint covers all that they could give. */

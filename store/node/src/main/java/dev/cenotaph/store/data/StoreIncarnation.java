@@ -16,7 +16,10 @@ import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.log.JobIds;
@@ -30,7 +33,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -61,6 +63,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
   private final Fencing fencing;
   private final Replayer replayer;
   private final IncarnationPurger purger;
+  private final InboundFiles inbound;
 
   private volatile int heldModulus;
   private volatile long epochId;
@@ -71,6 +74,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
 
   public StoreIncarnation(CopyContext context, InboundFiles inbound) throws IOException {
     this.context = context;
+    this.inbound = inbound;
     engine = context.openEngine();
     RowEngine rows = engine.rows();
     LogMarker marker = engine.marker();
@@ -83,7 +87,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
             engine::apply, engineLoop, marker.offset(), jobs == null ? () -> {} : jobs::offer);
     Layout layout = context.layout();
     purger = new IncarnationPurger(this, engine, inbound, context.data());
-    var custody = new Custody(engine.rawScan(), purger, context.backups(), context.warnings()::get);
+    var custody = new Custody(engine.rawScan(), purger, context.backups(), context::alerts);
     fencing =
         context
             .fencing()
@@ -114,6 +118,20 @@ public final class StoreIncarnation implements OpenData, Closeable {
   public void keepOnly(Portion portion, Throttle pace) throws IOException {
     purger.dropOthers(portion, engineLoop, pace);
     heldModulus = portion.modulus();
+  }
+
+  /** Whether any stored row is of this shard's subjects. On the upkeep thread. */
+  public boolean hasRowOf(Portion portion) throws IOException {
+    RowScan scan = engine.rows().rawScan();
+    String cursor = "";
+    do {
+      RowScan.Stretch stretch = scan.scan(cursor, Limits.PAGE_ROWS);
+      if (stretch.rows().stream().anyMatch(row -> portion.owns(row.subject()))) {
+        return true;
+      }
+      cursor = stretch.next();
+    } while (!cursor.isEmpty());
+    return false;
   }
 
   /** Fills a new data folder with the rows, and gives it this marker. */
@@ -339,19 +357,25 @@ public final class StoreIncarnation implements OpenData, Closeable {
 
   /** On the upkeep thread, for data that is known to be worth keeping though it may not serve. */
   public Backup backupAsItIs() throws IOException {
+    requireOpen();
     // A backup holds every write that was acknowledged before it was asked for.
     applier.caughtUp().join();
-    return context.backups().take(engine, applied());
+    // Until a split's cutting ends, a child can be filled from its parent again.
+    boolean mendable =
+        inbound.holdEveryRow() || context.ownership().portion().split() == SplitPhase.CUTTING;
+    return context.backUp(engine, this::applied, mendable);
+  }
+
+  private void requireOpen() throws IOException {
+    if (closed) {
+      throw new IOException("The node is replacing its data");
+    }
   }
 
   /** Reads all the rows, and says how they are damaged, if they are. On the upkeep thread. */
-  public @Nullable String damage() {
-    try {
-      engine.rows().check();
-      return null;
-    } catch (IOException | RuntimeException e) {
-      return Objects.requireNonNullElse(e.getMessage(), e.toString());
-    }
+  public @Nullable String damage() throws IOException {
+    requireOpen();
+    return context.damage().read(engine.rows());
   }
 
   /** On the upkeep thread, for data that is about to be given up. */

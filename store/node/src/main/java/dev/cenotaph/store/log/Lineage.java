@@ -143,10 +143,14 @@ public record Lineage(int format, List<Span> spans) {
 
   /**
    * The record at this offset, named with the epoch that wrote it. A repaired log starts at an
-   * offset that no record has, and that is named with the epoch which follows it.
+   * offset that no record has, and that is named with the first epoch that begins there. A later
+   * one may yet be cut off.
    */
   public LogMark markAt(long offset) {
-    Span span = offset > spanOf(offset).last() ? spanOf(offset + 1) : spanOf(offset);
+    Span span = spanOf(offset);
+    if (offset > span.last()) {
+      span = spans.stream().filter(each -> each.after() == offset).findFirst().orElse(span);
+    }
     return LogMark.newBuilder()
         .setEpochId(span.epochId())
         .setEpoch(span.number())

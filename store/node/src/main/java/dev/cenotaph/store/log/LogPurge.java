@@ -1,11 +1,13 @@
 package dev.cenotaph.store.log;
 
+import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -117,11 +119,16 @@ final class LogPurge {
 
   /** Visits the frames between two offsets. Returns false if told to stop. */
   private boolean read(long sequence, long after, long last, Visitor visitor) throws IOException {
-    try (SegmentFile file = segments.open(sequence)) {
+    try (SegmentFile file = orDamaged(() -> segments.open(sequence))) {
       long position = SegmentFile.FIRST_FRAME;
       for (long offset = after; offset < last; ) {
-        SegmentFile.Header header = file.header(position);
-        Frame frame = header == null || header.after() != offset ? null : file.frame(header);
+        long at = position;
+        SegmentFile.Header header =
+            orDamaged(() -> Optional.ofNullable(file.header(at))).orElse(null);
+        Frame frame =
+            header == null || header.after() != offset
+                ? null
+                : orDamaged(() -> Optional.ofNullable(file.frame(header))).orElse(null);
         if (header == null || frame == null) {
           throw file.damagedAt(position);
         }
@@ -133,6 +140,20 @@ final class LogPurge {
         throttle.rest();
       }
       return true;
+    }
+  }
+
+  /**
+   * A segment that cannot be read is dropped as a damaged one is, once a sound backup covers it.
+   */
+  private static <T> T orDamaged(Io.Call<T> read) throws IOException {
+    try {
+      return read.call();
+    } catch (UncheckedIOException e) {
+      var damage =
+          new LogDamagedException("A segment of the log cannot be read: " + e.getMessage());
+      damage.initCause(e);
+      throw damage;
     }
   }
 }

@@ -168,16 +168,26 @@ final class SegmentFile implements AutoCloseable, Framing {
 
   private void checkHeader() throws IOException {
     ByteBuffer header = file.readUpTo(0, FIRST_FRAME);
-    if (header.limit() < FIRST_FRAME || header.getInt() != MAGIC) {
+    if (header.limit() < FIRST_FRAME) {
       throw damagedAt(0);
     }
+    int magic = header.getInt();
     version = header.getInt();
-    if (version < 1 || version > VERSION) {
-      throw new IOException(
-          path() + ": this release reads formats 1 to " + VERSION + ", not " + version);
+    boolean belongs =
+        header.getLong() == logId && header.getLong() == (coversSequence() ? ~sequence : sequence);
+    // The header has no checksum, but that of a frame shows just as well where the file belongs.
+    if (version == VERSION && ((magic == MAGIC && belongs) || header(FIRST_FRAME) != null)) {
+      return;
     }
-    if (header.getLong() != logId
-        || header.getLong() != (coversSequence() ? ~sequence : sequence)) {
+    if (magic != MAGIC) {
+      throw damagedAt(0);
+    }
+    if (version < 1 || version > VERSION) {
+      // A later format comes with a later format of the history, which has a checksum.
+      throw new LogDamagedException(
+          path() + " is damaged: this release reads formats 1 to " + VERSION + ", not " + version);
+    }
+    if (!belongs) {
       throw new LogDamagedException(path() + " does not belong at this place in this log");
     }
   }

@@ -60,25 +60,35 @@ final class SegmentIndex {
    */
   Tail load(long base) throws IOException {
     List<Long> found = onDisk();
-    if (found.isEmpty() || found.get(found.size() - 1) - found.get(0) != found.size() - 1) {
+    if (found.isEmpty()) {
       throw new LogDamagedException(folder + " is missing a segment file");
     }
     retired.addAll(retiredOnDisk());
+
     Tail tail = null;
-    for (int i = found.size() - 1; i >= 0; i--) {
-      long sequence = found.get(i);
+    LogDamagedException beyondTail = null;
+    for (long sequence = found.get(found.size() - 1); sequence >= found.get(0); sequence--) {
       try (SegmentFile file = open(sequence)) {
         SegmentFile.Header first = file.header(SegmentFile.FIRST_FRAME);
         if (first != null) {
-          add(first.after(), sequence);
           tail = tail == null ? file.scan(sequence, first.after()) : tail;
+          add(first.after(), sequence);
         } else if (tail == null && file.hasFrameBeyond(SegmentFile.FIRST_FRAME)) {
           throw file.damagedAt(SegmentFile.FIRST_FRAME);
         }
+      } catch (LogDamagedException e) {
+        // An older segment that is missing or damaged fails only the readers that need it.
+        beyondTail = tail == null ? e : beyondTail;
       }
     }
     if (tail != null) {
-      return tail;
+      return beyondTail == null
+          ? tail
+          : new Tail(
+              tail.sequence(), tail.position(), tail.doubtfulBytes(), tail.offset(), beyondTail);
+    }
+    if (beyondTail != null) {
+      throw beyondTail;
     }
     if (found.get(0) != 1) {
       throw new LogDamagedException(folder + " is missing a segment file");

@@ -52,6 +52,8 @@ public final class ValueFiles {
 
   /** Adds a piece to a replica's copy of a value. */
   public void receive(long offset, ByteString piece) {
+    // A write that fails may leave bytes, which a purge must find.
+    sizes.putIfAbsent(offset, 0L);
     try (Disk.File file = folder.openUnsynced(name(offset))) {
       file.write(piece.asReadOnlyByteBuffer(), file.size());
     }

@@ -176,6 +176,14 @@ public final class Replica implements NodeRole {
   }
 
   @Override
+  public @Nullable String whyIrreplaceable() {
+    String trouble = current.follower().trouble();
+    return trouble == null || current.store().applier().offset() == 0
+        ? null
+        : "It does not follow its primary: " + trouble;
+  }
+
+  @Override
   public StoreStatus status() {
     ReplicaIncarnation now = current;
     Follower follower = now.follower();

@@ -40,8 +40,17 @@ final class ReplicaIncarnation implements Closeable {
             frames -> received.append(frames, store.fencing()::heldTombstones),
             context.data()::keep);
     link.onTurn(follower::primaryChanged);
-    redo = new Redo(loop, store, received, files, follower::start);
+    redo = new Redo(loop, store, received, files, this::follow);
     redo.start();
+  }
+
+  /** The authority takes a copy that has never started for empty, so it must stay so until then. */
+  private void follow() {
+    if (store.applier().offset() > 0) {
+      follower.start();
+    } else {
+      var unused = store.fencing().authorityTime().thenRunAsync(follower::start, loop);
+    }
   }
 
   StoreIncarnation store() {

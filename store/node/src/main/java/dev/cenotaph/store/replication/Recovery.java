@@ -55,8 +55,7 @@ public final class Recovery {
     if (backup != null
         && log.fit(backup.marker()) == Fit.FOLLOWS
         && (empty || log.fit(data.marker()) == Fit.TOO_OLD)) {
-      LOG.info("Reseeding the data folder from {}", backup.name());
-      data.restoreNewestBackup();
+      data.restoreBackup(marker -> log.fit(marker) == Fit.FOLLOWS);
     }
     String mismatch = mismatch(log, data.marker(), backup);
     return mismatch == null ? new Ready(log) : new Lost(mismatch);

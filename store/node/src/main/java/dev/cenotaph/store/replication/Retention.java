@@ -21,6 +21,11 @@ public record Retention(long backupAfterBytes, long keepLogBytes) {
     }
   }
 
+  /** Whether a lost data folder could not be brought back, as on a copy that was just seeded. */
+  public static boolean lacksBase(WriteLog log, List<Snapshot> backups) {
+    return log.startOffset() > 0 && usable(log, backups).isEmpty();
+  }
+
   public boolean backupIsDue(WriteLog log, List<Snapshot> oldestFirst) {
     List<Snapshot> usable = usable(log, oldestFirst);
     if (usable.isEmpty()) {

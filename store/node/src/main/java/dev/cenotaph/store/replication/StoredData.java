@@ -3,6 +3,7 @@ package dev.cenotaph.store.replication;
 import dev.cenotaph.engines.LogMarker;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** A node's data folder and backups, while no engine has them open. */
 public interface StoredData {
@@ -11,6 +12,9 @@ public interface StoredData {
 
   Optional<Snapshot> newestBackup();
 
-  /** Replaces the data folder's contents by the newest backup's. */
-  void restoreNewestBackup() throws IOException;
+  /**
+   * Replaces the data folder's contents by those of the best backup that the log continues, if one
+   * will do.
+   */
+  void restoreBackup(Predicate<LogMarker> continued) throws IOException;
 }

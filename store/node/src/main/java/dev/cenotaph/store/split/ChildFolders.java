@@ -6,10 +6,12 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.DiskId;
 import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.Lineage;
 import java.io.IOException;
@@ -21,7 +23,7 @@ import java.security.SecureRandom;
  * Fills the folders of a child's copy from its parent's on the same node. They count as a copy only
  * once they have been opened, so after a crash they are simply filled again.
  */
-final class ChildFolders {
+public final class ChildFolders {
   private final CopyContext parent;
   private final Layout layout;
   private final DataFolder data;
@@ -35,6 +37,17 @@ final class ChildFolders {
     data = new DataFolder(layout.data());
     refill = layout.wasOpened();
     discard();
+  }
+
+  /** For a node's start. The split may have been abandoned, and otherwise copies them again. */
+  public static void dropUnusedFences(NodeConfig config) throws IOException {
+    int highest = Layout.highestShardOnDisk(config);
+    for (int shard = Peers.storeOf(config).shards(); shard <= highest; shard++) {
+      Layout child = Layout.of(config, shard);
+      if (!child.wasOpened()) {
+        FileTrees.delete(child.fences());
+      }
+    }
   }
 
   /** Does beforehand what needs no row, since the child's writes wait for the rest. */

@@ -18,6 +18,7 @@ import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.NodeRole;
+import dev.cenotaph.store.data.RowDamage;
 import dev.cenotaph.store.data.StoreIncarnation;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -149,6 +150,19 @@ public final class CopySplit implements AutoCloseable {
     }
     int nextChild = portion.shard() + portion.modulus();
     if (portion.split() == PREPARING) {
+      // A replica that cannot follow would never reach the cut, and the split could not be
+      // abandoned.
+      if (role.status().notFollowing() != null) {
+        return false;
+      }
+      // The cleaning takes the child's rows from the log and the backups that could mend them.
+      String damage =
+          context.damage().isFresh()
+              ? context.damage().found()
+              : onUpkeep(() -> role.incarnation().damage());
+      if (damage != null) {
+        throw new RowDamage.Refusal(damage);
+      }
       births.prepare(nextChild);
       // The child's snapshot will have only the later writes to flush.
       store.checkpoint();

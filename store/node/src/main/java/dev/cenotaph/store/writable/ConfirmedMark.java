@@ -17,10 +17,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,11 @@ final class ConfirmedMark implements Closeable {
   private static final int STEP_AT = 120;
   private static final int FILE_BYTES = STEP_AT + Long.BYTES;
 
+  /** These copy a block on each write, so a full disk could fail a store to the page. */
+  private static final Set<String> COPYING = Set.of("btrfs", "zfs", "bcachefs", "f2fs", "apfs");
+
   private final Path path;
+  private final boolean mapsPage;
   private @Nullable MappedByteBuffer page;
   private LogMark whole = LogMark.getDefaultInstance();
   private boolean failing;
@@ -56,6 +62,7 @@ final class ConfirmedMark implements Closeable {
     String name = "shard-" + shard + "-confirmed";
     path = spool.resolve(name);
     DurableFiles.createFolder(spool);
+    mapsPage = !COPYING.contains(Files.getFileStore(spool).type());
     try (Disk.File saved = new FolderDisk(spool).openExisting(name)) {
       mark = saved == null ? LogMark.getDefaultInstance() : read(saved);
     }
@@ -102,7 +109,7 @@ final class ConfirmedMark implements Closeable {
       // Writing first gives the page its block, so that a full disk fails here and not in a step.
       file.write(ByteBuffer.wrap(bytes), 0);
       whole = next;
-      page = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+      page = mapsPage ? file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES) : null;
       failing = false;
     } catch (IOException e) {
       if (!failing) {

@@ -32,6 +32,12 @@ record CopyFiles(CopyContext context, CopyLog copyLog) implements InboundFiles {
   }
 
   @Override
+  public boolean holdEveryRow() {
+    WriteLog log = copyLog.log();
+    return log != null && log.soundStartOffset() == 0;
+  }
+
+  @Override
   public void purge(long through, Positions swept, Tombstones tombstones, Throttle throttle)
       throws IOException {
     WriteLog log = copyLog.log();

@@ -3,6 +3,7 @@ package dev.cenotaph.store.writable;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Streams;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
@@ -30,8 +31,6 @@ import dev.cenotaph.store.replication.LogRegistry;
 import dev.cenotaph.store.replication.NotPrimaryException;
 import dev.cenotaph.store.replication.Recovery;
 import dev.cenotaph.store.replication.Replayer;
-import dev.cenotaph.store.replication.Snapshot;
-import dev.cenotaph.store.replication.StoredData;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -41,6 +40,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -69,6 +69,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final GrpcCopyLink link;
   private final Reseed reseed;
   private final SeedCheck seedCheck;
+  private final Succession succession;
   private final KnownReplicas replicas;
   private final ConfirmedMark confirmed;
   private final LogRegistry registry;
@@ -78,7 +79,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     Recovery.Result recovered =
         Recovery.recover(
             context.layout().writeLog(context.identity().store()),
-            new Folders(context),
+            new ClosedData(context),
             new SecureRandom());
     this.context = context;
     network = NetworkThread.shared(context.identity().shard());
@@ -99,6 +100,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     link = new GrpcCopyLink(context, network, threads.network(), log);
     reseed = new Reseed(context, store.fencing());
     seedCheck = new SeedCheck(context, store, log);
+    succession = new Succession(context);
     shard =
         new CheckedShard(
             store.fencing().shard(),
@@ -203,6 +205,16 @@ final class CopyIncarnation implements CopyHost, Closeable {
     return seedCheck;
   }
 
+  /** See {@link Succession#prove}. */
+  CompletableFuture<Holding> prove(long offset) {
+    return succession.prove(this, offset);
+  }
+
+  /** Whether {@link #holding} counts all that the log has. */
+  boolean hasReadableLog() {
+    return records != null;
+  }
+
   StoreIncarnation store() {
     return store;
   }
@@ -245,6 +257,29 @@ final class CopyIncarnation implements CopyHost, Closeable {
     return holdingThrough(records == null ? 0 : records.durableOffset());
   }
 
+  /** The ends of all that this copy's files hold and that is known to have been confirmed. */
+  List<LogMarker> confirmedEnds() {
+    LogMark noted = confirmed.get();
+    return Streams.concat(
+            Stream.of(store.applied()),
+            Stream.of(new LogMarker(noted.getEpochId(), noted.getOffset()))
+                .filter(holding()::contains),
+            context.backups().restorable().stream().map(Backup::marker))
+        .toList();
+  }
+
+  /**
+   * Whether a copy that serves with this lineage has gone on without confirmed writes of this
+   * one's. Records that it lacks were never confirmed, unless it has accepted a loss since. Its log
+   * then starts far beyond this one's end.
+   */
+  boolean isGivenUpBy(Lineage other) {
+    LogMarker end = holding().reaches();
+    return !other.includesRecordsOf(end)
+        && (!other.includesRecordsOf(store.applied())
+            || other.newest().after() - end.offset() > WriteLog.OFFSETS_SKIPPED / 2);
+  }
+
   /** The same, after reading the log to find any damage. */
   Holding soundHolding() throws IOException {
     return holdingThrough(
@@ -274,6 +309,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
     }
     if (isStuck()) {
       return "Its engine or an upload stands still. A disk may have hung";
+    }
+    String refusal = reseed.refusal();
+    if (refusal != null) {
+      return refusal;
     }
     if (reseed.underWay()) {
       return "It is being rebuilt from another copy";
@@ -339,22 +378,5 @@ final class CopyIncarnation implements CopyHost, Closeable {
       LoggerFactory.getLogger(CopyIncarnation.class).error("The rest of the log is lost", e);
     }
     replayer.applied().join();
-  }
-
-  private record Folders(CopyContext context) implements StoredData {
-    @Override
-    public LogMarker marker() throws IOException {
-      return context.data().marker();
-    }
-
-    @Override
-    public Optional<Snapshot> newestBackup() {
-      return context.backups().newest().map(Backup::snapshot);
-    }
-
-    @Override
-    public void restoreNewestBackup() throws IOException {
-      context.data().restore(context.backups().newest().orElseThrow());
-    }
   }
 }

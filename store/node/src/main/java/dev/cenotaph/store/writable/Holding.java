@@ -35,11 +35,16 @@ record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage 
         .build();
   }
 
-  /** This one, which is a copy's own data, and then that copy's backups. */
+  /** This one, which is a copy's own data, and then that copy's backups that are not set aside. */
   List<Holding> withBackups(CopyContext context) {
     List<Holding> all = new ArrayList<>(List.of(this));
-    for (Backup each : context.backups().all()) {
-      all.add(new Holding(node, each, each.marker(), lineage));
+    for (Backup each : context.backups().restorable()) {
+      all.add(
+          new Holding(
+              node,
+              each,
+              each.marker(),
+              lineage.includes(each.marker()) ? lineage : each.lineage()));
     }
     return all;
   }

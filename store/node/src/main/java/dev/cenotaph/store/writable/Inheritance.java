@@ -31,7 +31,9 @@ record Inheritance(CopyContext child, WritableCopies onNode) {
             parent.incarnation().notServing() == null,
             "Shard %s may hold this shard's rows from before a split. Accept its loss first, and ask again once it serves",
             born.otherHalf());
-        return Optional.of(backUp(parent));
+        if (hasRowOf(own, parent)) {
+          return Optional.of(backUp(parent));
+        }
       }
     }
     checkState(
@@ -47,6 +49,13 @@ record Inheritance(CopyContext child, WritableCopies onNode) {
     return parent.incarnation().heldModulus() < born.modulus()
         && parent.current().holding().withBackups(parent.context()).stream()
             .anyMatch(source -> source.lastRecord() > 0);
+  }
+
+  /** A parent that was rebuilt from a cleaned log claims the first modulus, and has no such row. */
+  private static boolean hasRowOf(Portion own, WritableCopy parent) {
+    return CompletableFuture.supplyAsync(
+            () -> Io.call(() -> parent.incarnation().hasRowOf(own)), parent.context().upkeep())
+        .join();
   }
 
   private Holding backUp(WritableCopy parent) {

@@ -7,8 +7,11 @@ import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,10 +21,68 @@ import org.slf4j.LoggerFactory;
 public record OtherCopies(CopyContext context) {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** The primary comes first, since it is the likeliest to be up. */
   List<String> names() {
-    return context.peers().copiesOf(context.identity().shard()).stream()
+    int shard = context.identity().shard();
+    String primary = context.peers().primaryOf(context.identity().store().name(), shard);
+    return context.peers().copiesOf(shard).stream()
         .filter(node -> !node.equals(context.identity().node()))
+        .sorted(Comparator.comparing(node -> !node.equals(primary)))
         .toList();
+  }
+
+  /**
+   * What the store's nodes still hold that have no place in the shard. It adds those that do not
+   * answer to {@code silent}.
+   */
+  List<Holding> askFormer(List<String> silent) {
+    List<Holding> found = new ArrayList<>();
+    for (String node : context.peers().otherNodes()) {
+      try {
+        if (!names().contains(node)) {
+          found.add(inquire(node, Position.newBuilder()));
+        }
+      } catch (StatusRuntimeException e) {
+        if (!String.valueOf(e.getStatus().getDescription()).startsWith(WritableCopies.NO_COPY)) {
+          silent.add(node);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Has a copy show a sound backup that reaches an offset. It throws as {@link #inquire} does. */
+  Holding backUp(String node, long offset) {
+    return inquire(node, Position.newBuilder().setBackedUp(true).setOffset(offset));
+  }
+
+  /** Throws {@link StatusRuntimeException} if the node gives no answer. */
+  Holding inquire(String node, Position.Builder question) {
+    NodeSpec found =
+        context
+            .peers()
+            .node(node)
+            .orElseThrow(
+                Status.UNAVAILABLE.withDescription("It has no address")::asRuntimeException);
+    return inquire(context.config(), question.setShard(context.identity().shard()).build(), found);
+  }
+
+  private static Holding inquire(NodeConfig config, Position question, NodeSpec node) {
+    ManagedChannel channel = Channels.peer(config, node.rpc());
+    try {
+      return Holding.from(
+          node.name(),
+          ReplicationGrpc.newBlockingStub(channel).withDeadlineAfter(PATIENCE).inquire(question));
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  /** Asks the primary to log a record, if it can be reached. */
+  void askForRecord(String primary) {
+    Position question =
+        Position.newBuilder().setShard(context.identity().shard()).setNeedsRecord(true).build();
+    context.peers().node(primary).ifPresent(node -> ask(context.config(), question, node));
   }
 
   /** The furthest of a copy's log, data and backups, unless it does not answer. */
@@ -44,16 +105,12 @@ public record OtherCopies(CopyContext context) {
   }
 
   private static Optional<Holding> ask(NodeConfig config, Position shard, NodeSpec node) {
-    ManagedChannel channel = Channels.peer(config, node.rpc());
     try {
-      var stub = ReplicationGrpc.newBlockingStub(channel).withDeadlineAfter(PATIENCE);
-      return Optional.of(Holding.from(node.name(), stub.inquire(shard)));
+      return Optional.of(inquire(config, shard, node));
     } catch (StatusRuntimeException e) {
       LoggerFactory.getLogger(OtherCopies.class)
           .warn("{} does not say what it holds: {}", node.name(), e.getMessage());
       return Optional.empty();
-    } finally {
-      channel.shutdownNow();
     }
   }
 }

@@ -3,13 +3,17 @@ package dev.cenotaph.store.writable;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.shards.Cuts;
+import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.store.RepairOptions;
 import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.DataFolder;
+import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Recovery;
@@ -35,23 +39,20 @@ final class Repair {
 
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
-  /** The half-made successor of an only copy cannot take the shard over by itself. */
-  private static final String TAKE_FROM_SUCCESSOR =
-      "stop both nodes, replace the shard's data folder and its log's writes folder here by copies"
-          + " of that node's, start both, and ask again";
-
   private final CopyContext context;
   private final DataFolder data;
   private final long recordedOffset;
   private final List<Holding> sources = new ArrayList<>();
   private final List<Holding> elsewhere = new ArrayList<>();
   private final List<String> absent = new ArrayList<>();
+  private final List<Holding> salvageable = new ArrayList<>();
+  private final Fencing fences;
   private final Holding own;
   private final Holding best;
   private final boolean bestIsDamaged;
 
   /**
-   * Chooses the copy, and fetches it if it is a replica's.
+   * Chooses the copy, and fetches it if it is another node's.
    *
    * @throws IllegalStateException if a better one may exist, or the chosen one cannot be had
    */
@@ -65,14 +66,17 @@ final class Repair {
     this.context = context;
     data = context.data();
     recordedOffset = primary.recordedOffset();
+    fences = primary.store().fencing();
     own = primary.soundHolding();
     sources.addAll(own.withBackups(context));
     hearReplicas(primary.replicas().list(), survivors, options.without());
-    if (sources.stream().allMatch(source -> source.reaches().offset() == 0)) {
+    List<String> silent = hearOtherCopies(primary.log().loss() == null);
+    hearFormerCopies(options.without());
+    if (hasNoRow()) {
       inheritance.find(options.from() != null).ifPresent(sources::add);
     }
     List<Holding> furthest = choose(options.from());
-    hearOtherCopies(furthest.get(0), options, primary.log().loss() == null);
+    requireNoBetterCopy(furthest.get(0), silent, options);
     Holding tried;
     String damage;
     Iterator<Holding> untried = furthest.iterator();
@@ -112,25 +116,53 @@ final class Repair {
     goOnWithout(silent, excused);
   }
 
+  private boolean hasNoRow() {
+    return allKnown().allMatch(source -> source.reaches().offset() == 0);
+  }
+
   /**
-   * What another copy holds is repaired there, so it is only compared. A copy that is alone in the
-   * set may have others too, while its store is being raised.
+   * What another of three copies holds is repaired there, so it is only compared. A copy that is
+   * alone in the set may have others too, while its store is being raised or its shard moved. Gives
+   * those that do not answer.
    */
-  private void hearOtherCopies(Holding chosen, RepairOptions options, boolean needsSecond) {
+  private List<String> hearOtherCopies(boolean needsSecond) {
     var others = new OtherCopies(context);
+    List<String> names = others.names();
+    boolean onlyCopyMoves = names.size() == 1;
     List<String> silent = new ArrayList<>();
-    for (String node : others.names()) {
-      others.ask(node).ifPresentOrElse(elsewhere::add, () -> silent.add(node));
+    for (String node : names) {
+      others
+          .ask(node)
+          .ifPresentOrElse(onlyCopyMoves ? this::offer : elsewhere::add, () -> silent.add(node));
     }
     checkState(
-        !needsSecond || !elsewhere.isEmpty(),
+        !needsSecond || onlyCopyMoves || !elsewhere.isEmpty(),
         "No other copy answers, and a shard needs two. Start one, empty if its disk is gone, and ask again if the shard is still stopped");
+    return silent;
+  }
+
+  /**
+   * A node that the shard has left may have been put back. No shard starts empty without its word.
+   */
+  private void hearFormerCopies(List<String> excused) {
+    List<String> silent = new ArrayList<>();
+    new OtherCopies(context).askFormer(silent).forEach(this::offer);
+    if (hasNoRow() && context.peers().hasMoved(context.identity().shard())) {
+      goOnWithout(silent, excused);
+    }
+  }
+
+  private void offer(Holding other) {
+    sources.add(other);
+    salvageable.add(other);
+  }
+
+  private void requireNoBetterCopy(Holding chosen, List<String> silent, RepairOptions options) {
     Holding furthest = Holding.furthest(elsewhere.stream()).orElse(chosen);
     checkState(
         options.from() != null || !furthest.goesFurtherThan(chosen),
-        "%s holds more of the shard, so %s",
-        furthest.node(),
-        others.names().size() == 1 ? TAKE_FROM_SUCCESSOR : "accept the loss there");
+        "%s holds more of the shard, so accept the loss there",
+        furthest.node());
     goOnWithout(silent, options.without());
   }
 
@@ -174,7 +206,11 @@ final class Repair {
   private void fetch(Holding source, Survivors survivors) throws IOException {
     try {
       Path incoming = data.prepare();
-      survivors.fetch(source.node(), incoming);
+      if (salvageable.contains(source)) {
+        Salvage.fetch(context, source.node(), incoming, fences);
+      } else {
+        survivors.fetch(source.node(), incoming);
+      }
       if (JournaledEngine.markerOf(incoming).offset() < source.reaches().offset()) {
         throw new IOException("It sent less than it had offered");
       }
@@ -192,8 +228,10 @@ final class Repair {
   /**
    * Once the data and the log are closed. The old log goes first and the new one comes last, so a
    * crash on the way leaves the node waiting for the same decision.
+   *
+   * @param highestRecorded how far any copy of the shard has told the authority that its log went
    */
-  RepairReport carryOut() throws IOException {
+  RepairReport carryOut(long highestRecorded) throws IOException {
     Path writes = context.layout().writes();
     if (Files.exists(writes)) {
       Path aside = writes.resolveSibling(LOST_PREFIX + System.currentTimeMillis());
@@ -211,18 +249,27 @@ final class Repair {
       }
       data.swapIn();
     }
-    context.backups().setAside(backup -> isGivenUp(backup.marker(), lineage));
+    context.backups().setAside(backup -> bestIsDamaged || isGivenUp(backup.marker(), lineage));
     long kept = data.marker().offset();
     // No offset of a lost record may be used again, whichever copy may still hold that record.
-    long highest = allKnown().mapToLong(source -> source.reaches().offset()).max().orElse(0);
+    long highest =
+        allKnown()
+            .mapToLong(source -> source.reaches().offset())
+            .reduce(highestRecorded, Math::max);
+    // The cut is such a record too, and a split goes on only in a log that has passed it.
+    Cut cut = context.ownership().portion().cut();
+    if (cut != null) {
+      highest = Math.max(highest, Cuts.childStart(cut).getOffset());
+    }
     var random = new SecureRandom();
     LogMarker start =
         WriteLog.newHistory(Math.max(highest, recordedOffset) + WriteLog.OFFSETS_SKIPPED, random);
     // After a crash from here on the data is at the start, and a second repair needs its lineage.
     data.keep(lineage.through(kept).thenEmptyAt(start));
     try (JournaledEngine engine = context.openEngine()) {
+      level(engine);
       engine.checkpoint(start);
-      context.backups().take(engine, start);
+      context.backUp(engine, () -> start, false);
     }
     WriteLog.create(context.layout().writeLog(), start, lineage.through(kept), random);
 
@@ -235,6 +282,20 @@ final class Repair {
             setAside);
     LOG.warn("An operator accepted the loss of the log: {}", report);
     return report;
+  }
+
+  /**
+   * No replay will make the engine's parts agree. Damaged rows are kept as far as they can be read.
+   */
+  private void level(JournaledEngine engine) throws IOException {
+    try {
+      Io.checked(engine.rows()::level);
+    } catch (IOException e) {
+      if (!bestIsDamaged) {
+        throw e;
+      }
+      LOG.error("The damaged rows are indexed only in part", e);
+    }
   }
 
   /** A backup keeps no lineage, so this looks for a copy whose lineage includes it. */

@@ -26,8 +26,10 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +40,14 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicationService.class);
+
+  /** Of each kind, for each shard. */
   private static final int MAX_CALLS = 64;
 
-  private final Semaphore calls = new Semaphore(MAX_CALLS);
+  /** A replica follows for good, so it must take no room from a seed or from another shard. */
+  private record Lane(int shard, boolean follows) {}
+
+  private final Map<Lane, Semaphore> lanes = new ConcurrentHashMap<>();
   private final WritableCopies primaries;
 
   ReplicationService(WritableCopies primaries) {
@@ -50,6 +57,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   @Override
   public void follow(Position from, StreamObserver<LogPiece> stream) {
     CopyIncarnation primary = admit(forReplica(from.getShard()), false);
+    Semaphore calls = enter(new Lane(from.getShard(), true));
     GrpcFeed.start(
         primary.log(), marker(from), (ServerCallStreamObserver<LogPiece>) stream, calls::release);
   }
@@ -59,7 +67,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     WritableCopy copy = primaries.of(from.getShard());
     CopyContext context = copy.context();
     boolean toCopy = isCopyElseReplica(context, from.getShard());
+    String caller = Callers.require(Role.NODE).name();
     CopyIncarnation primary = admit(copy, toCopy);
+    Semaphore calls = enter(new Lane(from.getShard(), false));
     var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
     out.start(
         () -> {
@@ -67,8 +77,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             // A node that could not send the backup takes none.
             primary.store().fencing().heldPosition();
             Stopwatch spent = Stopwatch.createStarted();
-            if (toCopy && !from.getThoughDamaged()) {
-              primary.seedCheck().giveWayIfDamaged();
+            if (toCopy) {
+              primary.seedCheck().giveWayIfDamaged(caller, from.getDamagedList());
             }
             long checkedMs = spent.elapsed().toMillis();
             // A copy gets a new one, which leaves it the least log to catch up on.
@@ -169,11 +179,16 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   @Override
   public void inquire(Position shard, StreamObserver<OfferRequest> reply) {
     WritableCopy copy = primaries.of(shard.getShard());
-    isCopyElseReplica(copy.context(), shard.getShard());
-    // It reads a file, and the upkeep thread may be busy for longer than the caller waits.
-    (shard.getOfPrimary() ? copy.confirmPrimary() : CompletableFuture.completedFuture(null))
-        .thenApplyAsync(leads -> copy.current().holding().withBackups(copy.context()))
-        .thenApply(all -> Holding.furthest(all.stream()).orElseThrow())
+    boolean ownStore = copy.context().peers().isOtherNode(Callers.require(Role.NODE).name());
+    if (!ownStore) {
+      isCopyElseReplica(copy.context(), shard.getShard());
+    }
+    if (ownStore && shard.getNeedsRecord()) {
+      copy.logBlank();
+    }
+    (ownStore && shard.getBackedUp()
+            ? copy.current().prove(shard.getOffset())
+            : furthest(copy, shard.getOfPrimary()))
         .whenComplete(
             (best, failure) -> {
               if (failure == null) {
@@ -181,9 +196,42 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                 reply.onCompleted();
               } else {
                 reply.onError(
-                    Status.UNAVAILABLE.withDescription(failure.toString()).asRuntimeException());
+                    failure.getCause() instanceof StatusRuntimeException refusal
+                        ? refusal
+                        : Status.UNAVAILABLE
+                            .withDescription(failure.toString())
+                            .asRuntimeException());
               }
             });
+  }
+
+  /** It reads a file, and the upkeep thread may be busy for longer than the caller waits. */
+  private static CompletableFuture<Holding> furthest(WritableCopy copy, boolean ofPrimary) {
+    return (ofPrimary ? copy.confirmPrimary() : CompletableFuture.completedFuture(null))
+        .thenApplyAsync(leads -> copy.current().holding().withBackups(copy.context()))
+        .thenApply(all -> Holding.furthest(all.stream()).orElseThrow());
+  }
+
+  /** It holds the upkeep thread, so that no backup or part of the log goes meanwhile. */
+  @Override
+  public void salvage(Position shard, StreamObserver<BackupPiece> stream) {
+    WritableCopy copy = primaries.of(shard.getShard());
+    copy.context().peers().requireCopy(shard.getShard());
+    Semaphore calls = enter(new Lane(shard.getShard(), false));
+    var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
+    out.start(
+        () -> {
+          try {
+            CompletableFuture.runAsync(
+                    () -> Io.run(() -> Salvage.send(copy, out::send)), copy.context().upkeep())
+                .join();
+            stream.onCompleted();
+          } catch (CompletionException e) {
+            stream.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException());
+          } finally {
+            calls.release();
+          }
+        });
   }
 
   @Override
@@ -197,7 +245,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   }
 
   /**
-   * Takes a permit for a call that streams. A call that would fail at once gets no thread.
+   * A call that would fail at once gets no thread.
    *
    * @param toCopy whether a copy calls, which the primary may need before it can serve
    */
@@ -214,10 +262,16 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     } catch (ReplicationException e) {
       throw ReplicationWire.status(e);
     }
+    return primary;
+  }
+
+  /** Takes a permit for a call that streams. */
+  private Semaphore enter(Lane lane) {
+    Semaphore calls = lanes.computeIfAbsent(lane, first -> new Semaphore(MAX_CALLS));
     if (!calls.tryAcquire()) {
       throw Status.RESOURCE_EXHAUSTED.withDescription("Too many replicas").asRuntimeException();
     }
-    return primary;
+    return calls;
   }
 
   private WritableCopy forReplica(int shard) {

@@ -48,6 +48,7 @@ final class Reseed implements AutoCloseable {
   private volatile @Nullable Request request;
   private volatile @Nullable Fetch fetching;
   private volatile @Nullable Request failed;
+  private volatile @Nullable String refusal;
   private volatile boolean fetched;
   private volatile boolean closed;
 
@@ -82,6 +83,14 @@ final class Reseed implements AutoCloseable {
     return busy.get();
   }
 
+  /** Why it has got no backup, if it still needs one and a primary's rows were damaged. */
+  @Nullable String refusal() {
+    Request last = request;
+    return last != null && System.nanoTime() - last.atNanos() < REQUEST_LASTS_NANOS
+        ? refusal
+        : null;
+  }
+
   private void fetch(Request wanted) {
     String primary = wanted.primary();
     LOG.info("Rebuilding shard {} from a backup of {}", context.identity().shard(), primary);
@@ -96,13 +105,18 @@ final class Reseed implements AutoCloseable {
           Position.newBuilder()
               .setShard(context.identity().shard())
               .setThoughDamaged(damaged.size() > 1)
+              .addAllDamaged(damaged)
               .build();
-      FolderTransfer.fetch(fetching.channel(), nothing, context.data(), fencing, () -> {});
+      FolderTransfer.fetch(
+          fetching.channel(), nothing, context.data(), fencing, () -> refusal = null);
+      context.data().requireIncomingOpens(context.identity().store().kind());
+      refusal = null;
       fetched = true;
     } catch (IOException | StatusRuntimeException e) {
       LOG.warn("Cannot fetch a backup from {}: {}", primary, e.toString());
       if (Status.fromThrowable(e).getCode() == Status.Code.DATA_LOSS) {
         damaged.add(primary);
+        refusal = primary + " sends it no backup. " + Status.fromThrowable(e).getDescription();
       }
       failed = new Request(primary, wanted.lineage(), System.nanoTime());
       busy.set(false);

@@ -2,19 +2,21 @@ package dev.cenotaph.store.writable;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.StoreIncarnation;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a primary's damaged rows from spreading to a copy that the third could rebuild, or to the
- * successor of an only copy.
+ * new copy of a move, whose end could delete the last sound rows.
  */
 final class SeedCheck {
   private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(5);
@@ -30,32 +32,73 @@ final class SeedCheck {
     this.log = log;
   }
 
-  /** Reads all the rows. It throws DATA_LOSS if they are damaged and are not to be sent. */
-  void giveWayIfDamaged() {
-    // A purge can fail a reading of sound rows.
-    String damage = read() == null ? null : read();
+  /**
+   * Reads all the rows. It throws DATA_LOSS if they are damaged and are not to be sent.
+   *
+   * @param damaged the copies that have told the receiver that their rows are damaged
+   */
+  void giveWayIfDamaged(String receiver, List<String> damaged) {
+    List<CopyPlace> places = context.peers().placesOf(context.identity().shard());
+    boolean moving =
+        places.stream()
+            .anyMatch(place -> place.getNode().equals(receiver) && !place.getReplaces().isEmpty());
+    // More hand-overs would only pass the shard back and forth.
+    boolean twoGaveWay = damaged.size() > 1;
+    if (twoGaveWay && !moving) {
+      return;
+    }
+    String damage = read();
     if (damage == null) {
       return;
     }
-    LoggerFactory.getLogger(SeedCheck.class).error("This copy's rows are damaged: {}", damage);
+
     // The end of an only copy's move deletes the log and backups that could mend its rows.
     if (context.peers().copiesOf(context.identity().shard()).size() < StoreSpec.REPLICATED) {
       throw Status.DATA_LOSS
           .withDescription("Its rows are damaged, so its shard does not move. Restore it first")
           .asRuntimeException();
     }
+    if (context.peers().hasOneInSync(context.identity().shard())) {
+      throw Status.DATA_LOSS
+          .withDescription("Its rows are damaged, so its shard gains no copy. Restore it first")
+          .asRuntimeException();
+    }
+    if (!twoGaveWay && handOver()) {
+      throw Status.DATA_LOSS.withDescription("Its rows are damaged").asRuntimeException();
+    }
+    List<String> unheard =
+        places.stream()
+            .filter(place -> !place.getWrittenOff())
+            .map(CopyPlace::getNode)
+            .filter(node -> !node.equals(receiver) && !node.equals(context.identity().node()))
+            .filter(node -> !damaged.contains(node))
+            .toList();
+    if (moving && !unheard.isEmpty()) {
+      throw Status.DATA_LOSS
+          .withDescription(
+              "Its rows are damaged, and the sound ones may be on "
+                  + String.join(" or ", unheard)
+                  + ". Start that node and rebuild the damaged copies, or write it off")
+          .asRuntimeException();
+    }
+  }
+
+  /** Says whether it has stopped leading. */
+  private boolean handOver() {
     Stopwatch waited = Stopwatch.createStarted();
     while (context.identity().node().equals(log.primary())) {
       if (waited.elapsed().compareTo(HAND_OVER_PATIENCE) > 0) {
-        return;
+        return false;
       }
       log.giveWay("its rows are damaged");
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
-    throw Status.DATA_LOSS.withDescription("Its rows are damaged").asRuntimeException();
+    return true;
   }
 
   private @Nullable String read() {
-    return CompletableFuture.supplyAsync(store::damage, context.upkeep()).join();
+    return context.damage().isFresh()
+        ? context.damage().found()
+        : CompletableFuture.supplyAsync(() -> Io.call(store::damage), context.upkeep()).join();
   }
 }

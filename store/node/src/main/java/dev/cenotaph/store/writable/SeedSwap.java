@@ -34,7 +34,7 @@ public final class SeedSwap {
         lineage, Layout.logIn(nextLog(context)), old.idAfterSeed(primary, end), new SecureRandom());
     finish(context);
     try (JournaledEngine engine = context.openEngine()) {
-      context.backups().take(engine, start);
+      context.backUp(engine, () -> start, false);
     } catch (IOException | UncheckedIOException e) {
       LoggerFactory.getLogger(SeedSwap.class).error("The rebuilt copy has no backup yet", e);
     }

@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's copies by shard, for the services that other nodes call. Thread-safe. */
 public final class WritableCopies {
+  static final String NO_COPY = "This node has no copy of shard ";
+
   private static final long LEAVE_PATIENCE_S = 3;
 
   private final Map<Integer, WritableCopy> byShard = new ConcurrentHashMap<>();
+
+  final DiskRoom room = new DiskRoom();
 
   public void add(int shard, WritableCopy primary) {
     byShard.put(shard, primary);
@@ -24,6 +28,7 @@ public final class WritableCopies {
 
   public void remove(int shard) {
     byShard.remove(shard);
+    room.owe(shard, 0);
   }
 
   /** Each serves the whole node, and finds a call's copy with {@link #of}. */
@@ -60,9 +65,7 @@ public final class WritableCopies {
   public WritableCopy of(int shard) {
     WritableCopy primary = byShard.get(shard);
     if (primary == null) {
-      throw Status.UNAVAILABLE
-          .withDescription("This node has no copy of shard " + shard)
-          .asRuntimeException();
+      throw Status.UNAVAILABLE.withDescription(NO_COPY + shard).asRuntimeException();
     }
     return primary;
   }

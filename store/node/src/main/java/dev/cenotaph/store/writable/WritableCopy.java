@@ -7,10 +7,12 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.PlaceReport;
+import dev.cenotaph.protocol.v1.PlaceRuling;
+import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Batch;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.RepairOptions;
@@ -32,6 +34,8 @@ import dev.cenotaph.store.replication.Retention;
 import dev.cenotaph.store.replication.Snapshot;
 import dev.cenotaph.store.split.ChildStart;
 import dev.cenotaph.store.split.Portion;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -41,6 +45,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,16 +56,21 @@ import org.slf4j.LoggerFactory;
 public final class WritableCopy implements NodeRole {
   private static final long RECORD_LOSS_PATIENCE_S = 30;
   private static final long CONFIRM_PATIENCE_S = 5;
+  private static final int MEMBERS_TO_ASK = 5;
   private static final Logger LOG = LoggerFactory.getLogger(WritableCopy.class);
 
   private final CopyContext context;
   private final WritableCopies onNode;
+  private final Function<PlaceReport, PlaceRuling> authority;
   private final WriteChecks checks;
   private final Survivors survivors = new Survivors();
   private final Multiset<Path> rebuilds = ConcurrentHashMultiset.create();
   private volatile CopyIncarnation current;
 
-  public WritableCopy(CopyContext context, WritableCopies onNode) throws IOException {
+  public WritableCopy(
+      CopyContext context, WritableCopies onNode, Function<PlaceReport, PlaceRuling> authority)
+      throws IOException {
+    this.authority = authority;
     this.onNode = onNode;
     this.context = context;
     checks = new WriteChecks(context.identity(), context.ownership());
@@ -129,8 +139,14 @@ public final class WritableCopy implements NodeRole {
     if (sound.isEmpty()) {
       return;
     }
+    Path full = onNode.room.full(context.identity().shard(), context.layout());
     if (log == null || log.isClosed()) {
       answers.notPrimary(sound);
+    } else if (full != null && sound.stream().anyMatch(write -> write.value() != null)) {
+      answers.turnAway(
+          sound,
+          TurnedAway.Cause.OVERLOADED,
+          "The disk of " + full + " is nearly full, so only deletes are taken. Free some space");
     } else {
       Repeats repeats = now.repeats(log);
       var refusals = new LoggedRefusals(log, repeats, now.store()::opened);
@@ -209,20 +225,42 @@ public final class WritableCopy implements NodeRole {
     }
     Repair repair =
         new Repair(context, current, survivors, new Inheritance(context, onNode), options);
+    long highestRecorded;
     try {
       if (!alone) {
         recordLoss();
+      }
+      highestRecorded = alone ? 0 : highestRecorded();
+      if (!alone) {
         checkStopped();
       }
     } catch (IllegalStateException e) {
       context.data().tidy();
       throw e;
     }
-    RepairReport report = reopenAfter(true, repair::carryOut);
+    RepairReport report = reopenAfter(true, () -> repair.carryOut(highestRecorded));
     if (!alone) {
       current.log().acceptLoss();
     }
     return report;
+  }
+
+  /** A copy that never led has no record of its own. Each failure passes to another member. */
+  private long highestRecorded() {
+    PlaceReport question =
+        PlaceReport.newBuilder()
+            .setNode(context.identity().node())
+            .setShard(context.identity().shard())
+            .build();
+    for (int asked = 1; ; asked++) {
+      try {
+        return authority.apply(question).getHighestOffset();
+      } catch (StatusRuntimeException e) {
+        checkState(
+            asked < MEMBERS_TO_ASK,
+            "The authority does not say how far the shard's log went. Ask again");
+      }
+    }
   }
 
   private void checkStopped() {
@@ -281,13 +319,19 @@ public final class WritableCopy implements NodeRole {
     }
     Lineage seeded = current.reseed().ready();
     if (seeded != null && !current.isObsolete()) {
-      replaceBy(seeded, () -> SeedSwap.carryOut(context, seeded, current.log()));
+      replace(current.isGivenUpBy(seeded), () -> SeedSwap.carryOut(context, seeded, current.log()));
     } else if (primary != null && current.isObsolete()) {
-      new OtherCopies(context).ask(primary).map(Holding::lineage).ifPresent(this::wipe);
+      new OtherCopies(context).ask(primary).ifPresent(this::wipe);
     }
     WriteLog log = current.log().log();
     StoreIncarnation store = current.store();
     if (log == null || !store.opened()) {
+      return;
+    }
+    onNode.room.owe(
+        context.identity().shard(),
+        2 * context.tuning().segmentBytes() + log.bytesAfter(store.checkpointOffset()));
+    if (context.damage().isFresh()) {
       return;
     }
     dropDamage(log, store);
@@ -301,7 +345,13 @@ public final class WritableCopy implements NodeRole {
             .map(Backup::snapshot)
             .toList();
     retention.trim(log, backups, store.checkpointOffset());
-    if (retention.backupIsDue(log, backups) || context.backups().anotherIsDue()) {
+    boolean mended =
+        context.damage().found() == null
+            && context.backups().newest().filter(Backup::isDamaged).isPresent();
+    if (mended
+        || Retention.lacksBase(log, backups)
+        || retention.backupIsDue(log, backups)
+        || context.backups().anotherIsDue()) {
       store.backup();
     }
   }
@@ -312,34 +362,63 @@ public final class WritableCopy implements NodeRole {
    */
   private void dropDamage(WriteLog log, StoreIncarnation store) throws IOException {
     long end = log.closeOffDamage();
-    GroupCommit writer = current.log().writer();
+    String primary = primary();
     if (end > 0 && store.applier().offset() > end) {
       LOG.warn("The log is damaged before offset {}. Taking a backup, and dropping that part", end);
       store.checkpoint();
       store.backup();
       log.dropThrough(end + 1, 0);
-    } else if (end == Long.MAX_VALUE && writer != null) {
+    } else if (end == Long.MAX_VALUE && context.identity().node().equals(primary)) {
+      logBlank();
+    } else if (end == Long.MAX_VALUE && primary != null) {
+      new OtherCopies(context).askForRecord(primary);
+    }
+  }
+
+  /** Logs a record that changes no row, if this copy leads. */
+  void logBlank() {
+    CopyIncarnation now = current;
+    GroupCommit writer = now.log().writer();
+    if (writer != null && now.store().opened()) {
       var unused = Acks.blank(writer);
     }
   }
 
-  private void wipe(Lineage primary) {
+  /** To wait for a primary that can show no sound backup would keep the shard a copy short. */
+  private void wipe(Holding primary) {
+    Status proof = proofFrom(primary.node());
+    if (!proof.isOk() && proof.getCode() != Status.Code.DATA_LOSS) {
+      return;
+    }
     LOG.warn("This copy of shard {} was written off. Wiping it", context.identity().shard());
-    replaceBy(primary, () -> CopyFiles.wipe(context, primary));
+    replace(
+        !proof.isOk() || current.isGivenUpBy(primary.lineage()),
+        () -> {
+          if (!proof.isOk()) {
+            context.setAllAside(
+                primary.node() + " shows no sound backup: " + proof.getDescription());
+          }
+          CopyFiles.wipe(context, primary.lineage());
+        });
   }
 
-  /**
-   * Records that the primary lacks were never confirmed, unless it has accepted a loss since. Its
-   * log then starts far beyond this one's end.
-   */
-  private void replaceBy(Lineage primary, Io.Action change) {
-    LogMarker end = current.holding().reaches();
-    boolean givenUp =
-        !primary.includesRecordsOf(end)
-            && (!primary.includesRecordsOf(current.store().applied())
-                || primary.newest().after() - end.offset() > WriteLog.OFFSETS_SKIPPED / 2);
+  private Status proofFrom(String primary) {
+    try {
+      new OtherCopies(context).backUp(primary, 0);
+      return Status.OK;
+    } catch (StatusRuntimeException e) {
+      return e.getStatus();
+    }
+  }
+
+  @Override
+  public @Nullable String whyIrreplaceable() {
+    return Succession.whyUnproven(context, current);
+  }
+
+  private void replace(boolean applyAll, Io.Action change) {
     reopenAfter(
-        givenUp,
+        applyAll,
         () -> {
           change.run();
           return true;

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongFunction;
@@ -295,7 +296,54 @@ class WriteLogTest {
   void aMissingSegmentIsReported() throws IOException {
     fill(300);
     Files.delete(segments().get(1));
-    assertThatThrownBy(() -> open()).hasMessageContaining("missing a segment");
+    WriteLog log = open();
+    assertThatThrownBy(() -> read(log, 0)).isInstanceOf(LogDamagedException.class);
+    assertThat(read(log, 299)).hasSize(1);
+  }
+
+  @Test
+  void aBadBitInASegmentsHeaderCostsNoRecord() throws IOException {
+    fill(300);
+    for (Path segment : Set.of(locate(1).file(), locate(300).file())) {
+      try (FileChannel file = FileChannel.open(segment, WRITE)) {
+        file.write(ByteBuffer.allocate(8), 8);
+      }
+    }
+    assertThat(read(open(), 0)).hasSize(300);
+  }
+
+  @Test
+  void aBadVersionInAnOldSegmentLeavesTheRestOfTheLog() throws IOException {
+    fill(300);
+    try (FileChannel file = FileChannel.open(segments().get(0), WRITE)) {
+      file.write(ByteBuffer.allocate(4).putInt(0, 259), 4);
+    }
+    assertThat(read(open(), 299)).hasSize(1);
+  }
+
+  @Test
+  void aSegmentThatAPurgeCannotReadCountsAsDamaged() throws IOException {
+    fill(300);
+    try (Running running = begin()) {
+      WriteLog log = running.log;
+      Path oldest = segments().get(0);
+      Files.delete(oldest);
+      Files.createDirectory(oldest);
+
+      assertThatThrownBy(() -> log.purge(300, erasing("s1"), Throttle.NONE))
+          .isInstanceOf(IOException.class);
+
+      assertThat(log.soundStartOffset()).isPositive();
+    }
+  }
+
+  @Test
+  void anOffsetThatNoRecordHasIsNamedByTheFirstEpochThatBeginsThere() {
+    Lineage lineage =
+        Lineage.endingAt(new LogMarker(1, 5))
+            .thenEmptyAt(new LogMarker(2, 900))
+            .thenEmptyAt(new LogMarker(3, 900));
+    assertThat(lineage.markAt(900).getEpochId()).isEqualTo(2);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.cenotaph.store.replication.Snapshot;
 import dev.cenotaph.store.replication.StoredData;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** All that outlasts a store process. */
@@ -61,7 +62,7 @@ public final class StoreDisks implements StoredData {
   }
 
   @Override
-  public void restoreNewestBackup() {
+  public void restoreBackup(Predicate<LogMarker> continued) {
     data = Iterables.getLast(backups);
   }
 

@@ -35,6 +35,13 @@ public final class RebalanceCommand extends MovingCommand {
     }
     if (waits) {
       awaitMoves(api, store);
+      if (!preview(api, path).path("moves").isEmpty()) {
+        throw new Failure(
+            Failure.Kind.REFUSED,
+            "The copies of "
+                + store
+                + " are not even yet, as after an abandoned move. Run this again.");
+      }
       spreadPrimaries(api, path);
     }
     print(

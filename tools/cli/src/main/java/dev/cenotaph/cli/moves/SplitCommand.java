@@ -1,7 +1,9 @@
 package dev.cenotaph.cli.moves;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.cli.remote.ShardStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,14 @@ public final class SplitCommand extends MovingCommand {
           "/v1/splits",
           split -> stores.contains(split.path("store").asText()),
           MoveText::ofSplit);
+      if (ShardStatus.of(api, store).size() < 2 * from) {
+        throw new Failure(
+            Failure.Kind.REFUSED,
+            store
+                + " still has "
+                + from
+                + " shards, because the split was abandoned. Run this again.");
+      }
     }
     print(
         plan,

@@ -1,0 +1,23 @@
+package dev.cenotaph.store.writable;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.store.data.Layout;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskRoomTest {
+  @TempDir Path dir;
+
+  @Test
+  void whatOtherShardsHaveYetToFlushCountsAsUsed() {
+    var layout = new Layout(dir, dir, dir, dir);
+    var room = new DiskRoom();
+    assertThat(room.full(0, layout)).isNull();
+
+    room.owe(0, dir.toFile().getTotalSpace());
+
+    assertThat(room.full(1, layout)).isEqualTo(dir);
+  }
+}
