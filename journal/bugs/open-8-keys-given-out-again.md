@@ -22,6 +22,11 @@ margin for the keys that it may not have seen. A rename can [no longer](pgapp-7-
 The agent writes one small file a second while keys are given out. A sequence that the team has reset is advanced too, the next time that an
 agent opens the closed database.
 
+## A trigger's copy of a blanked column
+
+A sweep blanks with the team's triggers off, so a `tsvector` of a name kept that name. `BlankCheck` now refuses the rule until such a column is listed. It knows
+`tsvector_update_trigger` and direct assignments in a trigger's text. A copy by way of a variable is not found, like one that an app makes.
+
 ## Test
 
-`GoingBackTest.noKeyIsGivenOutAgain`.
+`GoingBackTest.noKeyIsGivenOutAgain` and `DriftTest.aTriggersCopyOfABlankedColumnMustBeBlankedToo`.

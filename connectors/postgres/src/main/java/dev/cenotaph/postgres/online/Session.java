@@ -186,6 +186,11 @@ public final class Session implements Closeable {
           order.add(0, busy);
         }
         pauseFor(busy, waitedInFull, trying);
+        // An app's next long transaction begins as its last one ends, so each try comes later in
+        // it.
+        for (int pauses = 0; waitedInFull && pauses < tries % 10 * 4; pauses++) {
+          pause();
+        }
       }
       trying.stop();
     }

@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,18 @@ class ReorderedFencesTest extends AttachedBank {
     assertThat(server.sql("SELECT subject || generation FROM cenotaph.fence WHERE position > 0"))
         .containsExactlyInAnyOrder("zoe3", "di2", "ann2", "cy2", "eve2");
     assertThat(sweep("ann", 10_000)).isPositive();
+  }
+
+  @Test
+  void aSweepSparesTheRowsOfAReopeningThatTheAuthorityHasForgotten() throws Exception {
+    erase("bo");
+    fence("bo", 3);
+    sql(app, "INSERT INTO notes VALUES ('bo', 'new', 3)");
+
+    fence("bo", 2);
+
+    assertThat(sweep("bo", 99)).isZero();
+    assertThat(server.sql("SELECT body FROM notes")).contains("new");
   }
 
   private void install(int after, int through) throws IOException {

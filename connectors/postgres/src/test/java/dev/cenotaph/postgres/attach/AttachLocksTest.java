@@ -9,6 +9,7 @@ import dev.cenotaph.postgres.AttachedBank;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -109,6 +110,35 @@ class AttachLocksTest extends AttachedBank {
 
     try {
       new Attachment(config).attachAfter("");
+    } finally {
+      busy = false;
+    }
+
+    for (Future<?> each : readers) {
+      each.get(1, MINUTES);
+    }
+  }
+
+  @Test
+  void itGetsTwoTablesWhoseReadsFollowOneAnotherAndEachOutlastItsWait() throws Exception {
+    store.close();
+    List<Future<?>> readers = new ArrayList<>();
+    for (String table : List.of("accounts", "notes")) {
+      Connection client = connect("app");
+      String read = "BEGIN; LOCK %s IN ACCESS SHARE MODE".formatted(table);
+      sql(client, read);
+      readers.add(
+          start(
+              () -> {
+                while (busy) {
+                  sql(client, "SELECT pg_sleep(0.9); COMMIT; " + read);
+                }
+                return sql(client, "COMMIT");
+              }));
+    }
+
+    try {
+      new Attachment(config).attach();
     } finally {
       busy = false;
     }

@@ -144,4 +144,24 @@ class DriftTest extends AttachedBank {
     sql(migrator, "SET ROLE migrator");
     assertThat(sql(migrator, "TABLE notes")).hasSize(2);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"index_name()", "tsvector_update_trigger(words, 'pg_catalog.simple', name)"})
+  void aTriggersCopyOfABlankedColumnMustBeBlankedToo(String function) throws Exception {
+    String rule = "{\"name\": \"public.people\", \"subject\": \"id\", \"blank\": {\"name\": null";
+    add(
+        """
+        CREATE TABLE people (id text, name text, words tsvector);
+        CREATE FUNCTION index_name() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.words := to_tsvector(NEW.name); RETURN NEW; END'""",
+        rule + "}}");
+
+    server.sql(
+        "CREATE TRIGGER indexed BEFORE INSERT OR UPDATE ON people FOR EACH ROW EXECUTE FUNCTION "
+            + function);
+
+    assertThat(faultDetails()).singleElement().asString().contains("copies into words");
+    add("", rule + ", \"words\": null}}");
+    assertThat(faultDetails()).isEmpty();
+  }
 }
