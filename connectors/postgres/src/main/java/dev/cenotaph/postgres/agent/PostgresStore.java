@@ -67,6 +67,7 @@ public final class PostgresStore implements SharedStore {
     keys = new KnownKeys(disk);
     record = parts.register(new ErasureRecord(disk));
     database = parts.register(new Database(config, node, record, keys));
+    database.control().patiently(UnloggedSequences::mend);
     database.control().stepwise(primaries::serve);
     address = address(file);
     rules = new KnownRules(disk, config);

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.agent;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.agent.SharedStore;
 import dev.cenotaph.participant.Inspector;
@@ -12,6 +13,7 @@ import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import java.io.IOException;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +106,31 @@ class GoingBackTest extends AttachedBank {
           List.of());
       erase("bo");
       assertThat(promoted.sql(Bank.count("bo"))).containsExactly("0");
+      assertThat(faultDetails()).isEmpty();
+    }
+  }
+
+  @Test
+  void aStandbyThatIsPromotedStraightAfterTheAttachOpens() throws Exception {
+    new Attachment(config).detach();
+    try (TestServer standby = server.newStandby()) {
+      new Attachment(config).attach();
+      String replayed =
+          "SELECT pg_last_wal_replay_lsn() >= '"
+              + server.sql("SELECT pg_current_wal_flush_lsn()").get(0)
+              + "'";
+      await().atMost(Duration.ofMinutes(1)).until(() -> standby.sql(replayed).contains("t"));
+      standby.promote();
+
+      reach(standby.url("postgres"), List.of());
+      store.engine().grant(() -> Duration.ofMinutes(1));
+      store.beat();
+      erase("ann");
+
+      try (Connection reader = standby.connect("app")) {
+        assertThat(sql(reader, "TABLE notes")).containsExactly("bo");
+        assertFails("CE001", reader, "INSERT INTO notes VALUES ('ann')");
+      }
       assertThat(faultDetails()).isEmpty();
     }
   }
