@@ -75,7 +75,7 @@ two seconds for the store nodes after it has become a member.
 | 3.3.1 saves the first configuration, and refuses to start with another. | That file is deleted at each start. |
 | A newcomer that is silent for 1.8 s fails the change. | 30 s, and the leader tries again. |
 | A leader that removes itself just closes, and the group waits for an election. | It hands over first. So does a leader that is stopped cleanly. |
-| A voter refuses a candidate that its own log does not name. | Not solved. A member that slept through a change cannot help to elect a newcomer until some leader has brought it up to date. |
+| A voter refuses a candidate that its own log does not name. | The port guard [casts that vote itself](bugs/reports-5-sleeper-blocks-the-election.md). |
 
 ## Recovery
 

@@ -1,6 +1,7 @@
 package dev.cenotaph.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import ch.qos.logback.classic.Logger;
@@ -16,6 +17,7 @@ import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.LevelsGrpc;
 import dev.cenotaph.protocol.v1.MeetReply;
@@ -25,6 +27,7 @@ import dev.cenotaph.protocol.v1.TokenList;
 import dev.cenotaph.protocol.v1.TokensGrpc;
 import dev.cenotaph.protocol.v1.WatchTokensRequest;
 import io.grpc.BindableService;
+import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -114,6 +117,25 @@ class AuthorityFollowersTest {
     await().atMost(PATIENCE).until(() -> SavedTokens.load(config).tokenList().getVersion() == 7);
   }
 
+  @Test
+  void aRemovedMembersTokenOpensOnlyTheCallThatTellsOfItsRemoval() throws Exception {
+    NodeSpec removed = member(0);
+    NodeSpec other = member(1);
+    serve(other, new LevelsGrpc.LevelsImplBase() {}, new TokensGrpc.TokensImplBase() {})
+        .authority()
+        .learn(list(other).addRemoved(Membership.describe(removed)).build());
+    ManagedChannel channel = Channels.peer(config("test", removed, other), other.rpc());
+    running.add(channel::shutdownNow);
+
+    assertThatThrownBy(
+            () -> LevelsGrpc.newBlockingStub(channel).meet(MeetRequest.getDefaultInstance()))
+        .hasMessageContaining("UNIMPLEMENTED");
+    assertThatThrownBy(
+            TokensGrpc.newBlockingStub(channel).watch(WatchTokensRequest.getDefaultInstance())
+                ::next)
+        .hasMessageContaining("A removed member");
+  }
+
   private AtomicBoolean whenLogged(String words) {
     AtomicBoolean seen = new AtomicBoolean();
     AppenderBase<ILoggingEvent> watcher =
@@ -140,9 +162,11 @@ class AuthorityFollowersTest {
     return Files.write(dir.resolve("node.json"), Json.MAPPER.writeValueAsBytes(config));
   }
 
-  private void serve(NodeSpec member, BindableService service) throws IOException {
-    Server server = Servers.start(config("test", member), new Grants(GRANTS), List.of(service));
+  private Grants serve(NodeSpec member, BindableService... services) throws IOException {
+    Grants grants = new Grants(GRANTS);
+    Server server = Servers.start(config("test", member), grants, List.of(services));
     running.add(server::shutdownNow);
+    return grants;
   }
 
   private static MemberList.Builder list(NodeSpec member) {

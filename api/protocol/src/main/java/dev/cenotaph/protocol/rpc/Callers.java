@@ -5,6 +5,8 @@ import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.members.KnownMembers;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.LevelsGrpc;
 import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -100,6 +102,14 @@ public final class Callers implements ServerInterceptor {
         && !mayBe(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION), caller.name())) {
       call.close(
           NO_TOKEN.withDescription("A node's token needs that node's certificate"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    if (caller.role() == Role.NODE
+        && new Membership(grants.authority().list()).removed(caller.name())
+        && !LevelsGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
+      call.close(
+          Status.PERMISSION_DENIED.withDescription("A removed member may only ask for the members"),
+          new Metadata());
       return new ServerCall.Listener<>() {};
     }
     String limit = grants.limitOf(caller);

@@ -55,7 +55,8 @@ record Health(
     if (!hasMajority) {
       troubles.add(
           Trouble.ofCluster(
-              "authority_out", "No majority of the authority serves, as far as this node can see"));
+              "authority_out",
+              "No majority of the authority serves, as far as this node can see. Start its members, and check that they reach each other's gRPC and Raft ports"));
     }
     List<NodeHealth> hubs = nodes.stream().filter(node -> Hubs.LABEL.equals(node.store())).toList();
     if (!hubs.isEmpty() && hubs.stream().noneMatch(NodeHealth::serves)) {

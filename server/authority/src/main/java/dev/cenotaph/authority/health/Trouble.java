@@ -53,7 +53,9 @@ record Trouble(
             .limit(1)
             .map(own -> ". " + own)
             .collect(joining());
-    String text = node.name() + (why.isEmpty() ? " is " + node.state() : " does not serve" + why);
+    String text =
+        node.name()
+            + (why.isEmpty() ? " is " + node.state().replace('_', ' ') : " does not serve" + why);
     return new Trouble(
         down ? "node_down" : "node_not_serving",
         false,

@@ -35,6 +35,9 @@ final class Bootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration SPLIT_POLL = Duration.ofSeconds(1);
+  private static final String BEHIND =
+      "This authority node has not caught up yet. If that lasts, start the other members, or name"
+          + " one that is gone for good in \"cenotaph recover NODE --lost DEAD\"";
   private static final String REQUESTER = "configuration";
 
   private final Loop loop;
@@ -65,7 +68,7 @@ final class Bootstrap {
 
   /** Why the node cannot take requests, or null if it can. Any thread may call. */
   @Nullable String obstacle() {
-    return replica.group().caughtUp() ? obstacle : "This authority node has not caught up yet";
+    return replica.group().caughtUp() ? obstacle : BEHIND;
   }
 
   /** Whether the node was not yet a member when this process caught up. Only for the loop. */

@@ -30,6 +30,14 @@ class ClusterHealthTest {
   }
 
   @Test
+  void aMemberThatHearsNoLeaderDoesNotServe() {
+    Sightings.Builder member = Sightings.newBuilder().setReady(true);
+
+    assertThat(NodeStates.ofMember("a", member.build(), 0).serves()).isTrue();
+    assertThat(NodeStates.ofMember("a", member.setLeaderless(true).build(), 0).serves()).isFalse();
+  }
+
+  @Test
   void aShardIsShortWithTwoCopiesAndOutWithOneWhateverTheMapSays() {
     assertThat(troubles()).isEmpty();
     silence("s-2");

@@ -69,6 +69,18 @@ class MemberListTest extends AuthorityFixture {
     assertThat(joining).isGreaterThan(before).isLessThan(view().roster());
   }
 
+  @Test
+  void aRemovedFirstMemberKeepsTheTokenByWhichItCanHearOfThat() {
+    accepted(add(3));
+    moveOn();
+    moveOn();
+
+    accepted(remove(0).setLastTokenSha256("0".repeat(64)));
+    moveOn();
+
+    assertThat(members().list().getRemoved(0).getTokenSha256()).isEqualTo("0".repeat(64));
+  }
+
   private void refused(MemberChange.Builder change, String why) {
     assertThat(change(change).getConflict()).contains(why);
   }

@@ -1,0 +1,40 @@
+# reports-3: a newcomer's restart stopped a group for good
+
+## Found by
+
+An independent tester of changes of the authority's members.
+
+## How it showed
+
+One of three members was dead. Its successor restarted after a Raft group had seated it, and that group never had a leader again.
+
+## Cause
+
+Four voters need three. The start-up gate wanted the dead member or a leader, and the two survivors could elect none.
+
+## Fix
+
+Every majority of four has one of any two members, so their logs cover all that is committed. The gate now takes its floor from such *blockers*. They must be caught up, and must block both the member list and the voters that their own logs name.
+
+The unheard member may be a leader that still counts a forgotten acknowledgement. So the starting node notes the blockers' highest term, asks them to leave it, and counts only a poll that it sent after all had left. A blocker that hears a leader stays in its term.
+
+## Cost
+
+New fields in the poll. Members of 0.4.0 do not send them, and so are never blockers.
+
+## What failed, and what is left
+
+The first rule had no change of term. Spin loses an entry with it after two restarts (`BLOCKERS_STAY_IN_TERM`).
+The tester proposed swapping the dead member for the newcomer in one step. Two lists in a row would then differ by two, and barriers rely on one.
+
+The group still waits while the newcomer is down. A survivor's crash before the list counts the newcomer is still [one crash of three with one dead](known-24-old-disks-cannot-be-told.md).
+
+## Test
+
+`SeatingTest.aDeadMemberIsReplacedThoughAnotherNodeRestartsAtEachStep` and `StartupGateTest.twoOfFourSufficeOnceTheyHaveLeftTheirTerm`. The model has a fixed membership.
+
+| `startup.pml` with `BLOCKERS` | Result |
+|---|---|
+| 4 nodes, 2 candidacies, 1 restart | Sound, 14,887,541 states |
+| 5 nodes, 1 candidacy, 1 restart | Sound, 24,225,849 states |
+| 4 nodes, 2 or 3 restarts | Three searches ran out of memory at 34 million states, with no error |
