@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.shards.Cuts;
@@ -23,8 +24,16 @@ import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.split.SplitHost;
+import dev.cenotaph.store.v1.OfferRequest;
+import dev.cenotaph.store.v1.Position;
+import dev.cenotaph.store.v1.ReplicationGrpc;
+import io.grpc.Server;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -153,6 +162,52 @@ class NodeSplitTest {
         Layout.of(node.config(), 1).backups().resolve("0000000099"));
 
     assertThatThrownBy(this::restart).hasMessageContaining("has no rows of shard 1");
+  }
+
+  @Test
+  void aChildsRepairHearsItsOtherCopiesBeforeItLooksToItsParent() throws Exception {
+    fillAndCut();
+    awaitChild();
+    node.close();
+    Layout child = Layout.of(node.config(), 1);
+    for (Path folder : List.of(child.data(), child.log(), child.backups())) {
+      TestNode.delete(folder);
+    }
+    var survivor =
+        new ReplicationGrpc.ReplicationImplBase() {
+          @Override
+          public void inquire(Position question, StreamObserver<OfferRequest> reply) {
+            reply.onNext(
+                OfferRequest.newBuilder().setReaches(Position.newBuilder().setOffset(1)).build());
+            reply.onCompleted();
+          }
+        };
+    int port = TestPorts.reserve();
+    Server others =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+            .addService(survivor)
+            .build()
+            .start();
+    try {
+      allServe = false;
+      restart();
+      StoreShards.Builder map = mapIn(CLEANING);
+      for (String other : List.of("main-1", "main-2")) {
+        map.addNodesBuilder().setName(other).setRpc("127.0.0.1:" + port);
+        map.getShardsBuilder(1).addCopiesBuilder().setNode(other);
+      }
+      node.host().learn(map.build());
+      until(
+          () ->
+              node.host().copy(1) != null
+                  && String.valueOf(node.host().copy(1).status().notServing())
+                      .contains("may be lost"));
+
+      assertThatThrownBy(node.host().copy(1).acceptLoss(RepairOptions.NONE)::get)
+          .hasMessageContaining("main-1 holds more");
+    } finally {
+      others.shutdownNow();
+    }
   }
 
   private static StoreShards preparing(String store) {
@@ -378,6 +433,10 @@ class NodeSplitTest {
   }
 
   private void hear(SplitPhase phase) {
+    node.host().learn(mapIn(phase).build());
+  }
+
+  private StoreShards.Builder mapIn(SplitPhase phase) {
     StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
     version++;
     for (int shard = 0; shard < 2; shard++) {
@@ -390,7 +449,7 @@ class NodeSplitTest {
       Optional.ofNullable(cut).ifPresent(state::setCut);
       map.getTableBuilder().addRowsBuilder().setModulus(cut == null ? 1 - shard : 2);
     }
-    node.host().learn(map.build());
+    return map;
   }
 
   private static Write sent(long id, String subject) {

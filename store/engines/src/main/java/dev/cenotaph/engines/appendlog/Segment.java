@@ -78,7 +78,14 @@ final class Segment implements Closeable {
 
   static Segment create(Path folder, Name name, int maxRows) throws IOException {
     var file = SharedFile.open(folder.resolve(name.records()), CREATE_NEW, READ, WRITE);
-    file.write(0, FileHeader.RECORDS.write(ByteBuffer.allocate(FileHeader.BYTES)).flip());
+    try {
+      file.write(0, FileHeader.RECORDS.write(ByteBuffer.allocate(FileHeader.BYTES)).flip());
+    } catch (IOException e) {
+      // The next attempt takes the same name.
+      file.close();
+      Files.delete(folder.resolve(name.records()));
+      throw e;
+    }
     return new Segment(folder, name, file, maxRows);
   }
 

@@ -378,6 +378,14 @@ public final class StoreIncarnation implements OpenData, Closeable {
     return context.damage().read(engine.rows());
   }
 
+  /** As {@link #damage}, for another thread. Damage that was just found needs no new reading. */
+  public @Nullable String awaitDamage() {
+    if (!context.damage().isFresh()) {
+      CompletableFuture.runAsync(() -> Io.run(this::damage), context.upkeep()).join();
+    }
+    return context.damage().found();
+  }
+
   /** On the upkeep thread, for data that is about to be given up. */
   public Backup setAside() throws IOException {
     applier.caughtUp().join();

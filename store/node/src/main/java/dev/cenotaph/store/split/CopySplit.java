@@ -156,10 +156,7 @@ public final class CopySplit implements AutoCloseable {
         return false;
       }
       // The cleaning takes the child's rows from the log and the backups that could mend them.
-      String damage =
-          context.damage().isFresh()
-              ? context.damage().found()
-              : onUpkeep(() -> role.incarnation().damage());
+      String damage = store.awaitDamage();
       if (damage != null) {
         throw new RowDamage.Refusal(damage);
       }

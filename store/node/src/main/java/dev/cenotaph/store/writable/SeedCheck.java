@@ -2,7 +2,6 @@ package dev.cenotaph.store.writable;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.CopyPlace;
 import dev.cenotaph.store.copies.CopyLog;
@@ -11,8 +10,6 @@ import dev.cenotaph.store.data.StoreIncarnation;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a primary's damaged rows from spreading to a copy that the third could rebuild, or to the
@@ -47,7 +44,7 @@ final class SeedCheck {
     if (twoGaveWay && !moving) {
       return;
     }
-    String damage = read();
+    String damage = store.awaitDamage();
     if (damage == null) {
       return;
     }
@@ -94,11 +91,5 @@ final class SeedCheck {
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
     return true;
-  }
-
-  private @Nullable String read() {
-    return context.damage().isFresh()
-        ? context.damage().found()
-        : CompletableFuture.supplyAsync(() -> Io.call(store::damage), context.upkeep()).join();
   }
 }
