@@ -5,16 +5,17 @@ import io
 import json
 import os
 import random
+import socket
 import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import quote, urlsplit
 
-from .errors import Held, Problem, Unavailable
+from .errors import CenotaphError, Held, Problem, Unavailable
 
 # Misdirected, overloaded, or not known to have happened.
 _TRY_AGAIN = {421, 429, 502, 503, 504}
@@ -30,6 +31,7 @@ class Request:
     """Only for a call that is safe to send twice.
 
     `patience` is the share of the time left for which a node may be silent, if not the usual time.
+    Meanwhile `lives` is asked every few seconds whether the node at a URL is worth waiting for.
     """
 
     method: str
@@ -37,6 +39,7 @@ class Request:
     body: bytes | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
     patience: float | None = None
+    lives: Callable[[str], bool] | None = None
 
     @staticmethod
     def post(path: str, body: object, headers: Mapping[str, str] | None = None) -> "Request":
@@ -79,11 +82,7 @@ class Transport:
         self._failed_at: dict[str, float] = {}
 
     def call(self, nodes: Callable[[bool], Sequence[str]], request: Request) -> Response:
-        """`nodes` gives the URLs to try, and is told whether a whole round has failed."""
-        rounds = Rounds(self)
-        while (response := rounds.ask(nodes(rounds.failed), request)) is None:
-            rounds.rest()
-        return response
+        return Rounds(self).call(nodes, request)
 
     def once(self, urls: Sequence[str], request: Request) -> Response:
         """Like `call`, but gives up after one round."""
@@ -123,11 +122,12 @@ class Transport:
                 connection.request(
                     request.method, request.path, io.BytesIO(body), {**own, **request.headers}
                 )
-            answer = connection.getresponse()
-            # http.client takes the end of the stream for the end of the headers.
-            if answer.length is None and not answer.chunked:
-                raise http.client.HTTPException("The answer was cut off before its length")
-            response = Response(answer.status, answer.read())
+            with _watched(connection.sock, url, request):
+                answer = connection.getresponse()
+                # http.client takes the end of the stream for the end of the headers.
+                if answer.length is None and not answer.chunked:
+                    raise http.client.HTTPException("The answer was cut off before its length")
+                response = Response(answer.status, answer.read())
         except BaseException as error:
             connection.close()
             if reused and isinstance(error, ConnectionError):
@@ -148,6 +148,30 @@ class Transport:
         return http.client.HTTPConnection(address.netloc)
 
 
+@contextmanager
+def _watched(link: socket.socket, url: str, request: Request) -> Iterator[None]:
+    """Breaks the wait off once the request finds that its node no longer lives."""
+    ended, given_up = threading.Event(), threading.Event()
+
+    def watch(lives: Callable[[str], bool]) -> None:
+        while not ended.wait(_FIRST_PATIENCE_S):
+            with suppress(CenotaphError, OSError):
+                if not lives(url) and not ended.is_set():
+                    given_up.set()
+                    socket.socket.shutdown(link, socket.SHUT_RDWR)
+
+    if request.lives:
+        threading.Thread(target=watch, args=(request.lives,), daemon=True).start()
+    try:
+        yield
+    except ConnectionError as error:
+        if given_up.is_set():
+            raise TimeoutError("The node has stopped serving") from error
+        raise
+    finally:
+        ended.set()
+
+
 class Rounds:
     """One call's attempts, which share its timeout."""
 
@@ -161,6 +185,12 @@ class Rounds:
     def failed(self) -> bool:
         """Whether a whole round has failed."""
         return self._ended > 0
+
+    def call(self, nodes: Callable[[bool], Sequence[str]], request: Request) -> Response:
+        """`nodes` gives the URLs to try, and is told whether a whole round has failed."""
+        while (response := self.ask(nodes(self.failed), request)) is None:
+            self.rest()
+        return response
 
     def ask(self, urls: Sequence[str], request: Request) -> Response | None:
         """Tries each node once, until one gives a final answer."""

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from ._http import Request, Response, Transport
+from ._http import Request, Response, Rounds, Transport
 from ._ids import checked, segment
 
 _BATCH = 10_000
@@ -137,10 +137,15 @@ class Authority:
 
     def export(self, subject: str) -> list[ExportedRow]:
         """Every store's rows of the subject. An export that is cut short is begun again."""
-        # A node may be silent while it reads slow stores, so a quick call finds those that hang.
-        self.subject(subject)
-        request = Request("GET", f"/v1/subjects/{segment(subject)}/export", patience=1)
-        lines = self._transport.call(lambda failed: self._urls, request).ok().splitlines()
+        rounds = Rounds(self._transport)
+        path = f"/v1/subjects/{segment(subject)}"
+
+        def answers(url: str) -> bool:
+            return rounds.ask([url], Request("GET", path)) is not None
+
+        # A node may be silent for long while it reads slow stores.
+        request = Request("GET", path + "/export", patience=1, lives=answers)
+        lines = rounds.call(lambda failed: self._urls, request).ok().splitlines()
         rows = [json.loads(line) for line in lines]
         return [ExportedRow(r["store"], r["key"], base64.b64decode(r["value"])) for r in rows]
 

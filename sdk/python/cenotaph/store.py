@@ -176,7 +176,8 @@ class Store:
                 path = f"/v1/jobs/take?shard={shard.number}&modulus={shard.modulus}"
                 request = Request.post(path, {"max": most, "visibility_s": visibility_s})
                 # A take that is given up hides its jobs, so no repeat may be more patient.
-                response = rounds.ask(shard.urls, replace(self._named(request), patience=0.5))
+                request = replace(request, patience=0.5, lives=partial(self._leads, shard.number))
+                response = rounds.ask(shard.urls, self._named(request))
                 if response is None:
                     silent = self._doubted = True
                 elif jobs := response.json()["items"]:
@@ -255,6 +256,9 @@ class Store:
     def _named(self, request: Request) -> Request:
         """An address can pass to another store's node, which then turns the call away."""
         return replace(request, headers={**request.headers, "Cenotaph-Store": self._name})
+
+    def _leads(self, shard: int, url: str) -> bool:
+        return any(one.number == shard and url in one.urls[:1] for one in self._shards(afresh=True))
 
     def _known_shard(self, subject: str) -> int | None:
         return self._shard_of(subject).number if self._table else None

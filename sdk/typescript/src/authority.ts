@@ -144,11 +144,14 @@ export class Authority {
 
   /** Every store's rows of the subject. An export that is cut short is begun again. */
   async export(subject: string): Promise<ExportedRow[]> {
-    // A node may be silent while it reads slow stores, so a quick call finds those that hang.
-    await this.subject(subject);
-    const request = { method: "GET", path: `/v1/subjects/${segment(subject)}/export`, patience: 1 };
+    const rounds = this.transport.rounds();
+    const path = `/v1/subjects/${segment(subject)}`;
+    const lives = async (url: string) =>
+      (await rounds.ask([url], { method: "GET", path })) !== undefined;
+    // A node may be silent for long while it reads slow stores.
+    const request = { method: "GET", path: `${path}/export`, patience: 1, lives };
     // The whole answer may be longer than the longest string.
-    let left = (await this.transport.call(() => this.urls, request)).ok();
+    let left = (await this.transport.call(() => this.urls, request, rounds)).ok();
     const rows: ExportedRow[] = [];
     while (left.length > 0) {
       const line = left.subarray(0, left.indexOf("\n") + 1 || left.length);

@@ -22,6 +22,8 @@ export interface Request {
   headers?: Record<string, string>;
   /** The share of the time left for which a node may be silent, if not the usual time. */
   patience?: number;
+  /** Is asked every few seconds meanwhile whether the node at a URL is worth waiting for. */
+  lives?: (url: string) => Promise<boolean>;
 }
 
 /** One call's attempts, which share its timeout. */
@@ -100,8 +102,8 @@ export class Transport {
     this.#secure = new https.Agent({ keepAlive: true, timeout: 5000, ...trust });
   }
 
-  async call(nodes: Nodes, request: Request): Promise<Response> {
-    for (const rounds = this.rounds(); ; await rounds.rest()) {
+  async call(nodes: Nodes, request: Request, rounds = this.rounds()): Promise<Response> {
+    for (; ; await rounds.rest()) {
       const response = await rounds.ask(await nodes(rounds.failed()), request);
       if (response) return response;
     }
@@ -170,6 +172,14 @@ export class Transport {
         buffer(answer).then((body) => resolve(new Response(answer.statusCode ?? 0, body)), reject),
       );
       call.setTimeout(timeout, () => call.destroy(new Error(`silence for ${timeout} ms`)));
+      const { lives } = request;
+      if (lives) {
+        const watch = setInterval(async () => {
+          if (!(await lives(url).catch(() => true)))
+            call.destroy(new Error("it has stopped serving"));
+        }, FIRST_PATIENCE_MS);
+        call.on("close", () => clearInterval(watch));
+      }
       call.on("error", reject).end(request.body);
     });
   }

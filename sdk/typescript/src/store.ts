@@ -170,6 +170,7 @@ export class Store {
         const response = await rounds.ask(urlsOf(shard), {
           ...this.#named(request),
           patience: 0.5,
+          lives: (url) => this.#leads(shard.shard, url),
         });
         if (!response) silent = this.#doubted = true;
         const jobs = response?.json<{ items: (Omit<Job, "value"> & { value: string })[] }>().items;
@@ -275,6 +276,10 @@ export class Store {
   /** An address can pass to another store's node, which then turns the call away. */
   #named(request: Request): Request {
     return { ...request, headers: { ...request.headers, "Cenotaph-Store": this.name } };
+  }
+
+  async #leads(shard: number, url: string): Promise<boolean> {
+    return urlsOf((await this.#shards(true)).find((one) => one.shard === shard))[0] === url;
   }
 
   async #shardOf(subject: string, afresh = false): Promise<Shard | undefined> {
