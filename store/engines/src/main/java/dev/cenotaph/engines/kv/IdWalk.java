@@ -26,7 +26,7 @@ public final class IdWalk {
   public static final long END = Long.MAX_VALUE;
 
   /** A deleted row is two entries, and passing one costs a tenth of reading a row. */
-  private static final int MOST_SKIPPED = 4 * WorkBudget.STEP_ROWS;
+  static final int MOST_SKIPPED = 4 * WorkBudget.STEP_ROWS;
 
   /** RocksDB may not give up in the first window, so that every step gets further. */
   private static final long FIRST_WINDOW = WorkBudget.STEP_ROWS;

@@ -19,16 +19,17 @@ record Listing(Table table, int limit, ReadFilter filter, WorkBudget budget) {
   Page ofSubject(String subject, String cursor) throws RocksDBException {
     byte[] prefix = RowKeys.prefix(subject);
     byte[] from = RowKeys.resume(prefix, cursor);
-    try (Scanner entries = table.subjects()) {
-      return page(entries, filter.shows(subject, Long.MAX_VALUE) && entries.seek(prefix, from));
-    }
+    return table.read(
+        /* oneSubject= */ true,
+        budget,
+        entries ->
+            page(entries, filter.shows(subject, Long.MAX_VALUE) && entries.seek(prefix, from)));
   }
 
   Page ofAll(String cursor) throws RocksDBException {
     byte[] from = RowKeys.resumeAll(cursor);
-    try (Scanner entries = table.inOrder()) {
-      return page(entries, entries.seek(EVERY_KEY, from));
-    }
+    return table.read(
+        /* oneSubject= */ false, budget, entries -> page(entries, entries.seek(EVERY_KEY, from)));
   }
 
   private Page page(Scanner entries, boolean any) throws RocksDBException {

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 
 /** One table of a {@link Rocks} database. */
 public final class Table {
@@ -84,6 +86,28 @@ public final class Table {
   /** Reads in key order, with no filter, and leaves the cache alone. */
   public Scanner inOrder() {
     return new Scanner(db.newIterator(handle, tuning.wholeTable));
+  }
+
+  /** A read that changes nothing, and so can be begun again. */
+  interface Reading<T> {
+    T from(Scanner entries) throws RocksDBException;
+  }
+
+  /** RocksDB passes deleted entries unpaid, so a read that meets many ends its step first. */
+  <T> T read(boolean oneSubject, WorkBudget budget, Reading<T> reading) throws RocksDBException {
+    try (ReadOptions bounded =
+            Tuning.reading(oneSubject).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
+        Scanner entries = new Scanner(db.newIterator(handle, bounded))) {
+      return reading.from(entries);
+    } catch (RocksDBException e) {
+      if (e.getStatus().getCode() != Status.Code.Incomplete) {
+        throw e;
+      }
+    }
+    budget.nextStep();
+    try (Scanner entries = oneSubject ? subjects() : inOrder()) {
+      return reading.from(entries);
+    }
   }
 
   /** The number of entries, or {@code most} if there are more. */

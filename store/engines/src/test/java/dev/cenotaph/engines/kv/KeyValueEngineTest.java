@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -18,6 +19,7 @@ import dev.cenotaph.engines.Purge;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.queue.QueueEngine;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Throttle;
@@ -51,6 +53,23 @@ class KeyValueEngineTest extends RowEngineContract {
   @Override
   protected boolean appends() {
     return false;
+  }
+
+  @Test
+  void aReadAmongManyDeletedRowsLeavesTheSharedThreads() throws IOException {
+    List<Change> changes = new ArrayList<>(List.of(put(1, "ann", 1, "stays", "")));
+    for (int i = 0; i < 50_000; i++) {
+      changes.add(put(changes.size() + 1, "ann", 1, "k" + i, ""));
+      changes.add(new Change.Delete(changes.size() + 1, "ann", 1, "k" + i));
+    }
+    try (RowEngine engine = open(data)) {
+      engine.apply(changes);
+      List<Target> ann = List.of(new Target("ann", 1));
+
+      assertThatThrownBy(() -> engine.count(ann, WorkBudget.oneStep()))
+          .isInstanceOf(WorkBudget.Overrun.class);
+      assertThat(engine.count(ann, WorkBudget.unlimited())).containsExactly(1);
+    }
   }
 
   @Test
