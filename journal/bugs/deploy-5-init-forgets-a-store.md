@@ -18,7 +18,7 @@ It keeps such a store in `left-out.json`, and its tokens in `keys.json`. No bund
 
 ## Cost
 
-One more file. A store's name cannot be used again for another kind, even if the store was never registered.
+One more file. To give a store that never ran another kind, the operator deletes it.
 
 ## What failed
 

@@ -100,7 +100,7 @@ record Placement(Topology topology, List<Host> hosts) {
   private static void checkChange(StoreSpec old, StoreSpec now) {
     checkArgument(
         now.with(old.lease()).on(old.schedule()).withCopies(1, 0).equals(old.withCopies(1, 0)),
-        "The kind, shards and primary of %s are fixed; add a store with another name",
+        "The kind, shards and primary of %s are fixed; add a store with another name. If it has never run, you can instead run init without it, and delete left-out.json",
         old.name());
     if (now.copies() != old.copies() || now.nodes() != old.nodes()) {
       old.checkRaisedTo(now);

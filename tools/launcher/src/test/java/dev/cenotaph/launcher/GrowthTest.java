@@ -133,6 +133,10 @@ class GrowthTest {
     KeysFile keys = Json.read(KeysFile.in(office), KeysFile.class);
 
     new Deployment(office, Files.writeString(topology, ledger + "]}"), false).write();
+    Files.writeString(topology, both.replace("blob", "queue"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Deployment(office, topology, false))
+        .withMessageContaining("delete left-out.json");
     new Deployment(office, Files.writeString(topology, both), false).write();
 
     assertThat(Layout.readClusterFile(office)).isEqualTo(cluster);

@@ -93,8 +93,8 @@ class FenceMachineTest {
   void anUnknownFormatIsAnError() {
     assertThatIllegalStateException()
         .isThrownBy(
-            () -> machine.apply(9, Command.newBuilder().setFormat(5).build().toByteString()))
-        .withMessageContaining("formats 1 to 4, not 5");
+            () -> machine.apply(9, Command.newBuilder().setFormat(6).build().toByteString()))
+        .withMessageContaining("formats 1 to 5, not 6");
   }
 
   @Test
