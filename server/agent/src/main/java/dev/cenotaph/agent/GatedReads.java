@@ -63,6 +63,9 @@ final class GatedReads implements Closeable {
         subject,
         (now, filter) -> {
           ListCursors cursors = now.cursors();
+          if (cursors.ends(cursor)) {
+            return RowPage.getDefaultInstance();
+          }
           RowPage page =
               now.store()
                   .list(subject, cursors.open(cursor), limit == 0 ? Limits.PAGE_ROWS : limit);
@@ -79,7 +82,7 @@ final class GatedReads implements Closeable {
           return page.toBuilder()
               .clearRows()
               .addAllRows(shown)
-              .setNext(cursors.seal(page.getNext()))
+              .setNext(cursors.after(page))
               .build();
         });
   }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.cenotaph.protocol.v1.RowPage;
 
 /**
  * Ties a listing's cursors to the data that gave them. After a restart, a restore or a failover the
@@ -16,8 +17,19 @@ final class ListCursors {
     prefix = Hashing.farmHashFingerprint64().hashString(lineage, UTF_8) + ":";
   }
 
-  String seal(String storeCursor) {
-    return storeCursor.isEmpty() ? "" : prefix + storeCursor;
+  /**
+   * A last page that leaves values to be fetched is followed by an empty one, which vouches for
+   * them.
+   */
+  String after(RowPage page) {
+    boolean whole =
+        page.getRowsList().stream().allMatch(row -> row.getSize() <= row.getValue().size());
+    return page.getNext().isEmpty() && whole ? "" : prefix + page.getNext();
+  }
+
+  /** Whether the cursor is that of this empty page. */
+  boolean ends(String cursor) {
+    return cursor.equals(prefix);
   }
 
   String open(String cursor) {

@@ -7,17 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.system.MemoryService.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -121,6 +124,26 @@ class WeakerServicesTest {
                                     .at("/data/erasure_ids")
                                     .valueStream()
                                     .anyMatch(one -> one.asText().equals(id))));
+  }
+
+  @Test
+  void anExportAsksForOneServicesPageAtATime() throws IOException {
+    AtomicInteger open = new AtomicInteger();
+    AtomicInteger most = new AtomicInteger();
+    for (String name : List.of("paged", "paged-too")) {
+      stage.join(name).tampering =
+          (path, honest) -> {
+            if (path.equals("/export")) {
+              most.accumulateAndGet(open.incrementAndGet(), Math::max);
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+              open.decrementAndGet();
+            }
+            return honest.get();
+          };
+    }
+
+    cluster.look("/v1/subjects/nobody/export").expect(200);
+    assertThat(most).hasValue(1);
   }
 
   @Test

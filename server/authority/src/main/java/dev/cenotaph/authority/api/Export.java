@@ -84,16 +84,28 @@ final class Export implements Handler {
       throws IOException, InterruptedException {
     String subject = before.getSubject();
     // A store that is down is found now, while the answer can still be a status that names it.
-    List<CompletableFuture<RowPage>> probes =
-        names.stream().map(name -> stores.ask(name, store -> store.list(subject, "", 1))).toList();
+    List<CompletableFuture<Boolean>> probes =
+        names.stream()
+            .map(name -> stores.ask(name, store -> probeIfCheap(store, subject)))
+            .toList();
     for (int i = 0; i < names.size(); i++) {
-      read(names.get(i), probes.get(i));
+      String name = names.get(i);
+      if (!read(name, probes.get(i))) {
+        read(name, stores.open(name).list(subject, "", 1));
+      }
     }
 
     for (String name : names) {
       copy(stores.open(name), before, writer);
     }
     requireUnchanged(before);
+  }
+
+  /** Gives false for a store that would send a whole page, of which an export has room for one. */
+  private static CompletableFuture<Boolean> probeIfCheap(StoreReader store, String subject) {
+    return store.obeysLimit()
+        ? store.list(subject, "", 1).thenApply(page -> true)
+        : CompletableFuture.completedFuture(false);
   }
 
   private void copy(StoreReader store, SubjectState before, ExportWriter writer)
@@ -132,7 +144,7 @@ final class Export implements Handler {
     }
   }
 
-  private static RowPage read(String store, CompletableFuture<RowPage> page) {
+  private static <T> T read(String store, CompletableFuture<T> page) {
     try {
       return page.join();
     } catch (CompletionException e) {

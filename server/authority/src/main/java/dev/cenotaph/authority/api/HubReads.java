@@ -70,6 +70,11 @@ final class HubReads implements AutoCloseable {
       }
 
       @Override
+      public boolean obeysLimit() {
+        return false;
+      }
+
+      @Override
       public boolean download(Row row, OutputStream to) throws IOException {
         var asked =
             HostedPart.newBuilder()

@@ -15,6 +15,11 @@ interface StoreReader {
 
   CompletableFuture<RowPage> list(String subject, String cursor, int limit);
 
+  /** Whether {@link #list} keeps to its limit. A service chooses the size of its own pages. */
+  default boolean obeysLimit() {
+    return true;
+  }
+
   /** Copies a value that was too large for its page. Returns false if the row has gone. */
   boolean download(Row row, OutputStream to) throws IOException, InterruptedException;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Failover;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Json;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApi {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DOWNLOAD_TIMEOUT = Duration.ofMinutes(30);
 
   /** Longer than a node waits for the authority before it gives up and says so. */
   private static final Duration AUTHORITY_TIMEOUT = Duration.ofSeconds(15);
@@ -146,7 +148,9 @@ public final class HttpApi {
   }
 
   void download(String path, OutputStream to) {
-    InputStream rows = askAuthority(path);
+    // A node may be silent while it reads slow stores, so a quick call finds those that hang.
+    Io.run(() -> get("/v1/me"));
+    InputStream rows = askAuthority("GET", path, DOWNLOAD_TIMEOUT);
     try (rows) {
       rows.transferTo(to);
     } catch (IOException e) {
