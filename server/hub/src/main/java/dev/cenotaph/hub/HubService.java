@@ -6,6 +6,7 @@ import dev.cenotaph.participant.Gate;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.CountReply;
@@ -15,6 +16,7 @@ import dev.cenotaph.protocol.v1.HostedPart;
 import dev.cenotaph.protocol.v1.HostedRead;
 import dev.cenotaph.protocol.v1.HubDone;
 import dev.cenotaph.protocol.v1.HubGrpc;
+import dev.cenotaph.protocol.v1.HubReach;
 import dev.cenotaph.protocol.v1.Identifier;
 import dev.cenotaph.protocol.v1.Resolved;
 import dev.cenotaph.protocol.v1.RowPage;
@@ -79,6 +81,18 @@ final class HubService extends HubGrpc.HubImplBase {
   public void finishCalls(HostedName request, StreamObserver<HubDone> reply) {
     Callers.requireAuthority(cluster);
     UnaryCalls.answer(done(tenants.finishCalls(request.getStore())), reply, HubService::statusOf);
+  }
+
+  @Override
+  public void showReach(HubDone request, StreamObserver<HubReach> reply) {
+    String caller = Callers.require(Role.NODE).name();
+    if (cluster.hubs().stream().noneMatch(hub -> hub.name().equals(caller))) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("Only a hub may call this")
+          .asRuntimeException();
+    }
+    reply.onNext(tenants.reach());
+    reply.onCompleted();
   }
 
   private static CompletableFuture<HubDone> done(CompletableFuture<?> work) {

@@ -5,8 +5,10 @@ import dev.cenotaph.core.Fatal;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Participant;
+import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.HostedStore;
+import dev.cenotaph.protocol.v1.HubReach;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -25,6 +27,8 @@ final class Tenants {
    * A hub that returns waits for the others to notice, so that they hand its stores back cleanly.
    */
   private static final int TICKS_BEFORE_SWEEPING = 10;
+
+  private static final int TICKS_PER_LOOK = 10;
 
   private final Tenant.Commons commons;
   private final String self;
@@ -56,6 +60,10 @@ final class Tenants {
 
   Collection<Tenant> all() {
     return tenants.values();
+  }
+
+  HubReach reach() {
+    return peers.reach().of(self);
   }
 
   String sweeperOf(Tenant tenant) {
@@ -125,6 +133,16 @@ final class Tenants {
     ticksServing += serving() ? 1 : 0;
     boolean sweeps = serving() && ticksServing > TICKS_BEFORE_SWEEPING;
     tenants.values().forEach(tenant -> tenant.tick(sweeps && sweeperOf(tenant).equals(self)));
+    if (sweeps && ticksServing % TICKS_PER_LOOK == 0) {
+      tenants.forEach(
+          (store, tenant) ->
+              peers
+                  .reach()
+                  .look(
+                      store,
+                      tenant.trouble().isPresent(),
+                      () -> tenant.tryLevel(StoreLevel.of(tenant.listed().getHosting()))));
+    }
     if (leaving && tenants.values().stream().allMatch(Tenant::idle)) {
       handedOver.complete(null);
     }

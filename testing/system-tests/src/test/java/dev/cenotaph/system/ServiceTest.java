@@ -457,4 +457,18 @@ class ServiceTest {
       }
     }
   }
+
+  @Test
+  void aHubThatAloneCannotReachAServiceHandsItOver() throws IOException {
+    stage.join("walled");
+    cluster.operate("POST", "/v1/stores/walled/move", Map.of("hub", "hub-0")).expect(200);
+    Path file = Hubs.storesFolder(cluster.layout.spec("hub-0")).resolve("walled.json");
+    Path aside = Files.move(file, file.resolveSibling("aside"));
+    try {
+      cluster.awaitComplete(cluster.erase("hal"));
+    } finally {
+      Files.move(aside, file);
+    }
+    soon().until(() -> stage.sweepersOf("walled"), List.of("hub-0")::equals);
+  }
 }

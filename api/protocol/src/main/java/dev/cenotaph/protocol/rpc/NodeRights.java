@@ -35,11 +35,15 @@ final class NodeRights implements ServerInterceptor {
           "cenotaph.v1.Shards",
           "cenotaph.v1.Tokens");
 
-  /** Each of these also checks that the node speaks for itself, or follows its own primary. */
+  /**
+   * Each of these also checks that the node speaks for itself, follows its own primary, or is a
+   * hub.
+   */
   private static final Set<String> FOR_STORES =
       Set.of(
           "cenotaph.store.v1.Copies",
           "cenotaph.store.v1.Replication",
+          "cenotaph.v1.Hub/ShowReach",
           "cenotaph.v1.Levels",
           "cenotaph.v1.Moves",
           "cenotaph.v1.Participation",
