@@ -137,7 +137,7 @@ export async function openShop(gate: Gate, pool: pg.Pool) {
     restore: () => forAll((t) => `DELETE FROM ${t}; INSERT INTO ${t} TABLE old_${t}`),
   };
 
-  const service = await Service.open(gate, new PostgreSQL(pool), {
+  const service = await Service.open<pg.PoolClient>(gate, new PostgreSQL(pool), {
     count: test.count,
     resolve: async (_tx, kind, value) =>
       `${kind} ${value}` === "email bo@example.com" ? ["bo"] : [],
