@@ -3,7 +3,6 @@ package dev.cenotaph.hub.s3;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.http.Download;
@@ -218,7 +217,8 @@ final class Bucket implements ObjectStore, UnfencedStore {
   /** An item's key is its path below the prefix. */
   @Override
   public Optional<Page> export(String subject, String cursor) throws StoreFailure {
-    List<Folder> all = live(Iterables.getLast(through(everything(subject))));
+    List<Folder> had = through(everything(subject));
+    List<Folder> all = live(had.get(had.size() - 1));
     Listing<S3Object> page = page(all, cursor, S3Calls.PAGE);
     int inline = Math.min(S3Connector.BATCH, page.items().size());
     List<Item> items = new ArrayList<>();
