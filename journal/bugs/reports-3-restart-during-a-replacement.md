@@ -27,7 +27,8 @@ New fields in the poll. Members of 0.4.0 do not send them, and so are never bloc
 The first rule had no change of term. Spin loses an entry with it after two restarts (`BLOCKERS_STAY_IN_TERM`).
 The tester proposed swapping the dead member for the newcomer in one step. Two lists in a row would then differ by two, and barriers rely on one.
 
-The group still waits while the newcomer is down. A survivor's crash before the list counts the newcomer is still [one crash of three with one dead](known-24-old-disks-cannot-be-told.md).
+The group still waits while the newcomer is down, which `SeatingTest.twoOfThreeGoOnWhileANodeThatIsStillJoiningIsDown` shows.
+Catching up in both groups as a Ratis listener would shorten that window, and was not tried. A survivor's crash before the list counts the newcomer is still [one crash of three with one dead](known-24-old-disks-cannot-be-told.md).
 
 ## Test
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.AuthorityMember;
 import dev.cenotaph.protocol.v1.MemberList;
@@ -156,6 +157,21 @@ class SeatingTest {
         cluster.awaitCaughtUp(member);
       }
     }
+  }
+
+  @Test
+  void twoOfThreeGoOnWhileANodeThatIsStillJoiningIsDown() throws Exception {
+    cluster.stop(2);
+    MemberList.Builder joining = list(0, 1, 2).setJoining(node(3));
+    cluster.announce(joining.build());
+    cluster.start(3);
+    seat(0, joining);
+
+    cluster.crash(3);
+
+    Throwable failure =
+        cluster.audit(0).submit(ByteString.copyFromUtf8("event")).handle((done, why) -> why).join();
+    KnownBug.expectedToFail("reports-3", () -> assertThat(failure).isNull());
   }
 
   /** As after a crash just before the entry that seats it has arrived. */
