@@ -101,6 +101,9 @@ public final class Drift {
     if (!sql.holds("SELECT pg_try_advisory_xact_lock(" + Session.TURN + ")")) {
       return false;
     }
+    // This mode stops no app, and is waited for until the server has cancelled any autovacuum.
+    sql.script(
+        "SET LOCAL lock_timeout = '2s'; LOCK " + outdated.name + " IN SHARE UPDATE EXCLUSIVE MODE");
     sql.script(
         "SET LOCAL lock_timeout = '100ms'; SET LOCAL cenotaph.changing = on; LOCK "
             + outdated.name);
