@@ -10,7 +10,7 @@ Its set-up may have gained a unique key, `owned`, `reused` or a stated stamp.
 
 | Tests | Before | Now | Why that is right |
 |---|---|---|---|
-| Late writes under a key whose parent is swept, in `JoinedRowsTest`, `InvalidIdsTest`, `StaleWritersTest` and `OperatingTest` | `CE001`, naming the subject | `CE005` naming `(unknown)`, or the foreign key's own `23503` | The write is still refused. **One that a foreign key refuses first has no audit event.** |
+| Late writes under a key whose parent is swept, in `JoinedRowsTest`, `InvalidIdsTest`, `StaleWritersTest` and `OperatingTest` | `CE001`, naming the subject | `CE005` naming `(unknown)`, or the foreign key's own `23503` | The write is still refused. **One that a foreign key refuses first has no audit event.** [0.5.0 restores these tests](bugs/open-25-late-writes-name-nobody.md). |
 | `DeadClaimsTest.aForeignKeysActionCannotFreeHiddenRows` | `SET NULL` on a hidden row was refused | It runs, and the row stays hidden | The stamp stays. |
 | `DeadClaimsTest.aCoOwnerCannotGiveAKeptRowToTheReopenedSubject` | Clearing the erased owner's column was refused | It runs, and the row is still retained | The same |
 | `DeadClaimsTest.aCoOwnerWhoClearsTheLinkAnonymizesTheRow` | The update anonymized the row | The agent does, before the acknowledgement | The same |
@@ -23,7 +23,7 @@ Its set-up may have gained a unique key, `owned`, `reused` or a stated stamp.
 | `MigrationTest` | A late write under a swept key got `CE001` | `CE005` | As above |
 | `DiscoveryTest` | Tables with two links to subjects were guessed | They are left undecided | A mention must not pass for an owner. |
 | A column that is put aside for one of its name, in `RenamedColumnsTest` | A reopened subject's rows stayed in view | They are undated until someone calls them new | It is a new link. Nothing is lost. |
-| Refills of an anonymized row, in `BooksTest` | The event named the erased subject | It names `(unknown)`, unless the write names them | **The audit says less.** No table leads from an anonymized row to its subject any more. |
+| Refills of an anonymized row, in `BooksTest` | The event named the erased subject | It names `(unknown)`, unless the write names them | **The audit says less.** No table leads from an anonymized row to its subject any more. [0.5.0 restores this test](bugs/open-25-late-writes-name-nobody.md). |
 | `FenceTest.aReopenedSubjectTakesOnlyItsNewGenerationAndALateSweepSparesIt` | A null generation was refused as missing | A generation of 0 is | A null now means that none is stated, which is refused for a reopened subject too. |
 | `IndirectWritesTest.aKeyThatAReopenedSubjectTakesBackNeedsItsGeneration` | An older snapshot got `CE001` | `40001`, and `CE001` at its retry | Its parent has gone since the snapshot. |
 | An open `DELETE`, in `LongWritersTest` | The sweep named its process | The row still counts, so the erasure stays partial | A delete brings no data. |

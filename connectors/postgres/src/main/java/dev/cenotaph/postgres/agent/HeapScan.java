@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
+import dev.cenotaph.postgres.catalog.Repairs;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.StoredIds;
@@ -14,6 +15,7 @@ import dev.cenotaph.postgres.fence.Retention;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.sweep.Remnants;
 import dev.cenotaph.postgres.sweep.Sweeps;
 import dev.cenotaph.postgres.sweep.Unnameable;
 import dev.cenotaph.protocol.Ids;
@@ -87,6 +89,10 @@ final class HeapScan implements RowScan {
             Place start = Place.start(sql, table);
             Place from = start.table == saved.table && start.file == saved.file ? saved : start;
             if (from.page < from.pages) {
+              // They name no subject, so every erasure is verified again.
+              if (from.page == 0 && Remnants.count(sql, table) > 0) {
+                sql.run(Repairs.NOTE);
+              }
               long end = Math.min(from.pages, from.page + Math.max(1, limit / ROWS_PER_PAGE));
               String next = new Place(from.table, from.file, end, from.pages).cursor();
               double covered = (at + (double) end / from.pages) / tables.size();

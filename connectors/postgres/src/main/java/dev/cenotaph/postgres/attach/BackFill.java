@@ -79,10 +79,11 @@ final class BackFill {
             Quote.list(
                 table.joins(),
                 link ->
-                    "%s = coalesce(%s, %s%s)"
+                    "%s = coalesce(%s, CASE WHEN %s THEN coalesce(%s%s) END)"
                         .formatted(
                             link.stamp().sql(),
                             link.stamp().in("t"),
+                            isReady(link),
                             Owners.backFill(link, "t"),
                             mayBeNobodys(link) ? ", " + Owners.NOBODY : "")),
             Quote.any(table.joins(), BackFill::isUnstamped));
@@ -101,6 +102,19 @@ final class BackFill {
             pass.action().run(session);
           }
         });
+  }
+
+  /** A mention of a row of the same table waits for the pass after the one that stamps that row. */
+  private String isReady(Link.Join link) {
+    return link.target() != table
+        ? "true"
+        : "NOT EXISTS (SELECT FROM %s p WHERE %s AND %s)"
+            .formatted(
+                table.name,
+                link.finds("t", "p"),
+                Quote.any(
+                    table.joins().stream().filter(Link::owns).toList(),
+                    owning -> owning.stamp().in("p") + " IS NULL"));
   }
 
   /** A mention of somebody who has gone harms nobody. */

@@ -50,7 +50,7 @@ final class LinkKinds {
   private final Catalog catalog;
   private final Map<String, PostgresConfig.Listed> listed;
   private final Function<String, List<Rule.Choice>> earlier;
-  private final Map<String, List<Found>> found = new HashMap<>();
+  private final Map<String, List<Found>> owning = new HashMap<>();
   private final Set<String> begun = new HashSet<>();
 
   /** Tables are named as the server prints them. */
@@ -73,11 +73,21 @@ final class LinkKinds {
   }
 
   List<Found> of(String name) throws SQLException {
-    List<Found> known = found.get(name);
-    if (known != null) {
-      return known;
+    return links(name, true);
+  }
+
+  /** A mention may lead back to its own table, since no row has its owners through one. */
+  private List<Found> owning(String name) throws SQLException {
+    List<Found> known = owning.get(name);
+    if (known == null) {
+      checkArgument(begun.add(name), "The via of %s leads back to it", name);
+      known = links(name, false).stream().filter(Found::owns).toList();
+      owning.put(name, known);
     }
-    checkArgument(begun.add(name), "The via of %s leads back to it", name);
+    return known;
+  }
+
+  private List<Found> links(String name, boolean withJoinedMentions) throws SQLException {
     PostgresConfig.Listed table = requireNonNull(listed.get(name));
     Set<Found> links = new LinkedHashSet<>();
     table.subject().forEach(column -> links.add(Found.subject(column, true)));
@@ -87,11 +97,13 @@ final class LinkKinds {
           "%s is owned via %s, which is not in \"tables\"",
           name,
           via.table());
-      links.add(join(name, via));
+      if (withJoinedMentions || !via.reference()) {
+        links.add(join(name, via));
+      }
     }
     table.reference().forEach(column -> links.add(Found.subject(column, false)));
     requireDistinct(name, List.copyOf(links));
-    found.put(name, List.copyOf(links));
+
     return List.copyOf(links);
   }
 
@@ -112,7 +124,7 @@ final class LinkKinds {
   private Found join(String name, PostgresConfig.Via via) throws SQLException {
     Catalog.Relation target = catalog.table(via.table());
     Map<Column, Column> pairs = pairs(catalog.table(name), target, via);
-    List<Found> owners = of(via.table()).stream().filter(Found::owns).toList();
+    List<Found> owners = owning(via.table());
     checkArgument(
         !owners.isEmpty(), "%s is joined to %s, whose rows have no owners", name, via.table());
     String own = String.join(", ", via.on().keySet());
@@ -176,12 +188,13 @@ final class LinkKinds {
   /** The table's columns that hold an owner's id, through any chain of joins. */
   private Set<String> idColumns(String name) throws SQLException {
     Set<String> ids = new HashSet<>();
-    for (Found link : of(name)) {
-      if (link.owns && link.via == null) {
-        ids.add(link.subject);
-      } else if (link.owns) {
-        Set<String> above = idColumns(link.via.table());
-        ids.addAll(Maps.filterValues(link.via.on(), above::contains).keySet());
+    for (Found link : owning(name)) {
+      PostgresConfig.Via via = link.via();
+      if (via == null) {
+        ids.add(requireNonNull(link.subject()));
+      } else {
+        Set<String> above = idColumns(via.table());
+        ids.addAll(Maps.filterValues(via.on(), above::contains).keySet());
       }
     }
     return ids;

@@ -6,6 +6,7 @@ import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.FenceScript;
 import dev.cenotaph.postgres.fence.SharedScripts;
+import dev.cenotaph.postgres.model.Anonymized;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -59,7 +60,8 @@ final class Preparation {
     return Stream.of(
             table.subjectLinks().stream().map(Link.Subject::generation),
             table.links.stream().map(Link::stamp),
-            Stream.of(Rule.ANONYMIZED).filter(column -> table.marksRows()))
+            Stream.of(Rule.ANONYMIZED).filter(column -> table.marksRows()),
+            Stream.of(Rule.MOVED).filter(column -> table.flagsMoves()))
         .flatMap(columns -> columns)
         .toList();
   }
@@ -146,26 +148,42 @@ final class Preparation {
     return steps;
   }
 
-  /** No sweep finds an anonymized row again, so it loses the rule's new columns here. */
+  /**
+   * No stamp leads to an anonymized row, so it loses the rule's new columns here. Where the mark
+   * does not show which rows those are, {@link RowCheck} has made sure that none has a value, so a
+   * row that has one loses the mark.
+   */
   private List<Step> anonymizeFurther() {
     Schema.Entry was = change.was(table);
-    List<String> before = was == null ? null : was.rule().listed().anonymize();
-    List<Column> more =
-        table.anonymized().stream()
-            .filter(column -> before != null && !before.contains(column.name()))
-            .toList();
-    if (more.isEmpty()) {
+    if (was == null
+        || table.anonymized().isEmpty()
+        || was.rule().listed().equals(table.rule.listed())) {
       return List.of();
     }
-    return List.of(
-        // Sweeps stop while it is noted, so none anonymizes a row behind this by the earlier rule.
-        Step.plain("Holding back sweeps of " + table.name, note()),
-        BackFill.rewriting(
-            "Clearing more columns in the anonymized rows of " + table.name,
-            table,
-            Quote.list(more, column -> column.sql() + " = NULL"),
-            "%s AND num_nonnulls(%s) > 0"
-                .formatted(Rule.ANONYMIZED.in("t"), Quote.list(more, column -> column.in("t")))));
+    Step rewriting;
+    if (Anonymized.isMarked(was.rule())) {
+      List<Column> more = Anonymized.addedSince(was.rule(), table);
+      if (more.isEmpty()) {
+        return List.of();
+      }
+      rewriting =
+          BackFill.rewriting(
+              "Clearing more columns in the anonymized rows of " + table.name,
+              table,
+              Quote.list(more, column -> column.sql() + " = NULL"),
+              Anonymized.undone(table));
+    } else if (Anonymized.isMarked(table.rule)) {
+      rewriting =
+          BackFill.rewriting(
+              "Unmarking the rows of " + table.name + " that are not anonymized",
+              table,
+              Rule.ANONYMIZED.sql() + " = false",
+              Anonymized.undone(table));
+    } else {
+      return List.of();
+    }
+    // Sweeps stop while it is noted, so none anonymizes a row behind this by the earlier rule.
+    return List.of(Step.plain("Holding back sweeps of " + table.name, note()), rewriting);
   }
 
   /** The server reads each table, and stops no write meanwhile. */

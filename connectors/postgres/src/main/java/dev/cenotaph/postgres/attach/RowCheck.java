@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.cenotaph.postgres.catalog.ReservedIds;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.Anonymized;
+import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
@@ -34,7 +36,7 @@ final class RowCheck {
       "%s has rows whose link, %s, may have led to a subject who has been swept since, such as %s."
           + " Delete or clear any that were theirs, and name the table in \"accept\"";
   private static final String LEFT_OVER =
-      "%s has rows with no %s that still have the columns which it owns, such as %s. An earlier erasure"
+      "%s has rows that may have lost a subject, and still have %s, such as %s. An earlier erasure"
           + " may have left those. Set them to null. If they are no erased subject's, name the table in \"accept\"";
 
   private static final String NOT_FILLED_IN =
@@ -103,13 +105,34 @@ final class RowCheck {
     for (Link link : table.links) {
       List<String> added = new ArrayList<>(owned(table.rule, link));
       added.removeAll(owned(was.rule(), link));
-      if (!added.isEmpty()) {
-        String values = Quote.list(added, name -> table.column(name).in("t"));
-        refuseAny(
-            "NOT %s AND num_nonnulls(%s) > 0".formatted(link.present("t"), values),
-            LEFT_OVER,
-            link);
-      }
+      refuseLeftOver(
+          link.many() ? "true" : "NOT " + link.present("t"),
+          added.stream().map(table::column).toList());
+    }
+    if (was.rule().listed().anonymize() == null
+        ? table.mayShare()
+        : !Anonymized.isMarked(was.rule())) {
+      String marked = was.rule().listed().anonymize() == null ? "true" : Rule.ANONYMIZED.in("t");
+      boolean hasStamps =
+          table.ownerColumns().stream().noneMatch(column -> missing.contains(column.name()));
+      refuseLeftOver(
+          marked + " AND " + (hasStamps ? Anonymized.mayHaveLostAnOwner(table, "t") : "true"),
+          Anonymized.addedSince(was.rule(), table));
+    }
+  }
+
+  private void refuseLeftOver(String mayHaveLostASubject, List<Column> added) throws SQLException {
+    if (!added.isEmpty()) {
+      Optional<String> row =
+          Pages.anyRow(
+              sql,
+              "%s t WHERE %s AND num_nonnulls(%s) > 0"
+                  .formatted(
+                      table.name,
+                      mayHaveLostASubject,
+                      Quote.list(added, column -> column.in("t"))));
+      checkArgument(
+          row.isEmpty(), LEFT_OVER, table.name, Quote.list(added, Column::name), row.orElse(""));
     }
   }
 

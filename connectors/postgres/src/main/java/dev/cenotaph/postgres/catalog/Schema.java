@@ -200,7 +200,9 @@ public final class Schema {
           "%s is owned via %s, which is not in \"tables\"",
           table.name,
           via.table());
-      link(target, begun);
+      if (choice.owns() || target != table) {
+        link(target, begun);
+      }
       List<Link.Pair> pairs = pairs(table, target, via);
       table.links.add(
           choice.kind() == Rule.Kind.PARENT

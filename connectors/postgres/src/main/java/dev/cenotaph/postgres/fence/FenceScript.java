@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.model.Anonymized;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -105,6 +106,9 @@ public final class FenceScript {
     if (table.marksRows()) {
       added.add(Rule.ANONYMIZED.sql() + " boolean NOT NULL DEFAULT false");
     }
+    if (table.flagsMoves()) {
+      added.add(Rule.MOVED.sql() + " boolean NOT NULL DEFAULT false");
+    }
     return "ALTER TABLE %s %s;\n"
         .formatted(table.name, Quote.list(added, column -> "ADD IF NOT EXISTS " + column));
   }
@@ -142,6 +146,10 @@ public final class FenceScript {
       all.addAll(link.target().moveSigns());
       String definition = "(" + Quote.list(all, Column::sql) + ")";
       indexes.add(new Index(link.target(), "key_" + digest(definition), true, definition));
+    }
+    if (Anonymized.canBeChecked(table)) {
+      String definition = Anonymized.index(table);
+      indexes.add(new Index(table, "undone_" + digest(definition), false, definition));
     }
     return List.copyOf(indexes);
   }

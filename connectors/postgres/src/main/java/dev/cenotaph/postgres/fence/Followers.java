@@ -51,6 +51,7 @@ final class Followers {
     return table.joins().isEmpty()
         ? ""
         : settle(table)
+            + LateWrites.function(table)
             + Quote.join(
                 table.joins(),
                 "",
@@ -64,13 +65,14 @@ final class Followers {
       return Map.of();
     }
     Map<String, String> triggers = aroundTheServersChecks(table);
+    triggers.putAll(LateWrites.triggers(table));
     triggers.put(
         "zzz_cen_settle",
         "AFTER INSERT OR UPDATE ON %s %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s()"
             .formatted(
                 Scripts.MEMBER,
                 Scripts.AT_COMMIT,
-                Quote.any(table.joins(), link -> isPending(link, "NEW")),
+                isPending(table, "NEW"),
                 table.object("settle")));
     return triggers;
   }
@@ -153,6 +155,10 @@ final class Followers {
     return "cenotaph_rules.follow_" + link.id();
   }
 
+  static String isPending(PersonalTable table, String row) {
+    return Quote.any(table.joins(), link -> isPending(link, row));
+  }
+
   private static String isPending(Link link, String row) {
     return "'?' = ANY (" + link.stamp().in(row) + ")";
   }
@@ -187,9 +193,10 @@ final class Followers {
                 ? "%s AND %s = '{}'".formatted(Rule.ANONYMIZED.in("t"), Owners.of(table, "t"))
                 : "false")
         .with("same_key", Scripts.same(link.targetColumns()))
+        .with("digest", link.targetDigest("referrer"))
         .with("referred", link.foundBy("t", "referrer"))
         .with("unclaimed", "cenotaph.unclaimed_" + link.id())
-        .with("by_any_referrer", Owners.of(link, "t"))
+        .with("by_any_referrer", Owners.of(table.referrerLinks(), "t"))
         .with("stamp", link.stamp().sql())
         .with("look_up", Owners.lookUp(link, "t"))
         .sql();
@@ -199,7 +206,6 @@ final class Followers {
     return Scripts.template("settle", table)
         .with("settle", table.object("settle"))
         .with("settle_row", table.object("settle_row"))
-        .with("may_prune", table.joins().size() == 1)
         .with("settle_joined", Quote.join(table.joins(), "", Followers::settleJoined))
         .with("settled_stamps", Quote.join(table.joins(), ",\n      ", Followers::settledStamp))
         .sql();
@@ -207,7 +213,8 @@ final class Followers {
 
   private static String settleJoined(Link.Join link) {
     PersonalTable target = link.target();
-    return target.joins().isEmpty()
+    // A mention of a pending row of its own table stays pending, and is settled after that row.
+    return target.joins().isEmpty() || target == link.table()
         ? ""
         : Scripts.withTable(
                 Template.of(
@@ -220,9 +227,9 @@ final class Followers {
                       END LOOP;
                     """),
                 link.table())
-            .with("target", target.name)
+            .with("target", target.tracked())
             .with("finds", link.finds("t", "p"))
-            .with("pending", Quote.any(target.joins(), each -> isPending(each, "p")))
+            .with("pending", isPending(target, "p"))
             .with("settle_row", target.object("settle_row"))
             .sql();
   }
@@ -233,7 +240,7 @@ final class Followers {
             Template.of(
                 """
                 ${stamp} = CASE WHEN ${pending} THEN cenotaph_private.tidy(cenotaph_private.erased(t.${stamp})
-                        || cenotaph_private.settled(${look_up}, ${strangers}, '${reuse}', ${subject}, ${id}, ${name}::regclass))
+                        || cenotaph_private.settled(${look_up}, ${strangers}, '${reuse}', ${subject}, ${id}, part))
                         ELSE t.${stamp} END"""),
             link.table())
         .with("pending", isPending(link, "t"))
@@ -251,7 +258,7 @@ final class Followers {
    * to.
    */
   private static String mayLeadNowhere(Link.Join link) {
-    return !link.owns() || link.via().strangers() ? "true" : "false";
+    return !link.owns() || link.via().strangers() ? "true" : Owners.referredOtherwise(link, "t");
   }
 
   /** The part of the key that is the id of the target's only owner, through any chain of joins. */

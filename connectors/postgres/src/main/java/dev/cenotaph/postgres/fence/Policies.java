@@ -4,7 +4,9 @@ import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
+import java.util.List;
 
 /** Fills in table/policies.sql: one table's row-level security. */
 final class Policies {
@@ -14,7 +16,7 @@ final class Policies {
   private static final String FENCE =
       """
       USING (${shows} OR ${validating})
-      WITH CHECK (cenotaph_private.has_judge(${oid}) OR cenotaph_private.require_judge(${oid}, ${owners}))""";
+      WITH CHECK (cenotaph_private.has_judge(${oid}) OR cenotaph_private.require_judge(${oid}, ${offered}))""";
 
   private static final String LONG_WAY =
       "cenotaph_private.passes(${id}, ${member}.ctid, ${owners}, ${unseen})";
@@ -50,7 +52,7 @@ final class Policies {
                 oneOwner
                     ? shortWay(table.owningLinks().get(0))
                     : longWay(table, "(SELECT cenotaph_private.unseen(0))"))
-            .with("owners", owners)
+            .with("offered", offered(table))
             .with("validating", Scripts.VALIDATING)
             .with("oid", Scripts.MEMBER_OID)
             .sql();
@@ -68,6 +70,19 @@ final class Policies {
             "current_setting('cenotaph.withheld', true) <> ''",
             "cenotaph_private.end_write(" + table.id + ")")
         + KeptRowGuard.truncateTrigger(schema, table);
+  }
+
+  /** The owners of a row that may not have met the judge, and so may have no stamp. */
+  private static String offered(PersonalTable table) {
+    return Owners.NOBODY
+        + Quote.join(
+            table.owningLinks(),
+            "",
+            link ->
+                " || "
+                    + (link instanceof Link.Join
+                        ? link.stamp().in(MEMBER)
+                        : Owners.byCall(List.of(link), MEMBER)));
   }
 
   private static String longWay(PersonalTable table, String unseen) {

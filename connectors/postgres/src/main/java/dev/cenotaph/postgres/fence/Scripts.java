@@ -41,7 +41,7 @@ final class Scripts {
     return template
         .with("quote", QUOTE)
         .with("member", MEMBER)
-        .with("table", table.name)
+        .with("table", table.tracked())
         .with("name", Quote.text(table.name))
         .with("id", table.id);
   }

@@ -104,7 +104,7 @@ public final class SharedRowGuard {
             " || ",
             link ->
                 link.many() && link.cleared().isEmpty()
-                    ? "cenotaph_private.if_all_erased(" + Owners.of(link, row) + ")"
+                    ? "cenotaph_private.if_all_erased(" + Owners.byCall(List.of(link), row) + ")"
                     : Owners.byCall(List.of(link), row));
     return Template.of(OWES).with("owing", owing).with("row", row).sql();
   }

@@ -20,6 +20,7 @@ public final class SharedScripts {
           "tables",
           "owners",
           "stamping",
+          "swept-keys",
           "fenced-columns",
           "undated",
           "trial",

@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres.fence;
 
 import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.model.Anonymized;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.Owners;
@@ -40,11 +41,26 @@ final class WriteJudge {
             .with("old_owners", Owners.of(table, "OLD"))
             .with("new_owners", Owners.of(table, "NEW"))
             .with("offered", offered())
+            .with(
+                "is_linked",
+                table.links.stream().allMatch(Link::owns) || table.owningLinks().isEmpty()
+                    ? "true"
+                    : Quote.any(table.owningLinks(), link -> link.present("NEW")))
+            .with(
+                "states_something", Quote.any(table.links, link -> filledIn(link) + " IS NOT NULL"))
+            .with(
+                "is_unlinked",
+                Quote.all(
+                    table.owningLinks(),
+                    link ->
+                        "NOT %s AND %s IS NULL"
+                            .formatted(link.present("NEW"), link.stamp().in("NEW"))))
             .with("insert_steps", Quote.join(table.links, "    ", this::insertStep))
             .with("update_steps", Quote.join(table.links, "  ", this::updateStep))
             .with("mark_new_row", markNewRow())
             .with("leave_nothing_behind", Quote.join(table.links, "", this::leaveNothingBehind))
             .with("keep_mark", keepMark())
+            .with("flag_move", flagMove())
             .with("keep_cleared", keepCleared())
             .with("links", Scripts.links(table))
             .with(
@@ -216,7 +232,7 @@ final class WriteJudge {
   private String markNewRow() {
     return !table.marksRows()
         ? ""
-        : "%1$s := %1$s IS TRUE AND %2$s;"
+        : "IF %1$s THEN %1$s := %2$s; ELSE %1$s := false; END IF;"
             .formatted(
                 Rule.ANONYMIZED.in("NEW"),
                 Quote.all(table.anonymized(), column -> "num_nulls(" + column.in("NEW") + ") = 1"));
@@ -227,7 +243,10 @@ final class WriteJudge {
     if (!table.marksRows()) {
       return "";
     }
-    List<String> refills = new ArrayList<>(List.of(refilled(table.anonymized())));
+    List<String> refills = new ArrayList<>();
+    refills.add(
+        "(%s AND %s)"
+            .formatted(Anonymized.mayHaveLostAnOwner(table, "OLD"), refilled(table.anonymized())));
     for (Link link : table.links) {
       refills.add("(%s = '{}' AND %s)".formatted(Owners.of(link, "NEW"), refilled(link.cleared())));
     }
@@ -239,8 +258,13 @@ final class WriteJudge {
             Template.of(
                 """
                 NEW.cenotaph_anonymized := OLD.cenotaph_anonymized;
-                  IF OLD.cenotaph_anonymized AND (${refills}) AND NOT cenotaph_private.refuse_anonymized(${id}) THEN
-                    RETURN NULL;
+                  IF OLD.cenotaph_anonymized THEN
+                    digest := cenotaph_private.row_digest(${id}, 'cleared', TG_RELID, OLD);
+                    IF ${refills} THEN
+                      PERFORM cenotaph_private.refuse_anonymized(${id}, cenotaph_private.swept_owner(${id}, 'cleared', digest));
+                      RETURN NULL;
+                    END IF;
+                    PERFORM cenotaph_private.follow_cleared(${id}, digest, cenotaph_private.row_digest(${id}, 'cleared', TG_RELID, NEW));
                   END IF;"""),
             table)
         .with("refills", String.join(" OR ", refills))
@@ -257,6 +281,17 @@ final class WriteJudge {
                 .formatted(Scripts.marked(table, "OLD"), column.in("OLD"), column.in("NEW")));
   }
 
+  private String flagMove() {
+    return !table.flagsMoves()
+        ? ""
+        : "%s := %s = %s;"
+            .formatted(
+                Rule.MOVED.in("NEW"),
+                Rule.MOVED.in("OLD"),
+                Scripts.same(
+                    table.owningLinks().stream().filter(Link::many).map(Link::stamp).toList()));
+  }
+
   /** A subject may leave a link only if the columns that are theirs go, or change, as well. */
   private String leaveNothingBehind(Link link) {
     if (link.owned().isEmpty()) {
@@ -265,8 +300,8 @@ final class WriteJudge {
     return step(
             Template.of(
                 """
-                IF NOT ${old_owners} <@ ${new_owners} AND ${left} THEN
-                    PERFORM cenotaph_private.require_owners_stay(${old_owners}, ${new_owners}, ${id}, ${columns});
+                IF NOT ${old_owners} <@ ${new_owners} THEN
+                    PERFORM cenotaph_private.require_owners_stay(${old_owners}, ${new_owners}, ${id}, ${columns}) WHERE ${left};
                   END IF;
                 """),
             link)
@@ -298,7 +333,7 @@ final class WriteJudge {
             each ->
                 "EXISTS (SELECT FROM %s t WHERE %s AND %s = subject)"
                     .formatted(
-                        each.table().name,
+                        each.table().tracked(),
                         each.type().equal(each.column(), "t", "subject"),
                         each.subject("t")));
     return "(%s OR cenotaph_private.admit(cenotaph_private.newest('spelling_%s', jsonb_build_array(subject)), 1))"

@@ -2,8 +2,10 @@ package dev.cenotaph.postgres.model;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -133,6 +135,23 @@ public sealed interface Link {
 
     default List<Column> targetColumns() {
       return pairs().stream().map(Pair::other).toList();
+    }
+
+    /** The row's key, as the record of swept keys has it. */
+    default String digest(String row) {
+      return digest(pair -> pair.own.in(row));
+    }
+
+    private String digest(Function<Pair, String> side) {
+      List<Pair> inOrder =
+          pairs().stream().sorted(Comparator.comparing(pair -> pair.other.name())).toList();
+      return "cenotaph_private.digest(ROW(%s))"
+          .formatted(Quote.list(inOrder, pair -> pair.type.canonical(side.apply(pair))));
+    }
+
+    /** The same for the key of a row of the target. */
+    default String targetDigest(String targetRow) {
+      return digest(pair -> pair.other.in(targetRow));
     }
 
     /** The columns that its {@code where} tests. */

@@ -34,7 +34,8 @@ public final class Owners {
 
   /**
    * The same for a policy, which the server prepares anew for each statement. A call costs less to
-   * prepare than the expression does, and more to run.
+   * prepare than the expression does, and more to run. It fails at a row that has no stamp, as a
+   * snapshot from before the attach sees it.
    */
   public static String byCall(List<? extends Link> links, String row) {
     return links.isEmpty()
@@ -49,7 +50,8 @@ public final class Owners {
                             subject.subject(row),
                             subject.generation().in(row),
                             link.stamp().in(row))
-                    : of(link, row));
+                    : "coalesce(%s, cenotaph_private.unstamped(%s.tableoid))"
+                        .formatted(link.stamp().in(row), row));
   }
 
   /** The owner in a subject link's own columns, or null. */
@@ -68,17 +70,47 @@ public final class Owners {
   }
 
   /**
-   * The owners that the row's key leads to now, or null if it leads to no row. A parent is locked,
-   * so that it cannot change owners before this transaction ends. A parent that has been anonymized
-   * gives the owner {@code 0:}, who is never live.
+   * The owners that the row's key leads to now, or null if it leads to no row. A parent that has
+   * been anonymized gives the owner that it had, or else {@code 0:}, who is never live.
+   *
+   * <p>A parent whose owners or key could pass to someone else is locked until this transaction
+   * ends. Any other is not, since two transactions that each hold that lock deadlock if they go on
+   * to set a unique column of the parent.
    */
   public static String lookUp(Link.Join link, String row) {
-    return lookUp(link, row, link.target().object("rows"), " FOR KEY SHARE", "'{0:}'");
+    String former = "ARRAY[coalesce(%s, '0:')]".formatted(swept(link, row));
+    String locking = lookUp(link, row, link.target().object("rows"), " FOR KEY SHARE", former);
+    if (link instanceof Link.Referrer
+        || link.choice().reuse() != Reuse.NEVER
+        || !keepsItsOwner(link.target())) {
+      return locking;
+    }
+    return Template.of(
+            "coalesce((SELECT ${owners} FROM ${rows} \" p\" WHERE ${finds} AND NOT ${owners} <@ '{?}'), ${locking})")
+        .with("owners", of(link.target(), "\" p\""))
+        .with("rows", link.target().object("rows"))
+        .with("finds", link.finds(row, "\" p\""))
+        .with("locking", locking)
+        .sql();
+  }
+
+  /** Whether only a sweep can change whose a row is, once it has an owner. */
+  private static boolean keepsItsOwner(PersonalTable table) {
+    return !table.moves()
+        && !table.mayShare()
+        && table.joins().stream().allMatch(link -> !link.owns() || keepsItsOwner(link.target()));
+  }
+
+  /** The owner who had the row's key until a sweep, or null. */
+  public static String swept(Link.Join link, String row) {
+    return "cenotaph_private.swept_owner(%s, 'key', %s)"
+        .formatted(
+            (link instanceof Link.Parent ? link.target() : link.table()).id, link.digest(row));
   }
 
   /** The same with no lock, from the table itself, where an anonymized parent is nobody's. */
   public static String peek(Link.Join link, String row) {
-    return lookUp(link, row, link.target().name, "", NOBODY);
+    return lookUp(link, row, link.target().tracked(), "", NOBODY);
   }
 
   /**
@@ -92,15 +124,19 @@ public final class Owners {
             .toList(),
         other ->
             "EXISTS (SELECT FROM %s \" p\" WHERE %s)"
-                .formatted(other.target().name, other.finds(row, "\" p\"")));
+                .formatted(other.target().tracked(), other.finds(row, "\" p\"")));
   }
 
   /** The stamp for a row that has none yet, or null if the row is an orphan. */
   public static String backFill(Link.Join link, String row) {
+    String locking = lookUp(link, row, link.target().tracked(), " FOR KEY SHARE", NOBODY);
     return "CASE WHEN %s THEN coalesce(cenotaph_private.tidy(%s), %s) ELSE %s END"
         .formatted(
             link.present(row),
-            lookUp(link, row, link.target().name, " FOR KEY SHARE", NOBODY),
+            // A lock passes over a row that the same statement has updated.
+            link.target() == link.table()
+                ? "coalesce(%s, %s)".formatted(locking, peek(link, row))
+                : locking,
             link.via().strangers()
                 ? NOBODY
                 : "CASE WHEN %s THEN %s END".formatted(referredOtherwise(link, row), NOBODY),

@@ -167,7 +167,7 @@ public final class PersonalTable {
    */
   public Set<Column> moveSigns() {
     Set<Column> signs = new LinkedHashSet<>();
-    owningLinks().forEach(link -> signs.add(link.stamp()));
+    owningLinks().forEach(link -> signs.add(link.many() ? Rule.MOVED : link.stamp()));
     return signs;
   }
 
@@ -184,6 +184,11 @@ public final class PersonalTable {
       judged.add(Rule.ANONYMIZED);
     }
     return judged;
+  }
+
+  /** Its name for a function that apps' writes run. See follow_names in tables.sql. */
+  public String tracked() {
+    return "/* table " + id + " */ " + name;
   }
 
   /** One of its generated objects. */

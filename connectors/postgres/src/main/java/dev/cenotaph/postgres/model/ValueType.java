@@ -78,6 +78,14 @@ public record ValueType(String name, String schema, String blindCollation) {
     return "(%s::%s%s)".formatted(value, name, isText() ? " COLLATE " + collation : "");
   }
 
+  /** A value of either column, such that equal ones print alike. */
+  public String canonical(String value) {
+    String cast = cast(value);
+    return isText()
+        ? (caseBlind() ? "lower(%s::text)" : "%s::text").formatted(cast)
+        : (name.equals("numeric") ? "trim_scale(%s)" : "%s").formatted(cast);
+  }
+
   /** That a row's column equals a value, in a form that the column's index can serve. */
   public String equal(Column column, String row, String value) {
     // Integers of all widths compare as they are, and a cast would hide the column from its index.

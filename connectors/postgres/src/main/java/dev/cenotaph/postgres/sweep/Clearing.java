@@ -2,7 +2,6 @@ package dev.cenotaph.postgres.sweep;
 
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
-import dev.cenotaph.postgres.model.Blanks;
 import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -30,8 +29,9 @@ final class Clearing {
       UPDATE ONLY ${table} t SET ${changes} FROM given WHERE ${at_places} AND t.ctid = given.place
       RETURNING ${cleared}""";
 
-  private static final String BLANK =
-      "UPDATE ONLY ${table} t SET (${columns}) = (SELECT ${columns} FROM ${blanked}) WHERE ${at_places}";
+  interface Statements {
+    void run() throws SQLException;
+  }
 
   private Clearing() {}
 
@@ -39,28 +39,16 @@ final class Clearing {
   static void clear(Sql sql, List<LockedRow> rows) throws SQLException {
     List<LockedRow> quiet = rows.stream().filter(row -> !row.loud()).toList();
     if (!quiet.isEmpty()) {
-      String voice = sql.texts("SELECT cenotaph_private.hush()::text").get(0);
-      update(sql, quiet);
-      sql.run("SELECT cenotaph_private.speak(?::text[])", voice);
+      quietly(sql, () -> update(sql, quiet));
     }
     update(sql, rows.stream().filter(LockedRow::loud).toList());
   }
 
-  /** The team's triggers do not run, since a history would keep what this removes. */
-  static void blank(Sql sql, List<LockedRow> rows) throws SQLException {
-    for (var part : LockedRow.byTable(rows).entrySet()) {
-      PersonalTable table = part.getKey().root();
-      String voice = sql.texts("SELECT cenotaph_private.hush()::text").get(0);
-      sql.run(
-          Template.of(BLANK)
-              .with("table", part.getKey().name())
-              .with("columns", Quote.list(table.blanked(), Column::sql))
-              .with("blanked", Blanks.of(table, "t"))
-              .with("at_places", LockedRow.AT_PLACES)
-              .sql(),
-          LockedRow.places(part.getValue()));
-      sql.run("SELECT cenotaph_private.speak(?::text[])", voice);
-    }
+  /** Runs statements with the team's triggers off. */
+  static void quietly(Sql sql, Statements statements) throws SQLException {
+    String voice = sql.texts("SELECT cenotaph_private.hush()::text").get(0);
+    statements.run();
+    sql.run("SELECT cenotaph_private.speak(?::text[])", voice);
   }
 
   private static void update(Sql sql, List<LockedRow> all) throws SQLException {
@@ -72,7 +60,7 @@ final class Clearing {
               statement(part.getKey()),
               row -> row.getBoolean(1),
               places,
-              rows.stream().map(LockedRow::owner).toArray(String[]::new),
+              LockedRow.owners(rows),
               places);
       if (cleared.size() < rows.size() || cleared.contains(false)) {
         throw new SQLException(
@@ -98,13 +86,7 @@ final class Clearing {
       }
     }
     if (table.marksRows()) {
-      List<Link> marking =
-          table.links.stream()
-              .filter(link -> !link.cleared().isEmpty() || (link.owns() && table.anonymizes()))
-              .toList();
-      changes.add(
-          setIf(
-              Quote.any(marking, link -> Fates.loses(link, "t", GOING)), Rule.ANONYMIZED, "true"));
+      changes.add(setIf(Fates.marks(table, "t", GOING), Rule.ANONYMIZED, "true"));
     }
     return Template.of(UPDATE)
         .with("table", part.name())

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.sweep;
 
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.fence.Retention;
 import dev.cenotaph.postgres.model.Blanks;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -10,7 +11,7 @@ import dev.cenotaph.protocol.v1.Retained;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Counts the rows that name each target, beneath row-level security. */
+/** Counts the rows that name each target, beneath row-level security, and any {@link Remnants}. */
 public final class Counts {
   private static final String ALL = "SELECT w.n, (SELECT count(*) FROM (%s) t) FROM w";
   private static final String LEFT =
@@ -25,12 +26,13 @@ public final class Counts {
   private Counts() {}
 
   public static long[] all(Sql sql, Schema schema, Targets targets) throws SQLException {
+    List<Table> parts = Table.all(sql, schema);
     long[] rows = new long[targets.list().size()];
     for (PersonalTable table : schema.tables) {
       OwnedRows.followIndexes(sql, table);
       targets.query(
           sql,
-          ALL.formatted(OwnedRows.named(table, "1")),
+          ALL.formatted(OwnedRows.named(table, parts, "1")),
           row -> rows[row.getInt(1)] += row.getLong(2));
     }
     return rows;
@@ -50,8 +52,10 @@ public final class Counts {
 
   /** As {@link #all}, with the rows that a rule keeps set apart. */
   public static List<Finding> left(Sql sql, Schema schema, Targets targets) throws SQLException {
+    List<Table> parts = Table.all(sql, schema);
+    long remnants = remnants(sql, parts);
     List<Finding.Builder> findings =
-        targets.list().stream().map(each -> Finding.newBuilder()).toList();
+        targets.list().stream().map(each -> Finding.newBuilder().setRows(remnants)).toList();
     Retention retention = Retention.of(schema);
     for (PersonalTable table : schema.tables) {
       OwnedRows.followIndexes(sql, table);
@@ -59,7 +63,9 @@ public final class Counts {
           sql,
           LEFT.formatted(
               OwnedRows.named(
-                  table, DUE.formatted(Blanks.owed(table, "t"), Fates.due(table, retention)))),
+                  table,
+                  parts,
+                  DUE.formatted(Blanks.owed(table, "t"), Fates.due(table, retention)))),
           row -> {
             Finding.Builder finding = findings.get(row.getInt(1));
             if (row.getLong(3) > 0) {
@@ -76,5 +82,14 @@ public final class Counts {
     }
     Spellings.find(sql, schema, targets).forEach((n, id) -> findings.get(n).addStoredAs(id));
     return findings.stream().map(Finding.Builder::build).toList();
+  }
+
+  private static long remnants(Sql sql, List<Table> parts) throws SQLException {
+    sql.followIndexes();
+    long rows = 0;
+    for (Table part : parts) {
+      rows += Remnants.count(sql, part);
+    }
+    return rows;
   }
 }

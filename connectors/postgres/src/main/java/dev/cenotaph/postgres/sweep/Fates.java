@@ -29,6 +29,15 @@ final class Fates {
     return "(%s && %s)".formatted(Owners.of(link, row), going);
   }
 
+  /** That the row, if it stays, gets the mark that keeps its cleared columns empty. */
+  static String marks(PersonalTable table, String row, String going) {
+    return Quote.any(
+        table.links.stream()
+            .filter(link -> !link.cleared().isEmpty() || (link.owns() && table.anonymizes()))
+            .toList(),
+        link -> loses(link, row, going));
+  }
+
   /** That the row, if it stays, has this column set to null. */
   static String clears(PersonalTable table, Column column, String row, String going) {
     return Quote.any(

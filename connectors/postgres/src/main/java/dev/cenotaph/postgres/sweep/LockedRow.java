@@ -29,6 +29,10 @@ record LockedRow(Table table, String place, Target target, String owner, boolean
     return rows.stream().map(LockedRow::place).toArray(String[]::new);
   }
 
+  static Object owners(List<LockedRow> rows) {
+    return rows.stream().map(LockedRow::owner).toArray(String[]::new);
+  }
+
   /** Two erased owners of one row both find it. */
   static List<LockedRow> distinct(List<LockedRow> rows) {
     Set<String> seen = new HashSet<>();

@@ -1,6 +1,7 @@
 package dev.cenotaph.postgres.sweep;
 
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -37,9 +38,20 @@ final class OwnedRows {
     return select(table.owningLinks(), relation, fields, "true");
   }
 
-  /** The same, with the rows that only mention the subject. */
-  static String named(PersonalTable table, String fields) {
-    return select(table.links, table.name, fields, "true");
+  /**
+   * The same, with the rows that only mention the subject. A sweep goes through the parent, which
+   * leaves out a partition that is being detached, so this asks each of the table's own parts.
+   */
+  static String named(PersonalTable table, List<Table> parts, String fields) {
+    List<String> relations =
+        parts.stream()
+            .filter(part -> part.root() == table)
+            .map(part -> "ONLY " + part.name())
+            .toList();
+    return Quote.join(
+        relations.isEmpty() ? List.of(table.name) : relations,
+        " UNION ALL ",
+        relation -> select(table.links, relation, fields, "true"));
   }
 
   static String select(List<Link> links, String relation, String fields, String condition) {

@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.sweep;
 
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.fence.Retention;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
@@ -10,6 +11,7 @@ import dev.cenotaph.protocol.v1.SubjectPreview;
 import dev.cenotaph.protocol.v1.TablePreview;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What erasing a subject now would do to each table. */
@@ -25,6 +27,7 @@ public final class Preview {
 
   public static SubjectPreview of(Sql sql, Schema schema, Targets subject) throws SQLException {
     Retention retention = Retention.ifErased(schema, "w.owners");
+    List<Table> parts = Table.all(sql, schema);
     Map<String, TablePreview.Builder> tables = new LinkedHashMap<>();
     for (PersonalTable table : schema.tables) {
       String fields =
@@ -38,7 +41,7 @@ public final class Preview {
       OwnedRows.followIndexes(sql, table);
       subject.query(
           sql,
-          FATES.formatted(table.anonymizes(), OwnedRows.named(table, fields)),
+          FATES.formatted(table.anonymizes(), OwnedRows.named(table, parts, fields)),
           row -> {
             TablePreview.Builder preview = entry(tables, table.name);
             long rows = row.getLong(2);

@@ -87,6 +87,11 @@ final class Sweeper {
       for (PersonalTable table : own) {
         blank(table);
       }
+      for (Table part : tables.values()) {
+        if (own.contains(part.root())) {
+          Remnants.clear(sql, part);
+        }
+      }
       Credits.redeem(sql, open(this::room))
           .forEach((target, rows) -> changed.merge(target, rows, Long::sum));
     } else {
@@ -119,6 +124,7 @@ final class Sweeper {
     do {
       locked = lockDue(way, stays, Fates.changes(table, going), this::room);
       distinct = LockedRow.distinct(locked);
+      SweptKeys.record(sql, schema, distinct);
       Clearing.clear(sql, distinct);
       distinct.forEach(this::count);
     } while (distinct.size() < locked.size());
@@ -135,7 +141,7 @@ final class Sweeper {
             "%s AND %s AND %s"
                 .formatted(erased(way), Blanks.owed(table, "t"), retention.kept(table, "t"));
         List<LockedRow> locked = lock(way, owed, "true", this::room);
-        Clearing.blank(sql, locked);
+        Blanking.blank(sql, locked);
         locked.forEach(this::count);
       }
     }
@@ -154,11 +160,11 @@ final class Sweeper {
         if (resumed
             && table.links.size() == 1
             && !table.mayShare()
-            && Blockers.none(schema, table)) {
+            && Blockers.none(schema, table)
+            && SweptKeys.none(schema, table)) {
           deleteUnlocked(way);
-        } else {
-          delete(way);
         }
+        delete(way);
       }
       if (step.cyclic()) {
         deleteLoops(ways);
@@ -169,6 +175,7 @@ final class Sweeper {
   private void delete(OwnedRows.Way way) throws SQLException {
     String free = Blockers.absent(schema, way.link().table());
     List<LockedRow> locked = lockDue(way, goes(way) + " AND " + free, "true", this::room);
+    SweptKeys.record(sql, schema, locked);
     for (var part : LockedRow.byTable(locked).entrySet()) {
       String delete =
           "DELETE FROM ONLY %s t WHERE %s AND %s RETURNING t.ctid::text"
@@ -190,7 +197,8 @@ final class Sweeper {
         continue;
       }
       Targets open = open(this::room);
-      String rows = way.rows("ONLY " + part.name()) + " AND " + due(way);
+      String rows =
+          way.rows("ONLY " + part.name()) + " AND " + due(way) + " AND " + way.link().present("t");
       OwnedRows.followIndexes(sql, table);
       if (!open.query(sql, Template.of(ANY).with("rows", rows).sql(), row -> true).isEmpty()) {
         open.query(
@@ -212,6 +220,7 @@ final class Sweeper {
       String free = Blockers.noStrayChild(schema, way.link().table());
       rows.addAll(lockDue(way, goes(way) + " AND " + free, "true", target -> Long.MAX_VALUE));
     }
+    SweptKeys.record(sql, schema, rows);
     List<LockedRow> gone = CycleRemoval.delete(sql, schema, rows);
     gone.forEach(this::count);
     Set<String> goneIds = gone.stream().map(LockedRow::id).collect(Collectors.toSet());

@@ -66,6 +66,8 @@ public final class Sweeps {
   /** See {@link Sweeper#inTheWay}. It is of the last batch. */
   private Set<Target> inTheWay = Set.of();
 
+  private boolean wasWatched;
+
   public Sweeps(Transactions transactions, Reach reach) {
     this.transactions = transactions;
     this.reach = reach;
@@ -135,27 +137,40 @@ public final class Sweeps {
 
   private Map<Target, Long> batch(Targets targets, Set<Target> guests, int limit, boolean resumed)
       throws IOException {
-    return transactions.run(
-        sql -> {
-          requireDated(sql, targets);
-          Schema schema = resumed && lastRead != null ? lastRead : Schema.read(sql);
-          lastRead = schema;
-          Map<String, Long> before = insertedElsewhere(sql);
-          Sweeper sweeper = new Sweeper(sql, schema, targets, limit);
-          Map<Target, Long> changed = sweeper.sweep(reach, resumed);
-          inTheWay = sweeper.inTheWay;
-          Credits.add(sql, Maps.filterKeys(changed, guests::contains));
-          if (!targets.byPlace() && reach == Reach.ALL && guests.isEmpty()) {
-            sweeper.requireUnblocked();
-          }
-          // A trigger may have changed other rows, and kept those that were to go.
-          if (sql.holds("SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL")) {
-            // This restores the search path, under which the next query was planned.
-            schema.requireCurrent(sql);
-            requireNoCopies(before, insertedElsewhere(sql));
-          }
-          return changed;
-        });
+    Map<Target, Long> changed;
+    do {
+      // Each table that lacks the trigger which watches sweeps gets it in a transaction of its own.
+      changed =
+          transactions.run(
+              sql -> {
+                wasWatched = !sql.holds("SELECT cenotaph_private.watch_one()");
+                return wasWatched ? batch(sql, targets, guests, limit, resumed) : Map.of();
+              });
+    } while (!wasWatched);
+    return changed;
+  }
+
+  private Map<Target, Long> batch(
+      Sql sql, Targets targets, Set<Target> guests, int limit, boolean resumed)
+      throws SQLException, IOException {
+    requireDated(sql, targets);
+    Schema schema = resumed && lastRead != null ? lastRead : Schema.read(sql);
+    lastRead = schema;
+    Map<String, Long> before = insertedElsewhere(sql);
+    Sweeper sweeper = new Sweeper(sql, schema, targets, limit);
+    Map<Target, Long> changed = sweeper.sweep(reach, resumed);
+    inTheWay = sweeper.inTheWay;
+    Credits.add(sql, Maps.filterKeys(changed, guests::contains));
+    if (!targets.byPlace() && reach == Reach.ALL && guests.isEmpty()) {
+      sweeper.requireUnblocked();
+    }
+    // A trigger may have changed other rows, and kept those that were to go.
+    if (sql.holds("SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL")) {
+      // This restores the search path, under which the next query was planned.
+      schema.requireCurrent(sql);
+      requireNoCopies(before, insertedElsewhere(sql));
+    }
+    return changed;
   }
 
   private static void requireDated(Sql sql, Targets targets) throws SQLException, IOException {

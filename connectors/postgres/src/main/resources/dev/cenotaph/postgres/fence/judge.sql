@@ -303,3 +303,29 @@ BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   RETURN pg_catalog.concat(context, pg_catalog.current_query()) OPERATOR(pg_catalog.~*) 'on\s+conflict';
 END $$;
+
+-- An INSERT with no list of columns puts the value for a column that was added after the fence's into one of the fence's.
+-- The row looks the same as one that states its generation, so only the statement's text shows it. A whole row, as by
+-- SELECT *, fits.
+CREATE OR REPLACE FUNCTION cenotaph_private.require_named_columns(part regclass) RETURNS void LANGUAGE plpgsql
+SET standard_conforming_strings = on AS $$
+DECLARE
+  context text;
+  running text;
+BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  running := format('%s %s %s', extract(epoch FROM statement_timestamp()), part::oid, hashtextextended(context, 0));
+  IF current_setting('cenotaph.columns_named', true) = running THEN
+    RETURN;
+  ELSIF cenotaph_private.caller_is_bound() AND EXISTS (
+      SELECT FROM pg_class c WHERE c.oid = ANY (ARRAY[part, pg_partition_root(part)]::oid[]) AND CASE WHEN (
+        SELECT max(attnum) FILTER (WHERE attname !~ '^cenotaph_') > min(attnum) FILTER (WHERE attname ~ '^cenotaph_')
+        FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped)
+      THEN replace(context || ';' || current_query(), '"', '') ~* ('\minsert\s+into\s+([^\s;(]+\.)?'
+        || regexp_replace(replace(relname, '"', ''), '(\W)', '\\\1', 'g')
+        || '(\s+as\s+\w+)?(\s+overriding\s+\w+\s+value)?\s+(values\M(?![^;]*\.\*\s*[,)])|select\M(?!([^;]*[.,])?\s*\*))') END) THEN
+    RAISE 'cenotaph: this INSERT would put a value of yours into one of the fence''s columns of %', part
+      USING ERRCODE = 'invalid_column_reference', HINT = 'The table has a column that was added after those. List the columns.';
+  END IF;
+  PERFORM set_config('cenotaph.columns_named', running, true);
+END $$;

@@ -73,6 +73,9 @@ BEGIN
     RETURN (SELECT generation FROM cenotaph.fence WHERE subject = (about ->> 0) COLLATE "C");
   WHEN 'position' THEN
     RETURN (SELECT max(position) FROM cenotaph.fence);
+  WHEN 'swept key' THEN
+    RETURN (SELECT owner FROM cenotaph.swept_key
+      WHERE attached = (about ->> 0)::integer AND kind = about ->> 1 AND digest = decode(about ->> 2, 'hex'));
   WHEN 'fenced after' THEN
     -- The subjects are keys. The answer is null if they are too many to be worth listing.
     RETURN (SELECT CASE WHEN count(*) <= 100000 THEN coalesce(jsonb_object_agg(subject, true), '{}') END

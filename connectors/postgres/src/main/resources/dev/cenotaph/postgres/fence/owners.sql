@@ -16,6 +16,13 @@ BEGIN
   RETURN CASE WHEN subject IS NULL THEN coalesce(stamp, '{}') ELSE ARRAY[pg_catalog.concat(generation, ':', subject)] END;
 END $$;
 
+-- A missing stamp never means that the row is nobody's. The argument keeps the planner from calling this.
+CREATE OR REPLACE FUNCTION cenotaph_private.unstamped(part regclass) RETURNS text[] STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'cenotaph: a row of % has no stamp, as this transaction sees it', part USING ERRCODE = 'serialization_failure',
+    HINT = 'Retry the transaction, which may be older than the table''s rule. If that goes on failing, attach again.';
+END $$;
+
 CREATE OR REPLACE FUNCTION cenotaph_private.minus(owners text[], others text[]) RETURNS text[]
 IMMUTABLE STRICT LANGUAGE plpgsql AS $$
 BEGIN
@@ -174,9 +181,8 @@ BEGIN
 END $$;
 
 -- For the agent's role. It gives each row that disagrees with its parent that parent's owners, and counts them.
--- Version 18.6 can crash while it prunes the parents' partitions. See journal/bugs/pg10-2.
 CREATE OR REPLACE FUNCTION cenotaph.restamp(relation regclass) RETURNS bigint LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp SET row_security = off SET enable_partition_pruning = off AS $$
+SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
 DECLARE
   attached integer := (SELECT m.id FROM cenotaph.member m WHERE m.relation = restamp.relation);
   changed bigint;

@@ -24,14 +24,14 @@ BEGIN
     cenotaph.generation(subject), cenotaph_private.generation_of(owner));
 END $$;
 
--- For a write to an anonymized row, or under one. Nothing says whose that row was.
-CREATE OR REPLACE FUNCTION cenotaph_private.refuse_anonymized(attached integer) RETURNS boolean LANGUAGE plpgsql AS $$
+-- For a write to an anonymized row, or under one. The owner is the one that it had, if that is on record.
+CREATE OR REPLACE FUNCTION cenotaph_private.refuse_anonymized(attached integer, owner text DEFAULT NULL) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   IF cenotaph.sweeping() THEN
     RETURN false;
   END IF;
   PERFORM cenotaph_private.admit_all(cenotaph_private.declared());
-  PERFORM cenotaph_private.audit_owner(NULL, 'erased', attached);
+  PERFORM cenotaph_private.audit_owner(owner, 'erased', attached);
   RAISE 'cenotaph: write refused: erased' USING ERRCODE = 'CE001',
     DETAIL = 'The row, or its parent, has been anonymized.', HINT = 'Drop this write.';
 END $$;

@@ -258,11 +258,40 @@ CREATE OR REPLACE FUNCTION cenotaph_private.sweep_was_watched() RETURNS boolean 
     AND (current_setting('cenotaph.ruled')::boolean OR NOT cenotaph_private.has_rules())
 $$;
 
+-- A function names its tables as text, so each is made again when one is renamed. Apps' writes would fail otherwise.
+CREATE OR REPLACE FUNCTION cenotaph_private.follow_names() RETURNS void LANGUAGE plpgsql
+SET standard_conforming_strings = on AS $$
+DECLARE
+  item record;
+BEGIN
+  FOR item IN SELECT DISTINCT p.oid, named[1] AS was, format('/* table %s */ %s ', id, relation) AS now
+      FROM pg_proc p, regexp_matches(prosrc, '(/\* table ([0-9]+) \*/ ((?:"[^"]*"|[^\s"])+) )', 'g') named,
+        cenotaph.attached JOIN pg_class c ON c.oid = relation
+      WHERE pronamespace = to_regnamespace('cenotaph_rules') AND id::text = named[2] AND relation::text <> named[3] LOOP
+    EXECUTE replace(pg_get_functiondef(item.oid), item.was, item.now);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.watch(member cenotaph_private.unwatched) RETURNS void LANGUAGE plpgsql
+SET client_min_messages = warning AS $$
+BEGIN
+  PERFORM cenotaph_private.change(format(CASE WHEN member.relispartition THEN 'ALTER TABLE %1$s ENABLE ALWAYS TRIGGER zzz_cen_sweep'
+    ELSE 'DROP TRIGGER IF EXISTS zzz_cen_sweep ON %1$s;' || member.sweep_script END, member.relation));
+END $$;
+
+-- For a sweep: gives one table that trigger, and says whether any lacked it.
+CREATE OR REPLACE FUNCTION cenotaph_private.watch_one() RETURNS boolean LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+BEGIN
+  PERFORM cenotaph_private.watch(u) FROM (SELECT u FROM cenotaph_private.unwatched u ORDER BY relispartition LIMIT 1) first;
+  RETURN FOUND;
+END $$;
+
 -- Follows the team's changes. The event trigger calls this, and so does the agent every second.
 CREATE OR REPLACE FUNCTION cenotaph_private.mend() RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
   member record;
+  unwatched cenotaph_private.unwatched;
   changing text := current_setting('cenotaph.changing', true);
 BEGIN
   PERFORM set_config('cenotaph.changing', 'on', true);
@@ -290,10 +319,12 @@ BEGIN
   DELETE FROM cenotaph.judged WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
   PERFORM cenotaph_private.change(format('ALTER POLICY cenotaph_owner ON %s TO %s', relation, owner))
   FROM cenotaph_private.new_owner WHERE pg_has_role(owner, 'USAGE');
-  -- This trigger costs each update and delete a little, so it is added only where it is needed.
-  FOR member IN SELECT * FROM cenotaph_private.unwatched ORDER BY relispartition LOOP
-    EXECUTE format(CASE WHEN member.relispartition THEN 'ALTER TABLE %1$s ENABLE ALWAYS TRIGGER zzz_cen_sweep'
-      ELSE 'DROP TRIGGER IF EXISTS zzz_cen_sweep ON %1$s;' || member.sweep_script END, member.relation);
+  PERFORM cenotaph_private.follow_names();
+  -- This trigger costs each update and delete a little, so it is added only where it is needed. A migration would
+  -- keep the locks until its end, so it gets only the tables that it has locked already, and sweeps see to the rest.
+  FOR unwatched IN SELECT * FROM cenotaph_private.unwatched u WHERE u.relation IN (SELECT l.relation FROM pg_locks l
+      WHERE pid = pg_backend_pid() AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')) ORDER BY relispartition LOOP
+    PERFORM cenotaph_private.watch(unwatched);
   END LOOP;
   PERFORM set_config('cenotaph.changing', coalesce(changing, ''), true);
 END $$;

@@ -64,7 +64,7 @@ class OperatingTest extends AttachedBank {
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
     assertThat(sql(app, "TABLE accounts")).isEmpty();
     assertThat(erase("ann")).isEqualTo(63);
-    assertFails("CE005", app, "INSERT INTO lines VALUES ('note on ann')");
+    assertFails("CE001", app, "INSERT INTO lines VALUES ('note on ann')");
     assertFails("CE001", app, "INSERT INTO payments_next VALUES ('ann', 2000000000)");
 
     server.sql("ALTER TABLE notes ENABLE ROW LEVEL SECURITY");

@@ -183,6 +183,19 @@ class DiscoveryTest extends AttachedBank {
         .isEqualTo(url);
   }
 
+  @Test
+  void anAuthorsColumnWithNoForeignKeyIsAskedAbout() throws Exception {
+    Draft draft =
+        discover(
+            """
+            CREATE TABLE users (id bigint PRIMARY KEY); CREATE TABLE posts (id bigint PRIMARY KEY, user_id bigint REFERENCES users);
+            CREATE TABLE comments (post_id bigint REFERENCES posts, user_id bigint)""",
+            "users:id");
+
+    assertThat(draft.undecided()).containsOnlyKeys("public.comments");
+    assertThat(draft.undecided().get("public.comments")).contains("user_id");
+  }
+
   private Draft discover(String schema, String root) throws Exception {
     server.newDatabase();
     server.sql(schema);

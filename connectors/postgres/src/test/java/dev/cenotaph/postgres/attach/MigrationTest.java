@@ -111,7 +111,7 @@ class MigrationTest extends AttachedBank {
   private void assertFenced(String prefix) throws Exception {
     assertThat(sql(app, "TABLE moves")).containsExactly(prefix + 2);
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
-    assertFails("CE005", app, "INSERT INTO moves VALUES ('" + prefix + "1')");
+    assertFails("CE001", app, "INSERT INTO moves VALUES ('" + prefix + "1')");
     assertThat(erase("di")).isEqualTo(2);
   }
 }

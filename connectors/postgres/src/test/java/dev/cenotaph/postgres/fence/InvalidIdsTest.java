@@ -56,7 +56,7 @@ class InvalidIdsTest extends AttachedBank {
     assertThat(sql(app, "SELECT concat(sender, receiver) FROM gifts")).containsExactly("bo");
     assertThat(List.of(sweep(id, 100), left(id))).containsExactly(5L, 0L);
     assertThat(server.sql(Bank.count(stored))).containsExactly("0");
-    assertFails("CE005", app, "INSERT INTO letters VALUES ('name of " + stored + "')");
+    assertFails("CE001", app, "INSERT INTO letters VALUES ('name of " + stored + "')");
     assertThat(store.engine().listInstalled("").getEntriesList())
         .extracting(MirrorPage.Entry::getSubject)
         .containsExactly(id);

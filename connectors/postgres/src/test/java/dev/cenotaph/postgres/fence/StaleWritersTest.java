@@ -75,7 +75,7 @@ class StaleWritersTest extends AttachedBank {
     assertFails("CE002", app, "EXECUTE write ('name of ann')");
     assertFails("CE002", app, "UPDATE notes SET customer = 'ann'");
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
-    assertFails("CE005", app, "EXECUTE write ('name of ann')");
+    assertFails("CE001", app, "EXECUTE write ('name of ann')");
     sql(app, "EXECUTE write ('name of bo')");
   }
 

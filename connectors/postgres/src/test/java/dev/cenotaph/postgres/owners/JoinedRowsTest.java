@@ -99,13 +99,10 @@ class JoinedRowsTest extends AttachedBank {
     erase("1");
 
     for (Connection client : List.of(app, connect("postgres"))) {
-      late.forEach(write -> assertFails("CE005", client, write));
-      assertFails("CE001", client, bill);
-      assertFails("23503", client, item);
+      Stream.concat(late.stream(), Stream.of(bill, item))
+          .forEach(write -> assertFails("CE001", client, write));
     }
-    List<String> events = refusals();
-    assertThat(events).hasSize(10).filteredOn("1 ERASED 2 1"::equals).hasSize(6);
-    assertThat(events).filteredOn(event -> event.startsWith("(unknown) NO_OWNER")).hasSize(4);
+    assertThat(refusals()).hasSize(12).containsOnly("1 ERASED 2 1");
     sql(
         app,
         "INSERT INTO items VALUES (20, 'x') RETURNING *; INSERT INTO letters VALUES ('kim@x')");
@@ -119,7 +116,7 @@ class JoinedRowsTest extends AttachedBank {
     erase("3");
 
     sql(older, "INSERT INTO people VALUES (4, 'max@x'); INSERT INTO letters VALUES ('max@x')");
-    assertFails("CE005", older, "INSERT INTO letters VALUES ('lee@x', 'late'); COMMIT");
+    assertFails("CE001", older, "INSERT INTO letters VALUES ('lee@x', 'late'); COMMIT");
   }
 
   @Test
@@ -228,7 +225,7 @@ class JoinedRowsTest extends AttachedBank {
 
     open();
 
-    assertFails("CE005", client, "INSERT INTO letters VALUES ('pat@x')");
+    assertFails("CE001", client, "INSERT INTO letters VALUES ('pat@x')");
     assertThat(erase("2")).isEqualTo(5);
   }
 

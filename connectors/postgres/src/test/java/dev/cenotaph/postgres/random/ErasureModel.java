@@ -73,6 +73,7 @@ final class ErasureModel {
               .toList();
     } while (going.removeAll(needed));
     model.rows.removeAll(going);
+    model.swept.addAll(going);
     return model.rows(row -> fate(row) == Fate.DELETED);
   }
 
@@ -97,6 +98,9 @@ final class ErasureModel {
   }
 
   private void clear(Row row, Set<Owner> erased) {
+    if (!Collections.disjoint(row.owners(), erased)) {
+      model.swept.add(row.copy());
+    }
     Link secretOf = row.table.secretOf;
     if (!Collections.disjoint(secretOf == null ? row.owners() : row.owners(secretOf), erased)) {
       row.table.cleared().forEach(column -> row.values.put(column, null));

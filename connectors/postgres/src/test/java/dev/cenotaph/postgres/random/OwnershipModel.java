@@ -35,6 +35,9 @@ final class OwnershipModel {
   final List<Row> rows = new ArrayList<>();
   final Map<Integer, Long> generations = new HashMap<>();
 
+  /** The rows that sweeps have deleted or cleared, as they were before. */
+  final List<Row> swept = new ArrayList<>();
+
   /** The transaction must fail with one of these. */
   final Set<String> objections = new HashSet<>();
 
@@ -69,13 +72,22 @@ final class OwnershipModel {
     OwnershipModel copy = new OwnershipModel(schema, carrying);
     rows.forEach(row -> copy.rows.add(row.copy()));
     copy.generations.putAll(generations);
+    copy.swept.addAll(swept);
     return copy;
   }
 
   void commit() {
     for (Row row : awaitingReferrers) {
       for (Link link : row.table.links) {
-        if (link.kind() == Kind.REFERRER && !link.strangers() && row.owners(link).isEmpty()) {
+        if (link.kind() == Kind.REFERRER
+            && !link.strangers()
+            && row.owners(link).isEmpty()
+            && row.table.links.stream()
+                .noneMatch(
+                    other ->
+                        other.kind() == Kind.REFERRER
+                            && !other.equals(link)
+                            && !joined(row, other).isEmpty())) {
           (joined(row, link).isEmpty() ? objections : doubts).add(NO_OWNER);
         }
       }
@@ -221,11 +233,26 @@ final class OwnershipModel {
     List<Row> parents = joined(row, link);
     Set<Owner> owners = leadsTo(row, link);
     objectIf(parents.isEmpty(), NO_OWNER);
+    if (parents.isEmpty() && swept.stream().anyMatch(gone -> hadTheKey(gone, row, link))) {
+      doubts.add(ERASED);
+    }
     objectIf(allDead(owners), ERASED);
     objectIf(parents.stream().anyMatch(Row::isNobodysForGood), ERASED);
     objectIf(link.kind() == Kind.CARRIED && !owners.isEmpty() && !carriesEveryone, ERASED);
     requireGenerations(link.kind() == Kind.TRUSTED ? live(owners) : Set.of());
     return live(owners);
+  }
+
+  /** As the parent, or as a child that had outlived it. */
+  private static boolean hadTheKey(Row gone, Row row, Link link) {
+    return row.joins(link, gone)
+        || gone.table.links.stream()
+            .anyMatch(
+                its ->
+                    its.toParent()
+                        && its.target() == link.target()
+                        && its.other().equals(link.other())
+                        && Objects.equals(gone.key(its), row.key(link)));
   }
 
   private Owner admit(int subject) {
@@ -328,7 +355,12 @@ final class OwnershipModel {
   }
 
   private void claim(Row row, Link link, Row referrer) {
-    if (allDead(row.owners(link))) {
+    Set<Owner> byAnyReferrer =
+        row.table.links.stream()
+            .filter(each -> each.kind() == Kind.REFERRER)
+            .flatMap(each -> row.owners(each).stream())
+            .collect(toSet());
+    if (allDead(row.owners(link)) || allDead(byAnyReferrer)) {
       (live(referrer.owners()).isEmpty() ? doubts : objections).add(KEY_IN_USE);
     }
     if (row.isNobodysForGood()) {

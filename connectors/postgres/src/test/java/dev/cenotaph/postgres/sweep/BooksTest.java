@@ -65,8 +65,7 @@ class BooksTest extends AttachedBank {
     assertFails("CE001", app, "UPDATE bills SET payer = 'Ann' WHERE id = 7");
     assertFails("CE001", connect("postgres"), "UPDATE bills SET customer = 'bo' WHERE id = 7");
     assertFails("CE001", app, "UPDATE bills SET customer = 'ann', payer = 'Ann' WHERE id = 7");
-    assertThat(refusals())
-        .containsExactly("(unknown) ERASED 1 0", "(unknown) ERASED 1 0", "ann ERASED 2 1");
+    assertThat(refusals()).hasSize(3).containsOnly("ann ERASED 2 1");
   }
 
   @Test

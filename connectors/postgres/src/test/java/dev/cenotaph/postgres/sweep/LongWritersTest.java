@@ -85,7 +85,7 @@ class LongWritersTest extends AttachedBank {
 
     assertFails("CE001", child, "COMMIT");
     assertThat(sweep("pat", 100)).isEqualTo(1);
-    assertFails("CE005", older, "INSERT INTO bills VALUES (3, 30); COMMIT");
+    assertFails("CE001", older, "INSERT INTO bills VALUES (3, 30); COMMIT");
   }
 
   @Test

@@ -66,9 +66,7 @@ class SweepTriggersTest extends AttachedBank {
         "CREATE RULE theirs AS ON DELETE TO lines DO ALSO UPDATE accounts SET name = NULL WHERE customer = 'bo'");
     fence("pat", 2);
 
-    assertThatIOException()
-        .isThrownBy(() -> sweep("pat", 9))
-        .withMessageContaining("changed during");
+    assertThatIOException().isThrownBy(() -> sweep("pat", 9)).withMessageContaining("accounts");
     assertThat(store.verifier().survey().getFaultsList()).isEmpty();
     assertThatIOException().isThrownBy(() -> sweep("pat", 9)).withMessageContaining("accounts");
     assertThat(sql(app, "SELECT name FROM accounts")).contains("Pat");

@@ -34,10 +34,10 @@ BEGIN
       CONTINUE;
     ELSIF marked THEN
       -- A pending referrer claims again once it has its owners.
-      CONTINUE WHEN gained <@ '{?}' OR NOT cenotaph_private.refuse_anonymized(${id});
+      CONTINUE WHEN gained <@ '{?}' OR NOT cenotaph_private.refuse_anonymized(${id}, cenotaph_private.swept_owner(${id}, 'key', ${digest}));
     END IF;
     -- It writes even an equal stamp, so that a claim from an older snapshot fails.
-    voice := cenotaph_private.hush(${name}::regclass);
+    voice := cenotaph_private.hush(to_regclass(${name}));
     UPDATE ${table} t SET ${stamp} = cenotaph_private.reclaim(t.${stamp}, ${by_any_referrer}, ${look_up}, gained, ${id}) WHERE ${referred};
     PERFORM cenotaph_private.speak(voice);
   END LOOP;

@@ -15,7 +15,7 @@ BEGIN
     PERFORM cenotaph_private.refuse_move(coalesce(was[1], nullif(now[1], '?')), ${target_id},
       'A row that others join changes its owners only at READ COMMITTED.');
   END IF;
-  voice := cenotaph_private.hush(${name}::regclass);
+  voice := cenotaph_private.hush(to_regclass(${name}));
   UPDATE ${table} t SET ${stamp} = cenotaph_private.minus(
     t.${stamp} || cenotaph_private.minus(now, was), cenotaph_private.minus(was, now))
   WHERE (${under_old_key} OR ${under_new_key}) AND (t.${stamp} && was OR (t.${stamp} = '{}' AND was = '{}' AND ${adoptable}));

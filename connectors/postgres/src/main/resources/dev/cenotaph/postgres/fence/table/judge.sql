@@ -6,6 +6,7 @@ DECLARE
   was text[];
   subject text;
   context text;
+  digest bytea;
   -- A foreign key's action is part of someone else's write, and brings no data of its own.
   by_key boolean;
 BEGIN
@@ -16,6 +17,7 @@ BEGIN
       END IF;
       IF TG_OP = 'UPDATE' THEN
         ${leave_nothing_behind}
+        ${flag_move}
       END IF;
       RETURN NEW;
     END IF;
@@ -25,7 +27,7 @@ BEGIN
   IF TG_OP = 'INSERT' THEN
     IF ${may_be_plain} THEN
       ${stamp_plainly}
-      IF cenotaph_private.plain(${stamped_plainly}) THEN
+      IF ${is_linked} AND cenotaph_private.plain(${stamped_plainly}) THEN
         RETURN NEW;
       END IF;
       ${unstamp}
@@ -61,6 +63,11 @@ BEGIN
     -- Whoever it is for, what a sweep's trigger inserts may be a copy of what is being erased.
     IF cenotaph.sweeping() THEN
       RETURN NULL;
+    ELSIF ${states_something} THEN
+      PERFORM cenotaph_private.require_named_columns(TG_RELID);
+    END IF;
+    IF ${is_unlinked} AND cenotaph_private.any_swept(${id}, 'unlinked') THEN
+      PERFORM cenotaph_private.refuse_late(cenotaph_private.swept_owner(${id}, 'unlinked', cenotaph_private.row_digest(${id}, 'unlinked', TG_RELID, NEW)));
     END IF;
     ${insert_steps}
     ${mark_new_row}
@@ -82,6 +89,7 @@ BEGIN
   ${update_steps}
   ${keep_mark}
   ${leave_nothing_behind}
+  ${flag_move}
   PERFORM cenotaph_private.note_move(${id}, TG_RELID, ${links}, CASE
     WHEN ${is_a_parent} AND ${old_owners} <> ${new_owners} THEN coalesce((${old_owners})[1], '?') END);
   RETURN NEW;

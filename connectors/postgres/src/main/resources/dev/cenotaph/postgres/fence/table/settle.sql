@@ -1,6 +1,8 @@
 -- Gives one pending row its owners, or refuses the transaction. The rows that it joins come first. It goes by the
 -- row's place, since an index keeps an entry for every row that was ever pending, until it is vacuumed.
-CREATE OR REPLACE FUNCTION ${settle_row}(part oid, place tid) RETURNS void LANGUAGE plpgsql AS ${quote}
+-- Version 18.6 can crash if it prunes partitions by a row's column after a look-up has waited for a lock.
+CREATE OR REPLACE FUNCTION ${settle_row}(part oid, place tid) RETURNS void LANGUAGE plpgsql
+SET enable_partition_pruning = off AS ${quote}
 #variable_conflict use_variable
 DECLARE
   joined record;
@@ -15,9 +17,8 @@ BEGIN
   END IF;
 END ${quote};
 
--- It may look up several parents in one statement, where version 18.6 can crash while it prunes their partitions.
 CREATE OR REPLACE FUNCTION ${settle}() RETURNS trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_partition_pruning = ${may_prune} AS ${quote}
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 BEGIN
   IF NOT cenotaph_private.replicating() THEN
     PERFORM ${settle_row}(TG_RELID, NEW.ctid);

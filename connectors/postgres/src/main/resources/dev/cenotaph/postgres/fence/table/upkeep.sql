@@ -73,8 +73,8 @@ BEGIN
   PERFORM cenotaph_private.speak(voice);
 END ${quote};
 
--- For cenotaph.restamp.
-CREATE OR REPLACE FUNCTION ${restamp}(OUT total bigint) LANGUAGE plpgsql AS ${quote}
+-- For cenotaph.restamp. See settle.sql for the setting.
+CREATE OR REPLACE FUNCTION ${restamp}(OUT total bigint) LANGUAGE plpgsql SET enable_partition_pruning = off AS ${quote}
 #variable_conflict use_variable
 DECLARE
   voice text[] := cenotaph_private.hush();

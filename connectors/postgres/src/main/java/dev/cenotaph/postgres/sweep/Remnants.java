@@ -1,0 +1,45 @@
+package dev.cenotaph.postgres.sweep;
+
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.catalog.Table;
+import dev.cenotaph.postgres.model.Anonymized;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Template;
+import java.sql.SQLException;
+
+/**
+ * Anonymized rows that have a value which should have gone, as a trigger or an earlier release may
+ * have left. No stamp leads to them. They could be any erased subject's, so each count includes
+ * them, and each sweep clears them.
+ */
+public final class Remnants {
+  private static final int ROWS_PER_BATCH = 10_000;
+
+  private static final String COUNT = "SELECT count(*) FROM ONLY ${table} t WHERE ${undone}";
+
+  private static final String CLEAR =
+      """
+      UPDATE ONLY ${table} SET ${nulls} WHERE ctid = ANY (ARRAY(
+        SELECT t.ctid FROM ONLY ${table} t WHERE ${undone} LIMIT ${most} FOR UPDATE SKIP LOCKED))""";
+
+  private Remnants() {}
+
+  public static long count(Sql sql, Table part) throws SQLException {
+    return Anonymized.canBeChecked(part.root()) ? sql.number(of(COUNT, part)) : 0;
+  }
+
+  static void clear(Sql sql, Table part) throws SQLException {
+    if (count(sql, part) > 0) {
+      Clearing.quietly(sql, () -> sql.run(of(CLEAR, part)));
+    }
+  }
+
+  private static String of(String statement, Table part) {
+    return Template.of(statement)
+        .with("table", part.name())
+        .with("undone", Anonymized.undone(part.root()))
+        .with("nulls", Quote.list(part.root().anonymized(), column -> column.sql() + " = NULL"))
+        .with("most", ROWS_PER_BATCH)
+        .sql();
+  }
+}

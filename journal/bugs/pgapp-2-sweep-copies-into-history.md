@@ -1,0 +1,33 @@
+# A sweep copied an erased owner's columns into a co-owner's audit row
+
+## Found by
+
+An independent tester of the PostgreSQL connector, as apps meet it, on release 0.4.0.
+
+## How it showed
+
+Clearing Ann from a transfer fired the team's audit trigger, which saved the old row under Bob's id. The erasure completed, and
+her IBAN was in Bob's export.
+
+## Cause
+
+The judge guessed which of a trigger's inserts might be copies, and let through any with a live owner.
+
+## Fix
+
+Every row that a sweep's trigger inserts into a personal table is dropped. Nothing can tell what a trigger has put in it.
+
+## Cost
+
+A trigger can no longer leave a row for a live subject during a sweep, such as a notice. Two cases of `SweepTest` expected that,
+and were changed.
+
+A copy that 0.4.0 has made has no trace of the erased subject in its links, so no patrol can find it. The team must clear those.
+
+## What else was considered
+
+Clearing shared rows with triggers off would have left the copies that a delete's trigger makes, and stopped running totals.
+
+## Test
+
+`OutcomesTest.aTriggerCopiesNothingIntoALiveCoOwnersHistory`
