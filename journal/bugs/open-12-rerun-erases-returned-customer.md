@@ -18,7 +18,7 @@ The command names its list by a hash of the subjects and the ticket. The authori
 
 ## Cost
 
-It needs feature level 5. A list that has been edited is a new list, and a recovery from an older backup forgets the names given since.
+A list that has been edited is a new list, and a recovery from an older backup forgets the names given since.
 
 ## What was rejected or went wrong
 

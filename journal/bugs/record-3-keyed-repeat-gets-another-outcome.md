@@ -18,7 +18,7 @@ Each takes its status from the saved outcome. The repeat of a 423 says what has 
 
 ## Cost
 
-A repeat's body still shows the present state, such as the stores that are pending now. A retry or a deletion of newer rows saves its outcome from feature level 5, with one more command.
+A repeat's body still shows the present state, such as the stores that are pending now. A retry or a deletion of newer rows saves its outcome with one more command.
 
 ## Test
 

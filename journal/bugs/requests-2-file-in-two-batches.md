@@ -18,7 +18,7 @@ It asks `POST /v1/erasures/check` for the generations first, and sends the file 
 
 ## Cost
 
-One more call for each 10,000 subjects, only with `--include-reopened`. An authority node of 0.4.0 lacks that call.
+One more call for each 10,000 subjects, only with `--include-reopened`. An authority node of 0.4.0 [lacks that call](asks-5-new-command-on-old-nodes.md).
 
 ## Test
 

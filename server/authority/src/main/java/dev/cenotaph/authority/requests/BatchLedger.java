@@ -172,7 +172,7 @@ final class BatchLedger {
   void erased(String subject, long position, long atMs) {
     for (HeldRequest other : standingRequests(subject)) {
       leave(other);
-      requests.started(other, position);
+      requests.join(other, position);
       host.events()
           .add(
               RequestLedger.event(

@@ -7,6 +7,7 @@ import dev.cenotaph.authority.state.v1.BrakePolicy;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Requester;
 import dev.cenotaph.authority.state.v1.SavedHolds;
 import dev.cenotaph.core.Positions;
 import java.util.List;
@@ -131,6 +132,25 @@ final class RequestLedger {
         .accept(
             List.of(FenceState.fence(subject, host.log().generation(subject) + 1)),
             intentOf(request, atMs).setRequest(request.getNumber()).build());
+  }
+
+  /**
+   * The erasure is found under this request's ticket too, and is due by the earlier of their dates.
+   */
+  void join(HeldRequest request, long position) {
+    started(request, position);
+    Intent first = host.intents().apply(position);
+    if (!request.getTicket().isEmpty() && !request.getTicket().equals(first.getTicket())) {
+      records.index(
+          ControlRecords.Index.ERASURES_BY_TICKET, request.getTicket(), position, position);
+    }
+    Intent.Builder both =
+        first.toBuilder()
+            .setTicket(first.getTicket().isEmpty() ? request.getTicket() : first.getTicket())
+            .setDueAtMs(Math.min(request.getDueAtMs(), RequestTerms.dueAtMs(first)));
+    host.replaceIntents()
+        .accept(
+            Requester.newBuilder().setFirst(position).setLast(position).setIntent(both).build());
   }
 
   void started(HeldRequest request, long position) {

@@ -43,8 +43,6 @@ public final class Controls {
   /** Holds in force are kept in memory, at about 400 bytes each with a short reason. */
   private static final int MAX_HOLDS = 250_000;
 
-  private static final int PINS_SINCE_LEVEL = 5;
-
   private final Loop loop;
   private final Replica replica;
   private final Access access;
@@ -88,21 +86,19 @@ public final class Controls {
    * it. It changes nothing itself, and fails as a conflict if there is an objection.
    */
   public CompletableFuture<?> begin(String call, Requester caller, Optional<String> objection) {
-    Change.Builder change = Change.newBuilder().setPinPosition(true);
+    return remember(call, 0, caller, objection);
+  }
+
+  /**
+   * Gives the number that the call's first sending had. The command of a key rotation does just
+   * that.
+   */
+  private CompletableFuture<Long> remember(
+      String call, long number, Requester caller, Optional<String> objection) {
+    Change asked = Change.newBuilder().setCall(Call.newBuilder().setId(call)).build();
+    Change.Builder change = Change.newBuilder().setRotateAfter(number);
     objection.ifPresent(change.getCallBuilder()::setObjection);
-    return read(view -> view.controls().level())
-        .thenCompose(
-            level -> {
-              if (level >= PINS_SINCE_LEVEL) {
-                return calls.send(
-                    Change.newBuilder().setCall(Call.newBuilder().setId(call)).build(),
-                    change,
-                    caller);
-              }
-              return objection.isPresent()
-                  ? CompletableFuture.failedFuture(new ConflictException(objection.get()))
-                  : CompletableFuture.completedFuture(Outcome.getDefaultInstance());
-            });
+    return calls.send(asked, change, caller).thenApply(Outcome::getNumber);
   }
 
   /**
@@ -239,20 +235,10 @@ public final class Controls {
         .thenApply(Outcome::getNumber);
   }
 
-  /**
-   * Gives the position at which the fence log ended when anyone first gave this key. Below feature
-   * level 5 nothing is remembered, and it is past every entry.
-   */
+  /** Gives the position at which the fence log ended when anyone first gave this key. */
   public CompletableFuture<Long> pinPosition(String key) {
     Requester anyone = new Requester("", "", key, OptionalLong.empty(), () -> {});
-    return read(view -> view.controls().level())
-        .thenCompose(
-            level ->
-                level < PINS_SINCE_LEVEL
-                    ? CompletableFuture.completedFuture(Long.MAX_VALUE)
-                    : calls
-                        .send(Change.newBuilder().setPinPosition(true), anyone)
-                        .thenApply(Outcome::getNumber));
+    return read(View::position).thenCompose(now -> remember("pin", now, anyone, Optional.empty()));
   }
 
   public CompletableFuture<Void> delivered(Deliveries more) {

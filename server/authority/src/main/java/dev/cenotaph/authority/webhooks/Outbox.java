@@ -40,6 +40,8 @@ final class Outbox {
           "erasure.delayed",
           "erasure_cancelled",
           "erasure.cancelled",
+          "erasure_joined",
+          "erasure.joined",
           "store_level_set",
           "store.level_set",
           "alert_raised",

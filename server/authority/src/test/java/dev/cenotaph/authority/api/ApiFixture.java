@@ -11,6 +11,7 @@ import dev.cenotaph.authority.service.FixedMembers;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.SealKey;
+import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
@@ -74,6 +75,11 @@ final class ApiFixture implements AutoCloseable {
   }
 
   ApiFixture(Path folder) throws IOException, InterruptedException {
+    this(folder, 0);
+  }
+
+  /** With a level of 0, the cluster takes the newest. */
+  ApiFixture(Path folder, int level) throws IOException, InterruptedException {
     List<NodeSpec> nodes = new ArrayList<>(List.of(spec("authority-0", null, 0)));
     for (String store : STORES) {
       stores.put(store, new ScriptedStore());
@@ -89,6 +95,9 @@ final class ApiFixture implements AutoCloseable {
     fences = own(new FenceMachine(folder.resolve("state"), "test"));
     AuditMachine refusals = own(new AuditMachine(folder.resolve("audit")));
     fenceGroup = new LocalGroup(fences);
+    if (level != 0) {
+      fenceGroup.submit(Command.newBuilder().setFormat(level).build().toByteString()).join();
+    }
     auditGroup = new LocalGroup(refusals);
     ThreadLoop loop = own(new ThreadLoop("authority"));
     authority =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Control;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BatchRoutesTest extends ApiTest {
@@ -33,6 +34,27 @@ class BatchRoutesTest extends ApiTest {
     JsonNode batch = api.get("/v1/erasures/h1").json().get("batch");
     assertThat(batch.get("id").asText()).isEqualTo("b2");
     assertThat(batch.get("approved_by").asText()).isEqualTo("pia");
+  }
+
+  @Test
+  void aRequestThatAnothersErasureAnswersKeepsItsTicketAndItsDueDate() throws Exception {
+    api.post("/v1/policy", "{'approve_above': 3}");
+    api.post(
+        "/v1/erasures/batch",
+        "{'subjects': ['ann', 'w', 'x', 'y'], 'ticket': 'T-1', 'due_at': '2020-01-01T00:00:00Z'}");
+
+    api.authority
+        .operations()
+        .erase(
+            List.of(Calls.change("bo", null), Calls.change("ann", null), Calls.change("cy", null)),
+            "pia")
+        .join();
+
+    assertThat(column(api.items("/v1/erasures?ticket=T-1&state=partial"), "subject"))
+        .containsExactly("ann");
+    assertThat(api.get("/v1/erasures/h1").json().get("ticket").asText()).isEqualTo("T-1");
+    assertThat(column(api.items("/v1/erasures?state=partial"), "at_risk"))
+        .containsExactly("false", "true", "false");
   }
 
   private void asPia(BrakeOrder.Builder order) {

@@ -54,7 +54,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class EraseCommand extends ClusterCommand {
   private static final int PREVIEWS_SHOWN = 50;
-  private static final int PREVIEWS_PER_CALL = 500;
+  static final int PREVIEWS_PER_CALL = 500;
 
   /** Counting is far slower than erasing, and the question should not take minutes to come. */
   private static final int PREVIEWS_BEFORE_ASKING = 5000;
@@ -147,12 +147,11 @@ public final class EraseCommand extends ClusterCommand {
       preview(batch.subjects()).forEach(counts -> print(counts, counts.describe()));
       return;
     }
-    ListCheck check = new ListCheck(httpApi(), batch);
+    ListCheck check = new ListCheck(httpApi(), batch, progress());
     boolean screened =
-        !literalIds && (file != null || batch.subjects().size() > Limits.SUBJECTS_PER_CALL);
-    if (screened) {
-      check.requireNoAddress();
-    }
+        !literalIds
+            && (file != null || batch.subjects().size() > Limits.SUBJECTS_PER_CALL)
+            && check.requireNoAddress();
     Map<String, Long> generations = generations(batch, check);
     // The report is opened first, so that a bad path stops the command while nothing is erased.
     try (Writer out =

@@ -9,8 +9,10 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.cli.remote.RowCounts;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,11 +20,14 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** Asks the authority about all of a command's subjects, before any of them is erased. */
-record ListCheck(HttpApi api, Batch batch) {
+record ListCheck(HttpApi api, Batch batch, PrintWriter progress) {
   private static final String PATH = "/v1/erasures/check";
 
-  /** Fails, and names the lines, if the authority would refuse an id as an e-mail address. */
-  void requireNoAddress() throws IOException {
+  /**
+   * Fails, and names the lines, if the authority would refuse an id as an e-mail address. Returns
+   * false if the node cannot check, so that each part must be judged when it is sent.
+   */
+  boolean requireNoAddress() throws IOException {
     SortedSet<Integer> lines = new TreeSet<>();
     Failure refusal = null;
     for (List<String> part : parts()) {
@@ -32,6 +37,11 @@ record ListCheck(HttpApi api, Batch batch) {
           api.post(PATH, Map.of("subjects", addresses));
         }
       } catch (Failure failure) {
+        if (lacksCheck(failure)) {
+          warn(
+              "an e-mail address after the first 10,000 ids is refused only once those are erased");
+          return false;
+        }
         if (!failure.problem().has("indexes")) {
           throw failure;
         }
@@ -46,6 +56,7 @@ record ListCheck(HttpApi api, Batch batch) {
       String where = (lines.size() == 1 ? "line " : "lines ") + Joiner.on(", ").join(lines) + ": ";
       throw lines.isEmpty() ? refusal : new Failure(refusal.kind(), where + refusal.getMessage());
     }
+    return true;
   }
 
   /**
@@ -53,6 +64,33 @@ record ListCheck(HttpApi api, Batch batch) {
    * under this ticket is left out, so that running a command again does not erase them.
    */
   Map<String, Long> reopened(String ticket) throws IOException {
+    try {
+      return reopenedBeforeFirstRun(ticket);
+    } catch (Failure failure) {
+      if (!lacksCheck(failure)) {
+        throw failure;
+      }
+    }
+    warn("running this command again also erases whoever has returned meanwhile");
+    Map<String, Long> generations = new HashMap<>();
+    for (List<String> part : Lists.partition(batch.subjects(), EraseCommand.PREVIEWS_PER_CALL)) {
+      RowCounts.of(api, part).stream()
+          .filter(RowCounts::reopened)
+          .forEach(one -> generations.put(one.subject(), one.generation()));
+    }
+    return generations;
+  }
+
+  /** During an upgrade, the command may be newer than the node. */
+  private static boolean lacksCheck(Failure failure) {
+    return failure.problem().path("status").asInt() == 405;
+  }
+
+  private void warn(String effect) {
+    progress.println("Warning: until the authority's nodes run this release, " + effect + ".");
+  }
+
+  private Map<String, Long> reopenedBeforeFirstRun(String ticket) throws IOException {
     Hasher list = Hashing.sha256().newHasher().putString(ticket, UTF_8);
     batch.subjects().stream().sorted().forEach(id -> list.putChar('\n').putString(id, UTF_8));
     String key = list.hash().toString();
