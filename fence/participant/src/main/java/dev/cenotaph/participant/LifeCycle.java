@@ -183,6 +183,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
                     () ->
                         incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build()));
             case MISCONFIGURED -> misconfigured(reply);
+            case ROLLED_BACK -> askAgainAs(Standing.ROLLED_BACK, request);
             default -> askAgainAs(Standing.UNREGISTERED, request);
           }
         });
@@ -305,7 +306,12 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
   }
 
   private StartRequest.Builder introduction() {
-    return StartRequest.newBuilder()
+    StartRequest.Builder request = StartRequest.newBuilder();
+    parts.shard.known().getStatesList().stream()
+        .findFirst()
+        .filter(ShardState::getMoved)
+        .ifPresent(request::setRemembered);
+    return request
         .setClusterId(identity.clusterId())
         .setNode(identity.node())
         .setShards(identity.heldModulus())

@@ -35,23 +35,33 @@ final class OrderMemory {
       List<KnownDisk> disks = KnownDisks.union(old.getDisksList(), now.getDisksList());
       List<HostedStore> hosted =
           now.getHostedList().stream()
-              .map(store -> store.toBuilder().clearDirectives().clearJoining().build())
+              .map(
+                  store ->
+                      store.toBuilder()
+                          .setDirectives(steering(store.getDirectives()))
+                          .clearJoining()
+                          .build())
               .toList();
       Directives.Builder kept =
-          Directives.newBuilder()
+          steering(now)
               .setVersion(old.getVersion())
-              .setPaused(now.getPaused())
-              .setRowsPerS(now.getRowsPerS())
-              .setPauseChangedAtMs(now.getPauseChangedAtMs())
-              .setLimitChangedAtMs(now.getLimitChangedAtMs())
               .setLongestLeaseMs(Math.max(old.getLongestLeaseMs(), now.getLongestLeaseMs()))
               .addAllDisks(disks)
-              .addAllHosted(hosted);
+              .addAllHosted(hosted)
+              .addAllRetiredHosted(now.getRetiredHostedList());
       if (now.hasLease()) {
         kept.setLease(now.getLease());
       }
       boolean changed = !kept.build().equals(old);
       orders.set(kept.setVersion(now.getVersion()).build(), changed);
     }
+  }
+
+  private static Directives.Builder steering(Directives all) {
+    return Directives.newBuilder()
+        .setPaused(all.getPaused())
+        .setRowsPerS(all.getRowsPerS())
+        .setPauseChangedAtMs(all.getPauseChangedAtMs())
+        .setLimitChangedAtMs(all.getLimitChangedAtMs());
   }
 }

@@ -121,7 +121,8 @@ public final class Agent {
               node.grants(),
               List.of(
                   new AgentService(reads),
-                  new FenceCopyService(config.cluster(), node.grants(), agent.fences::available)));
+                  new FenceCopyService(config.cluster(), node.grants(), agent.fences::available)
+                      .adding(reply -> reply.setLevel(node.level().get()))));
       closer.register(rpc::shutdownNow);
       HttpServer http =
           HttpServer.start(

@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.cenotaph.core.DurableFiles;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.core.PrivateFiles;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.http.HttpServer;
@@ -85,7 +87,12 @@ public final class HubMain {
             node.grants(),
             List.of(
                 new HubService(config.cluster(), participant.gate(), tenants),
-                new FenceCopyService(config.cluster(), node.grants(), () -> participant)));
+                new FenceCopyService(config.cluster(), node.grants(), () -> participant)
+                    .adding(
+                        reply ->
+                            reply
+                                .setLevel(node.level().get())
+                                .addAllStoreFiles(storesIn(stores)))));
     parts.register(rpc::shutdownNow);
     HttpServer http =
         HttpServer.start(
@@ -101,5 +108,13 @@ public final class HubMain {
     parts.register(
         () -> tenants.leave().completeOnTimeout(null, HAND_OVER_S, TimeUnit.SECONDS).join());
     return parts;
+  }
+
+  private static List<String> storesIn(Path folder) {
+    return Io.call(() -> MoreFiles.listFiles(folder)).stream()
+        .filter(file -> MoreFiles.getFileExtension(file).equals("json"))
+        .map(MoreFiles::getNameWithoutExtension)
+        .sorted()
+        .toList();
   }
 }

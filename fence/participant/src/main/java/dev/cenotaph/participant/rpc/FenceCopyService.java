@@ -17,6 +17,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
 
   private final ClusterMap cluster;
   private final Grants grants;
+  private volatile Consumer<FenceCopyReply.Builder> more = reply -> {};
   private final Supplier<List<? extends @Nullable FenceSource>> current;
 
   /** {@code current} gives the node's newest participant, or null before the first. */
@@ -54,6 +56,12 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
     this.current = current;
   }
 
+  /** {@code more} adds what the node knows besides, to the reply of each copy. */
+  public FenceCopyService adding(Consumer<FenceCopyReply.Builder> more) {
+    this.more = more;
+    return this;
+  }
+
   @Override
   public void read(FenceCopyRequest request, StreamObserver<FenceCopyReply> reply) {
     Callers.requireAuthority(cluster);
@@ -68,6 +76,7 @@ public final class FenceCopyService extends FenceCopyGrpc.FenceCopyImplBase {
     long limit = Math.min(MAX_FENCES, Integer.toUnsignedLong(request.getMaxFences()));
     FenceCopyReply.Builder copy =
         copies.get(asked).fenceCopy(request.getAfter(), limit).toBuilder().addAllShards(shards);
+    more.accept(copy);
     boolean survey = request.equals(FenceCopyRequest.getDefaultInstance());
     reply.onNext(
         (survey

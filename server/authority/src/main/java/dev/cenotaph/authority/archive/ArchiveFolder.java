@@ -14,6 +14,7 @@ import dev.cenotaph.core.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -62,6 +63,10 @@ public record ArchiveFolder(Path path) {
 
   private Path commands(long number) {
     return path.resolve(number + "." + COMMANDS);
+  }
+
+  BasicFileAttributes attributes(long number) throws IOException {
+    return Files.readAttributes(commands(number), BasicFileAttributes.class);
   }
 
   RecordFile open(long number) {

@@ -9,8 +9,9 @@ import dev.cenotaph.authority.archive.v1.Shipment;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.UnavailableException;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
-import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.config.ArchiveSettings;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -47,7 +48,7 @@ public final class Archiver implements AutoCloseable {
     void take(Path file) throws IOException;
   }
 
-  private final Path root;
+  private final ArchivePlace place;
   private final ArchiveFolder folder;
   private final Duration backupEvery;
   private final Replication replication;
@@ -61,6 +62,7 @@ public final class Archiver implements AutoCloseable {
 
   private @Nullable Shipper shipper;
   private volatile boolean backupFailed;
+  private volatile @Nullable Mark lastMark;
   private Future<?> backingUp = CompletableFuture.completedFuture(null);
   private volatile long currentAtNanos = System.nanoTime();
   private volatile @Nullable String problem = "The node has not caught up";
@@ -71,17 +73,27 @@ public final class Archiver implements AutoCloseable {
       Replication replication,
       Controls controls,
       Backups backups) {
-    root = Path.of(settings.folder());
+
     folder = new ArchiveFolder(settings.of(config.cluster()).resolve(config.name()));
+    place =
+        new ArchivePlace(folder.path(), Path.of(config.self().dataDir()).resolve("archived-in"));
     backupEvery = Duration.ofSeconds(settings.backupEveryS());
     this.replication = replication;
     this.controls = controls;
     this.backups = backups;
   }
 
-  /** For when the groups have started. It gives {@code lastMark} once it has read the archive. */
-  public void start(CompletableFuture<Mark> lastMark) {
-    var unused = threads.scheduleWithFixedDelay(() -> tryStep(lastMark), 0, 1, SECONDS);
+  /** For when the groups have started. */
+  public void start(CompletableFuture<Mark> read) {
+    var unused = threads.scheduleWithFixedDelay(() -> tryStep(read), 0, 1, SECONDS);
+  }
+
+  /** Fails until the archive has been read. A new archive has the empty mark. */
+  public CompletableFuture<Mark> lastMark() {
+    Mark mark = lastMark;
+    return mark == null
+        ? CompletableFuture.failedFuture(new UnavailableException("The archive has not been read"))
+        : CompletableFuture.completedFuture(mark);
   }
 
   Path folder() {
@@ -98,10 +110,11 @@ public final class Archiver implements AutoCloseable {
     return problem;
   }
 
-  private void tryStep(CompletableFuture<Mark> lastMark) {
+  private void tryStep(CompletableFuture<Mark> read) {
     try {
-      if (!lastMark.isDone()) {
-        lastMark.complete(lastShipment().orElseGet(Shipment::getDefaultInstance).getMark());
+      if (lastMark == null) {
+        lastMark = lastShipment().orElseGet(Shipment::getDefaultInstance).getMark();
+        read.complete(lastMark);
       }
       if (replication.fence().caughtUp() && replication.audit().caughtUp()) {
         problem = step();
@@ -119,12 +132,20 @@ public final class Archiver implements AutoCloseable {
 
   private @Nullable String step() throws IOException {
     long beganNanos = System.nanoTime();
+    if (shipper != null && !shipper.isInPlace()) {
+      closeShipper();
+    }
     Shipper open = shipper == null ? open() : shipper;
+    LogHead head = controls.peek(View::head).orElseThrow();
     boolean current = succeeds(replication.audit().catchUp());
     long auditThrough = replication.auditLog().end().index();
     current &= succeeds(replication.fence().catchUp());
     checkStateHas(open.last());
-    open.ship(current ? auditThrough : LogPosition.NONE.index());
+    open.ship(head, current ? auditThrough : LogPosition.NONE.index());
+    lastMark = open.last().getMark();
+    if (!open.isInPlace()) {
+      return "Its file was replaced while the node wrote to it";
+    }
     long backup = folder.newestBackup();
     if (current && backingUp.isDone()) {
       backUpIfDue(open);
@@ -140,10 +161,7 @@ public final class Archiver implements AutoCloseable {
   }
 
   private Optional<Shipment> lastShipment() throws IOException {
-    if (!Files.isDirectory(root)) {
-      throw new IOException("The folder " + root + " does not exist");
-    }
-    DurableFiles.createFolder(folder.path());
+    place.prepare();
     return folder.lastShipment();
   }
 
@@ -158,11 +176,7 @@ public final class Archiver implements AutoCloseable {
 
   private Shipment.Builder state() {
     return controls
-        .peek(
-            view ->
-                Shipment.newBuilder()
-                    .setMark(view.controls().saved().getMark())
-                    .setHead(view.head()))
+        .peek(view -> Shipment.newBuilder().setMark(view.controls().saved().getMark()))
         .orElseThrow()
         .setAtMs(System.currentTimeMillis());
   }
@@ -177,10 +191,7 @@ public final class Archiver implements AutoCloseable {
     }
     LogHead head = shipped.getHead();
     if (!controls
-        .peek(
-            view ->
-                head.getPosition() <= view.position()
-                    && view.headAt(head.getPosition()).equals(head))
+        .peek(view -> head.getPosition() == 0 || view.headAt(head.getPosition()).equals(head))
         .orElseThrow()) {
       throw new IOException(
           folder.path()

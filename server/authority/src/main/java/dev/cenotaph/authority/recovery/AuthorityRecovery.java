@@ -12,14 +12,13 @@ import dev.cenotaph.authority.audit.AuditMerge;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
+import dev.cenotaph.authority.state.ForgottenMove;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.authority.state.v1.Place;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Register;
-import dev.cenotaph.authority.state.v1.Relocation;
-import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.http.NodeLock;
 import dev.cenotaph.http.SavedMembers;
 import dev.cenotaph.proof.KeyRing;
@@ -27,11 +26,11 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.ShardState;
-import dev.cenotaph.protocol.v1.SplitPhase;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +40,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +127,7 @@ public final class AuthorityRecovery implements Closeable {
     Rebuild rebuild = new Rebuild(sources, images::addEmpty);
     SurvivingTokens survivingTokens =
         new SurvivingTokens(config, sources.withTails(), survey.stores());
-    List<ShardState> shards = knownShards(sources.standing(), survey.stores());
+    List<ShardState> shards = knownShards(sources, survey.stores());
     SurvivingLayout layout =
         new SurvivingLayout(
             config.cluster().stores(),
@@ -150,8 +150,17 @@ public final class AuthorityRecovery implements Closeable {
     MemberChange.Builder seats =
         MemberChange.newBuilder()
             .setRecovered(SurvivingMembers.after(config, lists, order.lost, number));
-    catchUp(state, layout, stores, by);
-    hosting.registerForgotten(state, by);
+    state.raiseLevelTo(level(sources.standing(), survey.stores()));
+    var forgotten =
+        new ForgottenLayout(
+            state,
+            layout,
+            new SurvivingBackups(Lists.transform(survey.stores(), StoreCopy::status)),
+            by);
+    forgotten.repeat(stores);
+    forgotten.list(config.cluster());
+    List<String> ofStores = new ArrayList<>(hosting.registerForgotten(state, by));
+    boolean behind = sources.histories().mayBeBehind(state);
     Set<String> external =
         config.cluster().stores().stream()
             .filter(store -> store.kind() == StoreKind.EXTERNAL)
@@ -160,6 +169,7 @@ public final class AuthorityRecovery implements Closeable {
     Chain longest =
         rebuild.merge(
             era(survey).setRevision(number).addAllKnownShards(shards), order.ruling, external, by);
+    ofStores.addAll(hosting.settle(state, behind, by));
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
     state.apply(Change.newBuilder().setBy(by).setControl(Control.newBuilder().setMembers(seats)));
@@ -175,7 +185,11 @@ public final class AuthorityRecovery implements Closeable {
             backupTakenAtMs,
             ImmutableList.copyOf(
                 Iterables.concat(
-                    archived, peers.notesOn(survey), survivingTokens.notes(), rebuild.notes())));
+                    archived,
+                    peers.notesOn(survey),
+                    survivingTokens.notes(),
+                    ofStores,
+                    rebuild.notes())));
     audit.record(report.toAction(by, order));
     if (order.keys != null) {
       AuditMerge.keys(audit.trail(), order.keys);
@@ -224,12 +238,28 @@ public final class AuthorityRecovery implements Closeable {
         + LEAP;
   }
 
-  private static List<ShardState> knownShards(List<Image> images, List<StoreCopy> stores) {
+  private static List<ShardState> knownShards(Sources sources, List<StoreCopy> stores) {
     Stream<ShardState> onDisks =
-        images.stream()
+        sources.standing().stream()
             .flatMap(image -> image.view().shards().stores().values().stream())
             .flatMap(store -> store.getStatesList().stream());
-    return Stream.concat(onDisks, stores.stream().flatMap(StoreCopy::known)).distinct().toList();
+    List<ShardState> known =
+        new ArrayList<>(
+            Stream.concat(onDisks, stores.stream().flatMap(StoreCopy::known)).distinct().toList());
+    // What a recovery made of a shard whose move it lacked has a higher version, but is not newer.
+    for (StoreCopy copy : stores) {
+      if (copy.known()
+          .limit(1)
+          .anyMatch(
+              newest -> ForgottenMove.isShownBy(sources.base().view(), copy.name(), newest))) {
+        known.removeIf(
+            state ->
+                state.getVersion() >= sources.base().era()
+                    && state.getShard() == copy.id().shard()
+                    && SurvivingLayout.storeOf(state).equals(copy.id().store()));
+      }
+    }
+    return known;
   }
 
   /** Nodes that are missing from the configuration may hold fences too. */
@@ -253,47 +283,15 @@ public final class AuthorityRecovery implements Closeable {
     RecoveryRefusedException.throwIfAny(problems);
   }
 
-  /**
-   * Repeats the joins, splits, moves and raises that the state has forgotten. This comes before any
-   * fence is added, because an erasure that precedes every store would be complete at once.
-   */
-  private static void catchUp(
-      Image state, SurvivingLayout layout, List<Register> stores, String by) {
-    List<Register> inService =
-        stores.stream().filter(store -> !state.view().isRetired(store.getStore())).toList();
-    for (Register store : inService) {
-      if (state.view().shards().states(store.getStore()).isEmpty()) {
-        state.apply(Change.newBuilder().setBy(by).setRegister(store));
-      }
-    }
-    new SurvivingSplits(layout.configured(), layout.known())
-        .steps()
-        .forEach(step -> state.apply(Change.newBuilder().setBy(by).setSplit(step)));
-    for (String store : Lists.transform(inService, Register::getStore)) {
-      // The operator may have abandoned it since.
-      if (state.view().table(store).getSplit() == SplitPhase.PREPARING) {
-        state.apply(
-            Change.newBuilder()
-                .setBy(by)
-                .setSplit(SplitStep.newBuilder().setStore(store).setAbandon(true)));
-      }
-      relocate(state, layout, store, by);
-      int shards = state.view().shards().states(store).size();
-      state.apply(Change.newBuilder().setBy(by).setAddCopies(layout.layout(store, shards)));
-    }
-  }
-
-  private static void relocate(Image state, SurvivingLayout layout, String store, String by) {
-    boolean replica =
-        layout.configured().stream()
-            .anyMatch(spec -> spec.name().equals(store) && spec.primary() != null);
-    List<ShardState> held = state.view().shards().states(store);
-    for (ShardState newest : layout.moved(store).headMap(held.size()).values()) {
-      if (!held.contains(newest)) {
-        var found = Relocation.newBuilder().setStore(store).setNewest(newest).setReplica(replica);
-        state.apply(Change.newBuilder().setBy(by).setRelocate(found));
-      }
-    }
+  /** Nodes may have written what only that level can read, so it must not fall. */
+  static int level(List<Image> images, List<StoreCopy> stores) {
+    return IntStream.concat(
+            images.stream()
+                .mapToInt(image -> image.asLoaded().controls().saved().getLevel().getLevel()),
+            stores.stream().mapToInt(store -> store.status().getLevel()))
+        .filter(level -> level <= Levels.NEWEST)
+        .max()
+        .orElse(0);
   }
 
   private Recover.Builder era(RecoveryPeers.Survey survey) {

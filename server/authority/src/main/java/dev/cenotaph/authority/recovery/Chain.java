@@ -36,6 +36,11 @@ interface Chain {
     return Directives.getDefaultInstance();
   }
 
+  /** The stores for which a hub has a file. */
+  default List<String> storeFiles() {
+    return List.of();
+  }
+
   default long length() {
     return head().getPosition();
   }

@@ -6,9 +6,11 @@ import com.google.common.collect.Streams;
 import dev.cenotaph.authority.recovery.Dossier.Extra;
 import dev.cenotaph.authority.recovery.Dossier.Found;
 import dev.cenotaph.authority.recovery.Dossier.LeftErased;
+import dev.cenotaph.authority.requests.BrakeBook;
 import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.requests.Policies;
 import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.SubjectCalls;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.BrakePolicy;
@@ -49,6 +51,8 @@ final class Evidence {
     tips.forEach(this::readHolds);
     sources.tails().forEach(this::readTail);
     tips.forEach(tip -> readCancellations(tip, tips));
+    sources.forks().forEach(this::readCancelledBatches);
+    sources.tails().forEach(tail -> readCancelledBatches(tail.disk()));
     List<Chain> others = sources.copies().stream().filter(copy -> !sources.followed(copy)).toList();
     others.forEach(copy -> readFences(copy, others));
     sources.mirrors().forEach(this::readMirror);
@@ -178,6 +182,19 @@ final class Evidence {
       dossier.cancelled.add(request);
       dossier.requestInDoubt |=
           tips.stream().anyMatch(tip -> waitsUnaware(tip.asLoaded().controls().holds(), request));
+    }
+  }
+
+  /** A batch is cancelled over many commands, and the image may end among them. */
+  private void readCancelledBatches(Image image) {
+    ControlView controls = image.asLoaded().controls();
+    for (long number : controls.holds().numbers().waiting().stream().toArray()) {
+      HeldRequest request = controls.holds().request(number).orElseThrow();
+      if (Stream.concat(Stream.of(request.getBatch()), request.getEarlierBatchesList().stream())
+          .flatMap(batch -> controls.brakes().batch(batch).stream())
+          .anyMatch(BrakeBook::isCancelled)) {
+        of(request.getSubject()).requestInDoubt = true;
+      }
     }
   }
 

@@ -14,11 +14,13 @@ import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.SubjectCalls;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -121,6 +123,24 @@ record Histories(
         && sameEvent(earlier, later, earlier.controls().saved().getEvents());
   }
 
+  /**
+   * Whether a disk is of an authority that was started empty in place of the one that another image
+   * is of, and has erased nobody. Its Raft terms say nothing about that image.
+   */
+  boolean startedEmpty(Image image) {
+    return !image.isBackup()
+        && image.era() == 0
+        && image.asLoaded().position() == 0
+        && images.stream()
+            .filter(other -> other.isBackup() || other.asLoaded().position() > 0)
+            .map(Histories::foundedAtMs)
+            .anyMatch(other -> other.isPresent() && !other.equals(foundedAtMs(image)));
+  }
+
+  private static Optional<Long> foundedAtMs(Image image) {
+    return RegistryLines.of(image.asLoaded()).stream().findFirst().map(RegistryLine::getAtMs);
+  }
+
   /** Whether a store has seen a command that was committed in place of one of this image's. */
   boolean putBack(Image image) {
     ControlView controls = image.view().controls();
@@ -188,6 +208,7 @@ record Histories(
     return other.lastTermIn(image.era()) > image.fenceEnd().term()
         && !continues(other.view(), image.view())
         && !putBack(other)
+        && !startedEmpty(other)
         && !committedBeyond(image, other);
   }
 

@@ -23,6 +23,7 @@ import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.Finding;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.RegistryLine;
@@ -240,6 +241,18 @@ final class Image implements Chain, Closeable {
         Io.call(() -> Answer.parseFrom(fences.apply(0, command.toByteString()))).getOutcomes(0);
     if (outcome.hasConflict()) {
       throw new RecoveryRefusedException(outcome.getConflict());
+    }
+  }
+
+  void learn(String store, Finding.Builder found, String by) {
+    apply(Change.newBuilder().setBy(by).setFinding(found.setStore(store)));
+  }
+
+  /** A command's format raises the feature level, and never lowers it. */
+  void raiseLevelTo(int level) {
+    if (level > view().controls().level()) {
+      fences.apply(
+          0, Command.newBuilder().setFormat(level).setAtMs(nowMs()).build().toByteString());
     }
   }
 

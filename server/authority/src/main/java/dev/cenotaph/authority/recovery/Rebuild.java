@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.recovery;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 import static java.util.function.BinaryOperator.maxBy;
 
 import dev.cenotaph.authority.audit.v1.Checkpoint;
@@ -96,16 +97,25 @@ final class Rebuild {
    */
   Image mergeAuditTrails() {
     List<Image> candidates = new ArrayList<>(List.of(state));
-    sources.histories().images().stream().filter(sources::followed).forEach(candidates::add);
+    Histories histories = sources.histories();
+    histories.images().stream()
+        .filter(image -> sources.followed(image) && !histories.startedEmpty(image))
+        .forEach(candidates::add);
     Comparator<Image> sound = comparing(image -> image.signedWhatIsIn(state));
-    Map<Long, Image> bestOfEra = new TreeMap<>();
+    // Disks that were put back use Raft terms again.
+    record Line(long era, boolean putBack) {}
+    Map<Line, Image> bestOfLine =
+        new TreeMap<>(comparingLong(Line::era).thenComparing(Line::putBack));
     for (Image image : candidates) {
-      bestOfEra.merge(image.era(), image, maxBy(sound.thenComparing(Image::auditEnd)));
+      bestOfLine.merge(
+          new Line(image.era(), histories.putBack(image)),
+          image,
+          maxBy(sound.thenComparing(Image::auditEnd)));
     }
     // A recovery that is being redone has the highest indexes, and has signed next to nothing.
     Image best =
         Collections.max(
-            bestOfEra.values(),
+            bestOfLine.values(),
             sound.thenComparingLong(image -> image.trail().notes().lastCheckpoint().getNumber()));
     Image audit = best.signedWhatIsIn(state) ? best : empty.get();
     state.showRegistryOf(audit);

@@ -54,6 +54,7 @@ final class Sources {
             .filter(this::followed)
             .max(
                 comparing(Image::era)
+                    .thenComparing(image -> !histories.startedEmpty(image))
                     .thenComparing(image -> !histories.putBack(image))
                     .thenComparing(Image::fenceEnd))
             .orElseGet(empty);

@@ -30,7 +30,7 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
         .toList();
   }
 
-  private CopyId id() {
+  CopyId id() {
     return CopyId.of(status.getFrom());
   }
 
@@ -60,6 +60,11 @@ record StoreCopy(String name, Channel channel, FenceCopyReply status) implements
   @Override
   public Directives orders() {
     return status.getOrders();
+  }
+
+  @Override
+  public List<String> storeFiles() {
+    return status.getStoreFilesList();
   }
 
   @Override

@@ -11,8 +11,10 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.protocol.KnownDisks;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.KnownDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
 /**
  * Repeats what operators ordered for stores in histories that the state does not continue. A
  * retirement in any of them stands. Of the pauses and of the limits, a store's latest stands, and
- * its own nodes may be the only ones that know of it.
+ * its own nodes or the hubs may be the only ones that know of it.
  */
 record SurvivingOrders(
     Image state, List<Image> forks, List<? extends Chain> nodes, List<String> notes) {
@@ -82,6 +84,15 @@ record SurvivingOrders(
   }
 
   private Stream<Directives> heardBy(String store) {
+    return state.view().hosting(store).isEmpty()
+        ? heardByNodesOf(store)
+        : heardByNodesOf(Hubs.NAME)
+            .flatMap(hub -> hub.getHostedList().stream())
+            .filter(hosted -> hosted.getName().equals(store))
+            .map(HostedStore::getDirectives);
+  }
+
+  private Stream<Directives> heardByNodesOf(String store) {
     return nodes.stream()
         .filter(node -> StoreSpec.storeOfNode(node.name()).equals(store))
         .map(Chain::orders);

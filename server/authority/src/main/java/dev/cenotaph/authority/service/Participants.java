@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import dev.cenotaph.authority.state.ForgottenMove;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
@@ -50,7 +51,13 @@ public final class Participants {
           new ConflictException(
               "This authority serves cluster " + clusterId + ", not " + request.getClusterId()));
     }
-    Change start = Change.newBuilder().setStart(request).build();
+    if (replica
+        .read(view -> ForgottenMove.isShownBy(view, request.getNode(), request.getRemembered()))
+        .orElse(false)) {
+      return CompletableFuture.completedFuture(
+          StartReply.newBuilder().setStanding(Standing.ROLLED_BACK).build());
+    }
+    Change start = Change.newBuilder().setStart(request.toBuilder().clearRemembered()).build();
     // A node with a lease is answered at the commit. An acknowledgement could wait out the lease of
     // the process that this one replaces, and the store would be closed by then.
     return (mayHoldLease(request) ? access.commit(start) : access.acknowledge(start))

@@ -19,6 +19,11 @@ record CopyRaise(StoreCopies copies, Register request) {
     if (addsCopies() && copies.splitting()) {
       return Optional.of(request.getStore() + " is being split");
     }
+    return mismatch(listed);
+  }
+
+  /** Why it can never be right, whatever is under way. */
+  Optional<String> mismatch(TokenList listed) {
     if (!copies.present().stream()
         .allMatch(member -> request.getPlacesList().contains(member.copy().getPlace()))) {
       return Optional.of(

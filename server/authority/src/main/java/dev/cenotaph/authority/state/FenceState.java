@@ -49,6 +49,7 @@ public final class FenceState {
   private final HostedList hosted;
   private final RegistryLedger stores;
   private final ErasureOrders erasures;
+  private final Findings findings;
   private final Revision revision;
   private RecoveryEpoch epoch;
   private volatile View view;
@@ -92,6 +93,7 @@ public final class FenceState {
         new Ledgers(
             log, records, nodes, copyLedger, shards, inspections, orders, controls, revision);
     stores = new RegistryLedger(all, summary.getStoresList(), () -> epoch);
+    findings = new Findings(all, stores);
     copies = new CopyCalls(all, stores, () -> epoch);
     erasures = new ErasureOrders(all, stores, this::append, summary.getRechecks());
     stores.placeShards();
@@ -136,6 +138,7 @@ public final class FenceState {
       stores.placeShards();
       nodes.followLeaseOrders(stores.registry(), orders.byStore());
     }
+    hosted.followRetired(stores.registry(), controls.levels().saved().getLevel());
     hosted.follow(stores.registry(), nodes);
     long mark = controls.mark(command.getMarkId());
     view = newView();
@@ -147,10 +150,15 @@ public final class FenceState {
     return answer.build().toByteString();
   }
 
-  /** A member of the older release may have proposed fields that it did not know, and ignores. */
+  /**
+   * A member of the older release may have proposed fields that it did not know, and ignores. No
+   * member sees a recovery's finding.
+   */
   private static List<Change> changesOf(Command command) {
     int format = command.getFormat();
-    return (format >= Levels.FIRST && format < FORMAT
+    return (format >= Levels.FIRST
+                && format < FORMAT
+                && command.getChangesList().stream().noneMatch(Change::hasFinding)
             ? LevelledFields.asAt(format, command, Command.class)
             : command)
         .getChangesList();
@@ -166,7 +174,11 @@ public final class FenceState {
           Outcome.newBuilder().setConfirmed(copies.confirm(change.getReceipt(), intent.getAtMs()));
       case CHANGE_SHARD ->
           Outcome.newBuilder().setShard(copies.changeShard(change.getChangeShard(), intent));
-      case REGISTER -> stores.register(change.getRegister(), intent);
+      case REGISTER -> {
+        findings.identify(change.getRegister(), intent);
+        yield stores.register(change.getRegister(), intent);
+      }
+      case FINDING -> findings.apply(change.getFinding(), intent);
       case SPLIT -> stores.splits(intent).order(change.getSplit());
       case ADD_COPIES -> stores.addCopies(change.getAddCopies(), intent);
       case MOVE -> stores.move(change.getMove(), intent);

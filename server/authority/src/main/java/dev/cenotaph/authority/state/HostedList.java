@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the list of hosted stores in the hubs' directives, which their barriers bring them. */
 final class HostedList {
+  private static final int FIRST_LEVEL_WITH_RETIRED = 5;
+
   private final DirectiveLedger orders;
   private @Nullable Registry followed;
   private Map<String, Directives> followedOrders = Map.of();
   private boolean anyJoining;
+  private @Nullable Registry retiredOf;
 
   HostedList(DirectiveLedger orders) {
     this.orders = orders;
@@ -52,6 +55,30 @@ final class HostedList {
     followed = registry;
     followedOrders = orders.byStore();
     anyJoining = stores.stream().anyMatch(store -> store.getJoining().getBoundsCount() > 0);
+  }
+
+  /**
+   * Lists the retired stores too, since the hubs may come to be the only ones that know of them.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void followRetired(Registry registry, int level) {
+    if (registry == retiredOf || level < FIRST_LEVEL_WITH_RETIRED) {
+      return;
+    }
+    retiredOf = registry;
+    List<HostedStore> retired =
+        registry.stores().stream()
+            .filter(store -> store.hasRetired() && store.hasHosting())
+            .map(
+                store ->
+                    HostedStore.newBuilder()
+                        .setName(store.getStore())
+                        .setHosting(store.getHosting())
+                        .setRetiredAt(store.getRetired().getPosition())
+                        .build())
+            .toList();
+    orders.change(
+        Hubs.NAME, directives -> directives.clearRetiredHosted().addAllRetiredHosted(retired));
   }
 
   private HostedStore describe(StoreCopies copies, NodeLedger nodes) {

@@ -10,6 +10,7 @@ import dev.cenotaph.authority.archive.v1.Shipment;
 import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.replication.CommittedLog;
 import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,7 +73,7 @@ class ShipperTest {
   void noPrivateKeyIsShipped() throws IOException {
     FreshKey fresh = FreshKey.after(0, "ann");
     audit.commands.add(fresh.command());
-    shipper.ship(0);
+    shipper.ship(LogHead.getDefaultInstance(), 0);
 
     var key = fresh.note().getKey().getKey();
     assertThat(Files.readString(dir.resolve("1.commands"), ISO_8859_1))
@@ -107,11 +108,44 @@ class ShipperTest {
         .containsExactlyInAnyOrder("2.zip", "2.commands", "3.zip", "3.commands", "4.commands");
   }
 
+  @Test
+  void aFolderThatACopyHasReplacedIsNoticedAndTakesTheRest(@TempDir Path mount) throws IOException {
+    close();
+    folder = new ArchiveFolder(Files.createDirectory(mount.resolve("archive")));
+    shipper = new Shipper(folder, fences, audit, Shipment::newBuilder);
+    ship("a");
+    assertThat(shipper.isInPlace()).isTrue();
+    folder.copyCommands(1, mount.resolve("new"));
+    Files.move(folder.path(), mount.resolve("old"));
+    assertThat(shipper.isInPlace()).isFalse();
+    Files.move(mount.resolve("new"), folder.path());
+    assertThat(shipper.isInPlace()).isFalse();
+
+    ship("b");
+    close();
+    shipper = new Shipper(folder, fences, audit, Shipment::newBuilder);
+    ship("c");
+    assertThat(replay(1, -1)).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void noShipmentNamesAHeadBeyondItsCommands() throws IOException {
+    ship("a");
+    fences.unreadable = 2;
+    assertThatIOException().isThrownBy(() -> ship("b", "c"));
+
+    assertThat(replay(1, -1)).containsExactly("a", "b");
+    assertThat(folder.lastShipment().orElseThrow().getHead().getPosition()).isOne();
+    fences.unreadable = -1;
+    ship();
+    assertThat(folder.lastShipment().orElseThrow().getHead().getPosition()).isEqualTo(3);
+  }
+
   private void ship(String... commands) throws IOException {
     for (String command : commands) {
       fences.commands.add(ByteString.copyFromUtf8(command));
     }
-    shipper.ship(-1);
+    shipper.ship(LogHead.newBuilder().setPosition(fences.commands.size()).build(), -1);
   }
 
   private List<String> replay(long backup, long loadedIndex) throws IOException {
@@ -128,6 +162,7 @@ class ShipperTest {
   private static final class ListLog implements CommittedLog {
     final List<ByteString> commands = new ArrayList<>();
     long purgedThrough = -1;
+    long unreadable = -1;
 
     @Override
     public LogPosition end() {
@@ -136,10 +171,14 @@ class ShipperTest {
 
     @Override
     public Optional<LogPosition> read(
-        LogPosition after, long through, long maxBytes, ObjLongConsumer<ByteString> reader) {
+        LogPosition after, long through, long maxBytes, ObjLongConsumer<ByteString> reader)
+        throws IOException {
       long next = after.index() + 1;
       if (next > through) {
         return Optional.of(after);
+      }
+      if (next == unreadable) {
+        throw new IOException("Unreadable");
       }
       if (next <= purgedThrough) {
         return Optional.empty();

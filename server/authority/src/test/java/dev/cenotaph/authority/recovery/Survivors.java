@@ -22,6 +22,7 @@ final class Survivors implements AutoCloseable {
   final List<Mark> marks = new ArrayList<>();
   private final List<Image> opened = new ArrayList<>();
   private final Path dir;
+  int hubs;
   private long era;
   private int members = 1;
   private Ruling ruling = Ruling.NONE;
@@ -82,7 +83,11 @@ final class Survivors implements AutoCloseable {
             this::empty);
     Rebuild rebuild = new Rebuild(sorted, this::empty);
     era += 1L << 40;
+    var hosting = new SurvivingHosting(hubs, sorted.standing(), stores);
+    rebuild.notes().addAll(hosting.registerForgotten(sorted.base(), "olga"));
+    boolean behind = sorted.histories().mayBeBehind(sorted.base());
     rebuild.merge(Recover.newBuilder().setRevision(era), ruling, Set.of(), "olga");
+    rebuild.notes().addAll(hosting.settle(sorted.base(), behind, "olga"));
     return new Result(sorted.base(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
   }
 

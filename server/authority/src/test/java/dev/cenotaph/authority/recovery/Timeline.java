@@ -251,8 +251,8 @@ final class Timeline implements AutoCloseable {
   }
 
   /** A store's copy of the fence log as it is now. */
-  Chain store(String name) {
-    return new Store(name, view());
+  Chain store(String name, String... files) {
+    return new Store(name, view(), List.of(files));
   }
 
   private void log(ByteString command) {
@@ -290,7 +290,7 @@ final class Timeline implements AutoCloseable {
     return new LogPosition(term, log.size());
   }
 
-  private record Store(String name, View view) implements Chain {
+  private record Store(String name, View view, List<String> storeFiles) implements Chain {
     @Override
     public Directives orders() {
       return view.directives(name);

@@ -43,15 +43,19 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   public static List<Integer> shardsOf(NodeConfig config) {
     StoreSpec store = Peers.storeOf(config);
     List<Integer> configured = store.shardsOn(config.self().shard());
-    return IntStream.rangeClosed(0, Math.max(store.shards() - 1, highestShardOnDisk(config)))
+    int highest = Math.max(highestShardOnDisk(config), highestShardIn(config, of(config).backups));
+    return IntStream.rangeClosed(0, Math.max(store.shards() - 1, highest))
         .filter(
             shard ->
                 configured.contains(shard)
+                    || of(config, shard).hasBackup()
                     // The node's own folders exist whether or not they have ever held a copy.
                     || ((shard < store.shards() && shard != config.self().shard())
                         ? of(config, shard).exists()
                         : FolderOwner.isClaimed(of(config, shard))))
-        .filter(shard -> shard < store.shards() || hasChild(config, shard))
+        .filter(
+            shard ->
+                shard < store.shards() || hasChild(config, shard) || of(config, shard).hasBackup())
         .filter(shard -> !new LeftShard(config, shard).isMarked())
         .boxed()
         .toList();
@@ -72,22 +76,28 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   }
 
   private boolean hasOnlyItsLog() {
-    return Files.exists(writes())
-        && !Files.exists(new DataFolder(data).current())
-        && (!Files.isDirectory(backups)
-            || new FolderDisk(backups).list().stream().noneMatch(Backups::isBackup));
+    return Files.exists(writes()) && !Files.exists(new DataFolder(data).current()) && !hasBackup();
   }
 
   /** No folder or mark on the node is for a higher shard. */
   public static int highestShardOnDisk(NodeConfig config) {
     Layout node = of(config);
-    return Stream.of(node.data, node.log)
+    return highestShardIn(config, node.data, node.log);
+  }
+
+  private static int highestShardIn(NodeConfig config, Path... folders) {
+    return Stream.of(folders)
         .filter(Files::isDirectory)
         .flatMap(folder -> new FolderDisk(folder).list().stream())
         .map(OF_SHARD::matcher)
         .filter(Matcher::lookingAt)
         .mapToInt(name -> Integer.parseInt(name.group(1)))
         .reduce(config.self().shard(), Math::max);
+  }
+
+  private boolean hasBackup() {
+    return Files.isDirectory(backups)
+        && new FolderDisk(backups).list().stream().anyMatch(Backups::isBackup);
   }
 
   private boolean exists() {
