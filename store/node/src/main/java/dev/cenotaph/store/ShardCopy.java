@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Answers;
@@ -31,6 +32,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -311,6 +313,19 @@ public final class ShardCopy implements Store, Closeable {
     split.prompt();
     role.incarnation().checkpointIfDue();
     upkeep.schedule(UPKEEP_INTERVAL, this::watch);
+  }
+
+  /** For a recovery of the authority, which may know nothing of this copy. */
+  Optional<FenceCopyReply.NewestBackup> newestBackup() {
+    return context
+        .backups()
+        .newest()
+        .map(
+            backup ->
+                FenceCopyReply.NewestBackup.newBuilder()
+                    .setTakenAtMs(backup.entry().takenAtMs())
+                    .setModulus(backup.heldModulus())
+                    .build());
   }
 
   static IllegalStateException superseded(String node) {

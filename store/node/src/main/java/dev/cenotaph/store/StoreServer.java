@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -84,7 +85,15 @@ public final class StoreServer {
               store.spec().name(), name -> store.peers().node(name).isPresent(), spool));
       FenceCopyService.Copies participants =
           () -> store.copies().stream().map(copy -> newest.get(copy.shard())).toList();
-      services.add(FenceCopyService.ofCopies(node.config().cluster(), node.grants(), participants));
+      services.add(
+          FenceCopyService.ofCopies(node.config().cluster(), node.grants(), participants)
+              .adding(
+                  reply -> {
+                    reply.setLevel(node.level().get());
+                    Optional.ofNullable(store.copy(reply.getFrom().getShard()))
+                        .flatMap(ShardCopy::newestBackup)
+                        .ifPresent(reply::setBackup);
+                  }));
       services.add(new RelayService(() -> Iterables.getFirst(participants.get(), null)));
       Server rpc = Servers.start(node.config(), node.grants(), services);
       closer.register(rpc::shutdownNow);

@@ -49,7 +49,9 @@ record HostedCalls(
           .filter(at -> strict && mayHaveHadIdentifiers(copy, at))
           .forEach(spared::add);
       if (seen.hasCalls() && fresh) {
-        testimonies().record(copy.number(), calls, spared, node.confirmed());
+        // A recovery doubts every confirmation, but a count that was made stays evidence.
+        Positions evident = strict ? node.progress().minus(node.kept().lapsed()) : node.confirmed();
+        testimonies().record(copy.number(), calls, spared, evident);
         if (strict) {
           dateCalls(copy, calls, spared);
         }
