@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.api.MemberRoutes;
+import dev.cenotaph.authority.archive.ArchivePoll;
 import dev.cenotaph.authority.archive.ArchiveRoute;
 import dev.cenotaph.authority.archive.Archiver;
 import dev.cenotaph.authority.audit.AuditLog;
@@ -58,6 +59,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Wires one authority node to its disk, threads and ports. */
 public final class AuthorityServer implements AutoCloseable {
@@ -90,6 +92,7 @@ public final class AuthorityServer implements AutoCloseable {
     Replica replica = new Replica(replication.fence(), fences);
     RemoteMembers members = own(new RemoteMembers(config, known, replication));
     CompletableFuture<Mark> archived = new CompletableFuture<>();
+    ThreadLoop changes = own(new ThreadLoop("changes"));
     AuthorityNode logic =
         new AuthorityNode(
             config.cluster(),
@@ -97,7 +100,7 @@ public final class AuthorityServer implements AutoCloseable {
             replica,
             members,
             archived,
-            new AuthorityNode.Loops(own(new ThreadLoop("changes")), own(new ThreadLoop("reads"))));
+            new AuthorityNode.Loops(changes, own(new ThreadLoop("reads"))));
     Authority authority = logic.operations();
     AuditLog audit =
         new AuditLog(
@@ -105,13 +108,22 @@ public final class AuthorityServer implements AutoCloseable {
 
     LevelsService levels = new LevelsService(replica, known);
     AuthorityApi api = own(new AuthorityApi(config, authority, audit));
+    BackupRoute backups = new BackupRoute(config, replication, audit);
+    Archiver archiver =
+        config.archive() == null
+            ? null
+            : own(
+                new Archiver(
+                    config.archive(), config, replication, authority.controls(), backups::writeTo));
+    Supplier<CompletableFuture<Mark>> ownMark =
+        archiver == null ? () -> archived : archiver::lastMark;
     Server rpc =
         Servers.start(
             config,
             node.grants(),
             List.of(
                 replication.service(),
-                new PeerService(logic),
+                new PeerService(logic, ownMark),
                 new MovesService(logic),
                 levels,
                 new WitnessService(logic.witnesses()),
@@ -124,13 +136,7 @@ public final class AuthorityServer implements AutoCloseable {
     parts.add(rpc::shutdownNow);
     HealthMonitor health = new HealthMonitor(authority.controls(), () -> sightings(logic, members));
     ProofApi proof = own(new ProofApi(config.cluster().id(), authority, audit));
-    BackupRoute backups = new BackupRoute(config, replication, audit);
-    Archiver archiver =
-        config.archive() == null
-            ? null
-            : own(
-                new Archiver(
-                    config.archive(), config, replication, authority.controls(), backups::writeTo));
+
     var routes =
         api.andThen(proof)
             .andThen(own(new Webhooks(node, authority.controls(), proof::acknowledgedAtMs)))
@@ -152,7 +158,15 @@ public final class AuthorityServer implements AutoCloseable {
         () -> authority.ready() && replication.audit().caughtUp() && replication.led();
     replication.startBeside(() -> own(HttpServer.start(node, ready, routes)));
     if (archiver != null) {
-      archiver.start(archived);
+      archiver.start();
+      changes.execute(
+          new ArchivePoll(
+                  changes,
+                  () -> members.known().names(),
+                  name ->
+                      name.equals(members.self()) ? ownMark.get() : members.peer(name).archived(),
+                  archived)
+              ::poll);
     } else {
       archived.complete(Mark.getDefaultInstance());
     }

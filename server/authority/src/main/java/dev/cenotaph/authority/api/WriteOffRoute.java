@@ -15,9 +15,10 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Takes an operator's word that a store node's disk is gone for good. */
+/** Takes an operator's word that a store node's disk, or a hub, is gone for good. */
 record WriteOffRoute(Controls controls) {
   record Request(@Nullable String reason) {}
 
@@ -58,8 +59,14 @@ record WriteOffRoute(Controls controls) {
     if (!Calls.await(controls.read(view -> holdsCopies(view, node)))) {
       throw new Problem(404, "No store node has this name");
     }
+    List<String> hubs = Calls.await(controls.read(WriteOffRoute::countedHubs));
     carryOut(
-        context, WriteOff.newBuilder().setNode(node).setReason(reason).setSparesLastInSync(true));
+        context,
+        WriteOff.newBuilder()
+            .setNode(node)
+            .setReason(reason)
+            .setSparesLastInSync(true)
+            .setLastHub(hubs.equals(List.of(node))));
   }
 
   private void carryOut(Context context, WriteOff.Builder order) throws IOException {
@@ -68,15 +75,26 @@ record WriteOffRoute(Controls controls) {
     Bodies.write(context, new Answer(node, Calls.await(controls.read(view -> disks(view, node)))));
   }
 
+  private static List<String> countedHubs(View view) {
+    return view.hubs().stream()
+        .flatMap(hubs -> hubs.counted().stream())
+        .map(StoreStatus.NodeStatus::name)
+        .toList();
+  }
+
+  private static Stream<StoreStatus> storesAndHubs(View view) {
+    return Stream.concat(view.stores().stream(), view.hubs().stream());
+  }
+
   private static boolean holdsCopies(View view, String node) {
-    return view.stores().stream()
+    return storesAndHubs(view)
         .flatMap(store -> store.nodes().stream())
         .anyMatch(copy -> copy.name().equals(node));
   }
 
   private static List<WrittenOffView> disks(View view, String node) {
     return WrittenOffView.of(
-        view.stores().stream()
+        storesAndHubs(view)
             .map(StoreStatus::writtenOff)
             .flatMap(List::stream)
             .filter(disk -> disk.getNode().equals(node))

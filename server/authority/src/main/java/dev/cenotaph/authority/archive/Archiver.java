@@ -84,8 +84,8 @@ public final class Archiver implements AutoCloseable {
   }
 
   /** For when the groups have started. */
-  public void start(CompletableFuture<Mark> read) {
-    var unused = threads.scheduleWithFixedDelay(() -> tryStep(read), 0, 1, SECONDS);
+  public void start() {
+    var unused = threads.scheduleWithFixedDelay(this::tryStep, 0, 1, SECONDS);
   }
 
   /** Fails until the archive has been read. A new archive has the empty mark. */
@@ -110,11 +110,10 @@ public final class Archiver implements AutoCloseable {
     return problem;
   }
 
-  private void tryStep(CompletableFuture<Mark> read) {
+  private void tryStep() {
     try {
       if (lastMark == null) {
         lastMark = lastShipment().orElseGet(Shipment::getDefaultInstance).getMark();
-        read.complete(lastMark);
       }
       if (replication.fence().caughtUp() && replication.audit().caughtUp()) {
         problem = step();

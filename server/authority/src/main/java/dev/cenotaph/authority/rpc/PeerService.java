@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.rpc;
 
+import dev.cenotaph.authority.rpc.v1.ArchivedRequest;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import dev.cenotaph.authority.rpc.v1.ClearedRequest;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
@@ -12,13 +13,18 @@ import dev.cenotaph.authority.rpc.v1.Vouched;
 import dev.cenotaph.authority.service.AuthorityNode;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.rpc.Callers;
+import dev.cenotaph.protocol.v1.Mark;
 import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** What the other authority nodes call. */
 public final class PeerService extends PeerGrpc.PeerImplBase {
   private final AuthorityNode node;
+  private final Supplier<CompletableFuture<Mark>> archived;
 
-  public PeerService(AuthorityNode node) {
+  public PeerService(AuthorityNode node, Supplier<CompletableFuture<Mark>> archived) {
+    this.archived = archived;
     this.node = node;
   }
 
@@ -27,6 +33,12 @@ public final class PeerService extends PeerGrpc.PeerImplBase {
     Callers.require(Role.NODE);
     reply.onNext(ClearedReply.newBuilder().setCleared(node.witnesses().cleared()).build());
     reply.onCompleted();
+  }
+
+  @Override
+  public void archived(ArchivedRequest request, StreamObserver<Mark> reply) {
+    Callers.require(Role.NODE);
+    Replies.send(archived.get(), reply);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.rpc;
 
+import dev.cenotaph.authority.rpc.v1.ArchivedRequest;
 import dev.cenotaph.authority.rpc.v1.ClearedReply;
 import dev.cenotaph.authority.rpc.v1.ClearedRequest;
 import dev.cenotaph.authority.rpc.v1.PeerGrpc;
@@ -13,8 +14,10 @@ import dev.cenotaph.authority.service.Peer;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.protocol.members.MemberConnections;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
+import dev.cenotaph.protocol.v1.Mark;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,6 +56,16 @@ public final class RemotePeer implements Peer {
   public CompletableFuture<Long> epochMillis() {
     return call(PeerGrpc.getTimeMethod(), TimeRequest.getDefaultInstance(), DEADLINE)
         .thenApply(TimeReply::getEpochMs);
+  }
+
+  /** The last mark in the node's archive. Release 0.4.0 gives none, and checks its own. */
+  public CompletableFuture<Mark> archived() {
+    return call(PeerGrpc.getArchivedMethod(), ArchivedRequest.getDefaultInstance(), DEADLINE)
+        .exceptionallyCompose(
+            failure ->
+                Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+                    ? CompletableFuture.completedFuture(Mark.getDefaultInstance())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Fails soon if the node is down, since a person waits for the answer. */

@@ -31,7 +31,7 @@ public final class AuthorityNode {
   private final MemberLinks links;
   private final RollbackCheck check;
 
-  /** {@code archived} gives the last mark in this node's archive, or an empty one. */
+  /** {@code archived} gives the newest mark in the members' archives, or an empty one. */
   public AuthorityNode(
       ClusterMap cluster,
       SealKey configuredKey,

@@ -96,6 +96,7 @@ record CopyLedger(
   static Optional<String> obstacle(
       StoreCopies copies, List<Member> members, ShardBook shards, WriteOff order) {
     return lastCopy(copies, members)
+        .filter(why -> !order.getLastHub())
         .or(() -> order.getSparesLastInSync() ? lastInSync(shards, members) : Optional.empty());
   }
 
