@@ -69,8 +69,18 @@ class OperatingTest extends AttachedBank {
 
     server.sql("ALTER TABLE notes ENABLE ROW LEVEL SECURITY");
     assertThat(sql(app, "TABLE notes")).isEmpty();
+    server.sql("DROP EVENT TRIGGER cenotaph");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Attachment(config).attach())
+        .withMessageContaining("watch_ddl");
+    server.sql("SELECT cenotaph.watch_ddl()");
     new Attachment(config).attach();
-    new Attachment(config).detach();
+    server.sql(
+        "ALTER ROLE " + server.sql("SELECT role FROM cenotaph_link.login").get(0) + " SUPERUSER");
+    List<String> said = new ArrayList<>();
+    new Attachment(config, said::add).detach();
+    assertThat(said).singleElement().asString().contains("DROP ROLE");
+    server.sql(said.get(0).substring(said.get(0).indexOf("DROP ROLE")));
     assertThat(server.sql("SELECT nspname FROM pg_namespace WHERE nspname ~ 'cenotaph'")).isEmpty();
   }
 

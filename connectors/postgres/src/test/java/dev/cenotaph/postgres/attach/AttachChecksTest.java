@@ -173,13 +173,13 @@ class AttachChecksTest extends AttachedBank {
   }
 
   @Test
-  void keptRowsNeedEventTriggers() throws Exception {
-    server.sql("DROP EVENT TRIGGER cenotaph; CREATE TABLE checks (who text)");
+  void aSuperusersAttachPutsTheEventTriggersBack() throws Exception {
+    server.sql("DROP EVENT TRIGGER cenotaph");
 
-    assertRefused(
-        """
-        {"name": "public.checks", "subject": "who", "keep": {"for": "1 year", "why": "AML"}}""",
-        "watch_ddl");
+    new Attachment(config).attach();
+
+    assertThat(server.sql("SELECT evtname FROM pg_event_trigger")).contains("cenotaph");
+    assertThat(faultDetails()).isEmpty();
   }
 
   private PostgresConfig accepting(String entries, String table) {
