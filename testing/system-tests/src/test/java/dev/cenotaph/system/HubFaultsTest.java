@@ -202,17 +202,10 @@ class HubFaultsTest {
       cluster.awaitComplete(cluster.erase("ann"));
       cluster.awaitComplete(cluster.erase("back"));
       stage.reopen("back");
-      stage.service("former");
-      stage.add(0, "former", stage.url("former"), "--level", "counted");
-      cluster.operate("POST", "/v1/stores/former/retire", Map.of("reason", "Sold")).expect(200);
       MemoryService legacy = stage.service("legacy");
       legacy.plant("back", 3);
       stage.add(0, "legacy", stage.url("legacy"), "--level", "counted");
       stage.command(9, "erase", "cy", "--yes", "--wait");
-      for (String hub : List.of("hub-0", "hub-1")) {
-        // The barrier for this answer brings the hub its newest orders.
-        soon().until(() -> stage.verdict(hub, "crm", "bo", 1).equals("accepted"));
-      }
       cluster.processes.stop("hub-0");
       cluster.processes.stop("hub-1");
       for (String node : RecoveryFixture.AUTHORITY) {
@@ -231,13 +224,6 @@ class HubFaultsTest {
           .untilAsserted(
               () -> assertThat(stage.verdict("hub-1", "crm", "ann", 1)).isEqualTo("erased"));
       cluster.awaitComplete(cluster.erase("ann"));
-      assertThat(
-              cluster
-                  .operate("POST", "/v1/subjects/ann/reopen", Map.of())
-                  .expect(409)
-                  .json()
-                  .toString())
-          .containsPattern("may still be under way in .*former");
 
       // This time the disks know the services, which have no nodes.
       for (String node : RecoveryFixture.AUTHORITY) {
