@@ -27,3 +27,5 @@ A background merge of RocksDB, or another program, can still use up the reserve.
 ## Test
 
 `DiskRoomTest`.
+
+In one run on a real file system with 200 MiB free, the 61st write of 1 MB got 429. The node outlived its next checkpoint, and took writes again once there was room.
