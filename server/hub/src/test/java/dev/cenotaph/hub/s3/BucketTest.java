@@ -292,6 +292,15 @@ class BucketTest {
   }
 
   @Test
+  void anExportHasObjectsThatNoListingShows() throws Exception {
+    Bucket bucket = create(false);
+    server.plant(name, "people/ann/deed.versions/1", "x");
+
+    List<String> keys = exported(bucket, "ann");
+    KnownBug.expectedToFail("buckets-17", () -> assertThat(keys).isNotEmpty());
+  }
+
+  @Test
   void aCursorServesOnlyItsOwnSubject() throws Exception {
     Bucket bucket = create(false);
     IntStream.range(0, 258).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
