@@ -14,17 +14,22 @@ import dev.cenotaph.protocol.v1.Recheck;
 import dev.cenotaph.protocol.v1.RecheckResult;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Applies what follows a confirmation: finds, purges, patrols, rechecks and restores. Each method
  * gives the node's new state.
  */
 final class CustodyLedger {
+  private static final int FIRST_LEVEL_TO_MERGE_RECHECKS = 5;
+
   private final CustodyRecords records;
   private final DirectiveLedger orders;
+  private final IntSupplier level;
   private long lapses;
 
-  CustodyLedger(CustodyRecords records, DirectiveLedger orders, long lapses) {
+  CustodyLedger(CustodyRecords records, DirectiveLedger orders, long lapses, IntSupplier level) {
+    this.level = level;
     this.records = records;
     this.orders = orders;
     this.lapses = lapses;
@@ -183,6 +188,15 @@ final class CustodyLedger {
     }
   }
 
+  /** A recheck counts all of the rows, and the patrol then meets the same ones. */
+  private long rowsWith(Lapse open, Find find) {
+    boolean counted =
+        open.getFinder() == Find.Finder.RECHECK || find.getFinder() == Find.Finder.RECHECK;
+    return counted && level.getAsInt() >= FIRST_LEVEL_TO_MERGE_RECHECKS
+        ? Math.max(open.getRows(), find.getRows())
+        : open.getRows() + find.getRows();
+  }
+
   private void found(Member member, NodeState node, Observation seen, NodeCustody.Builder next) {
     CustodyState kept = node.kept();
     List<Find> finds =
@@ -192,7 +206,7 @@ final class CustodyLedger {
     for (Find find : finds) {
       if (kept.lapsed().contains(find.getPosition())) {
         Lapse open = records.lastLapse(member.number(), find.getPosition());
-        records.updateLapse(open.toBuilder().setRows(open.getRows() + find.getRows()).build());
+        records.updateLapse(open.toBuilder().setRows(rowsWith(open, find)).build());
       } else {
         records.addLapse(
             member.number(),

@@ -71,7 +71,9 @@ public final class FenceState {
     records = new ProgressTable(table);
     orders = new DirectiveLedger(summary.getDirectivesMap());
     hosted = new HostedList(orders);
-    custody = new CustodyLedger(records.custody(), orders, summary.getLapses());
+    custody =
+        new CustodyLedger(
+            records.custody(), orders, summary.getLapses(), () -> view().controls().level());
     revision = new Revision(log, summary.getRevision());
     epoch = new RecoveryEpoch(summary.getRecovered());
     var host =

@@ -19,6 +19,7 @@ import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CertificateTest extends ApiTest {
@@ -130,6 +131,26 @@ class CertificateTest extends ApiTest {
 
     assertThat(certificate.at("/refused_writes/by_store")).hasToString("{\"ledger\":3}");
     assertThat(certificate.at("/reopened/by").asText()).isEqualTo("the-OPERATOR");
+  }
+
+  @Test
+  void rowsThatARecheckAndThePatrolBothFindAreCountedOnce() throws Exception {
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    confirmAll(1);
+    Receipt.Builder receipt =
+        Receipt.newBuilder().setFrom(Incarnation.newBuilder().setNode("ledger-0").setNumber(1));
+    for (Find.Finder finder : List.of(Find.Finder.RECHECK, Find.Finder.PATROL)) {
+      receipt
+          .addObservationsBuilder()
+          .setAtMs(2_000)
+          .getFoundBuilder()
+          .addFinds(Find.newBuilder().setPosition(1).setRows(3).setFinder(finder));
+    }
+    api.authority.participants().confirm(receipt.setSequence(2).build()).join();
+
+    assertThat(api.authority.operations().controls().read(view -> view.lapses(0, 10)).join())
+        .map(lapse -> lapse.getRows())
+        .containsExactly(3L);
   }
 
   @Test
