@@ -19,7 +19,7 @@ whose sweep is waiting for that transaction.
 
 ## Cost
 
-Each write of a referrer queues a deferred trigger, which usually returns at once.
+One more look-up for each write of a referrer. The first fix caused [marks-1](marks-1-back-fill-then-alter.md).
 
 ## Test
 

@@ -15,12 +15,12 @@ The judge guessed which of a trigger's inserts might be copies, and let through 
 
 ## Fix
 
-Every row that a sweep's trigger inserts into a personal table is dropped. Nothing can tell what a trigger has put in it.
+Every personal row that a trigger inserts while a sweep clears columns is dropped. Nothing can tell what a trigger has put in it.
 
 ## Cost
 
-A trigger can no longer leave a row for a live subject during a sweep, such as a notice. Two cases of `SweepTest` expected that,
-and were changed.
+A trigger can no longer leave a row for a live subject when a shared row is cleared, such as a notice. The first fix dropped
+what a delete's triggers insert too, which was [marks-5](marks-5-sweep-drops-a-live-subjects-row.md).
 
 A copy that 0.4.0 has made has no trace of the erased subject in its links, so no patrol can find it. The team must clear those.
 

@@ -111,7 +111,10 @@ final class Followers {
               .formatted(
                   Scripts.MEMBER,
                   Scripts.AT_COMMIT,
-                  Quote.all(link.targetColumns(), column -> column.in("NEW") + " IS NOT NULL"),
+                  "%s_misses(%s)"
+                      .formatted(
+                          function(link),
+                          Quote.list(link.targetColumns(), column -> column.in("NEW"))),
                   function(link)));
     } else if (!schema.enforced(link)) {
       // Its name sorts before those of the team's triggers.
@@ -195,7 +198,12 @@ final class Followers {
         .with("same_key", Scripts.same(link.targetColumns()))
         .with("digest", link.targetDigest("referrer"))
         .with("referred", link.foundBy("t", "referrer"))
-        .with("unclaimed", "cenotaph.unclaimed_" + link.id())
+        .with("key_types", Quote.list(link.pairs(), pair -> pair.other().type()))
+        .with(
+            "key",
+            Quote.list(
+                link.pairs(),
+                pair -> "$" + (link.pairs().indexOf(pair) + 1) + " AS " + pair.other().sql()))
         .with("by_any_referrer", Owners.of(table.referrerLinks(), "t"))
         .with("stamp", link.stamp().sql())
         .with("look_up", Owners.lookUp(link, "t"))

@@ -57,6 +57,7 @@ final class WriteJudge {
                             .formatted(link.present("NEW"), link.stamp().in("NEW"))))
             .with("insert_steps", Quote.join(table.links, "    ", this::insertStep))
             .with("update_steps", Quote.join(table.links, "  ", this::updateStep))
+            .with("may_be_a_copy", mayBeACopy())
             .with("mark_new_row", markNewRow())
             .with("leave_nothing_behind", Quote.join(table.links, "", this::leaveNothingBehind))
             .with("keep_mark", keepMark())
@@ -226,6 +227,23 @@ final class WriteJudge {
         : "CASE WHEN %s THEN (cenotaph.generation(subject) - 1) / 2 * 2 + 1 ELSE 1 END"
             .formatted(
                 Quote.all(link.owned(), column -> "num_nulls(" + column.in("NEW") + ") = 1"));
+  }
+
+  private String mayBeACopy() {
+    return table.owningLinks().isEmpty()
+        ? "false"
+        : "(%s <@ %s OR %s)"
+            .formatted(
+                Owners.of(table, "NEW"),
+                Owners.PENDING,
+                Quote.any(
+                    table.parentLinks().stream()
+                        .filter(
+                            link ->
+                                link.reuse() != Reuse.NEVER
+                                    || (link.many() && !link.cleared().isEmpty()))
+                        .toList(),
+                    link -> link.present("NEW")));
   }
 
   /** A copy of an anonymized row that has been filled in is a new row. */

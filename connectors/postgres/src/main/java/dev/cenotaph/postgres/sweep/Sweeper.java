@@ -57,6 +57,9 @@ final class Sweeper {
   /** Those that the database writes itself. A subscription's are swept by its publisher. */
   private final List<PersonalTable> own;
 
+  /** A deferred trigger may then be waiting with the erased values. */
+  private boolean clearedColumns;
+
   /** No subject may be among the targets twice. */
   Sweeper(Sql sql, Schema schema, Targets targets, int limit) throws SQLException {
     this.sql = sql;
@@ -75,6 +78,7 @@ final class Sweeper {
    */
   Map<Target, Long> sweep(Sweeps.Reach reach, boolean resumed) throws SQLException {
     sql.run("SELECT cenotaph_private.begin_sweep()");
+    dropTriggersInserts(true);
     for (PersonalTable table : own) {
       if (reach == Sweeps.Reach.ALL ? table.mayStay() : SharedRows.canExist(table)) {
         for (OwnedRows.Way way : ways(table)) {
@@ -83,7 +87,9 @@ final class Sweeper {
       }
     }
     if (reach == Sweeps.Reach.ALL) {
+      dropTriggersInserts(false);
       deleteTheRest(resumed);
+      dropTriggersInserts(clearedColumns);
       for (PersonalTable table : own) {
         blank(table);
       }
@@ -100,6 +106,11 @@ final class Sweeper {
     // A deferred trigger would run at the commit, after the checks and under another search path.
     sql.script("SET CONSTRAINTS ALL IMMEDIATE");
     return changed;
+  }
+
+  /** See table/judge.sql. */
+  private void dropTriggersInserts(boolean all) throws SQLException {
+    sql.script("SET LOCAL cenotaph.clearing = '" + all + "'");
   }
 
   /** Throws if a target of which nothing more could be swept has rows that something holds back. */
@@ -126,6 +137,7 @@ final class Sweeper {
       distinct = LockedRow.distinct(locked);
       SweptKeys.record(sql, schema, distinct);
       Clearing.clear(sql, distinct);
+      clearedColumns |= distinct.stream().anyMatch(LockedRow::loud);
       distinct.forEach(this::count);
     } while (distinct.size() < locked.size());
   }

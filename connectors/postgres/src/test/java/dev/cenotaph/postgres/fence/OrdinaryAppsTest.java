@@ -268,4 +268,21 @@ class OrdinaryAppsTest extends AttachedBank {
         "INSERT INTO houses VALUES (1); INSERT INTO people VALUES ('bo', 1); INSERT INTO bills VALUES (NULL)");
     assertThat(sql(app, "SELECT cenotaph_owner FROM houses")).containsExactly("{1:bo}");
   }
+
+  @Test
+  void aMigrationMayAlterAReferrersTableAfterUpdatingIt() throws Exception {
+    add(
+        """
+        CREATE TABLE homes (id int PRIMARY KEY); CREATE TABLE people (id text, home int REFERENCES homes);
+        INSERT INTO homes VALUES (1); INSERT INTO people VALUES ('bo', 1)""",
+        """
+        {"name": "public.people", "subject": "id"},
+        {"name": "public.homes", "via": {"table": "public.people", "on": {"id": "home"}}, "owned": {}}""");
+
+    assertThatCode(
+            () ->
+                server.sql(
+                    "ALTER TABLE people ADD tier int; UPDATE people SET tier = 1; CREATE INDEX ON people (tier)"))
+        .doesNotThrowAnyException();
+  }
 }

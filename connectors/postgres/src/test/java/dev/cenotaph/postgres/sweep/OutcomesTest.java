@@ -155,7 +155,7 @@ class OutcomesTest extends AttachedBank {
         CREATE TABLE ledger (who text REFERENCES users);
         CREATE FUNCTION index() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           IF NEW.name IS DISTINCT FROM OLD.name THEN
-            NEW.words := to_tsvector('simple', NEW.name); NEW.names := concat(NEW.names, OLD.name);
+            SELECT to_tsvector('simple', NEW.name) INTO NEW.words; NEW.names := concat(NEW.names, OLD.name);
           END IF;
           RETURN NEW;
         END $$;

@@ -40,7 +40,7 @@ class SweepTest extends AttachedBank {
     fence("ann", 2);
 
     assertThat(sweep("ann", 100)).isEqualTo(62);
-    assertThat(List.of(count("ann"), count("bo"))).containsExactly(0L, 5L);
+    assertThat(List.of(count("ann"), count("bo"))).containsExactly(0L, 65L);
     assertThat(refusals()).isEmpty();
   }
 
@@ -49,14 +49,13 @@ class SweepTest extends AttachedBank {
     server.sql(
         ON_DELETE.formatted(
             "SECURITY DEFINER",
-            "INSERT INTO public.notes SELECT customer, nextval('public.seen_' || customer) FROM public.accounts WHERE OLD.id = 1"));
-    server.sql(
-        "CREATE SEQUENCE seen_bo; GRANT ALL ON seen_bo TO app; ALTER FUNCTION on_delete OWNER TO app");
+            "INSERT INTO public.notes SELECT customer, 'seen' FROM public.accounts WHERE OLD.id = 1"));
+    server.sql("ALTER FUNCTION on_delete OWNER TO app");
     fence("ann", 2);
     store.engine().revoke();
 
     assertThat(sweep("ann", 100)).isEqualTo(62);
-    assertThat(server.sql("SELECT pg_sequence_last_value('seen_bo')")).containsExactly("1");
+    assertThat(server.sql("SELECT customer FROM notes WHERE body = 'seen'")).containsExactly("bo");
   }
 
   @ParameterizedTest

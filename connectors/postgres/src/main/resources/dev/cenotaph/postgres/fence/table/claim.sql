@@ -10,8 +10,7 @@ DECLARE
   marked boolean;
   voice text[];
 BEGIN
-  IF (cenotaph.sweeping() AND TG_OP <> 'INSERT') OR cenotaph_private.replicating()
-      OR (again AND current_setting('${unclaimed}', true) IS DISTINCT FROM 'on') THEN
+  IF (cenotaph.sweeping() AND TG_OP <> 'INSERT') OR cenotaph_private.replicating() THEN
     RETURN NULL;
   END IF;
   FOR side IN (again OR TG_OP = 'INSERT')::integer .. (TG_OP <> 'DELETE')::integer LOOP
@@ -29,10 +28,8 @@ BEGIN
     END IF;
     -- The lock comes first, so that the next statement sees the referrers of whoever held it.
     SELECT ${anonymized} INTO marked FROM ${table} t WHERE ${referred} FOR NO KEY UPDATE;
-    IF NOT FOUND THEN
-      PERFORM set_config('${unclaimed}', 'on', true);
-      CONTINUE;
-    ELSIF marked THEN
+    CONTINUE WHEN NOT FOUND;
+    IF marked THEN
       -- A pending referrer claims again once it has its owners.
       CONTINUE WHEN gained <@ '{?}' OR NOT cenotaph_private.refuse_anonymized(${id}, cenotaph_private.swept_owner(${id}, 'key', ${digest}));
     END IF;
@@ -42,4 +39,11 @@ BEGIN
     PERFORM cenotaph_private.speak(voice);
   END LOOP;
   RETURN NULL;
+END ${quote};
+
+-- Whether that is needed. While a trigger waits for the commit, its table cannot be altered.
+CREATE OR REPLACE FUNCTION ${function}_misses(${key_types}) RETURNS boolean STRICT LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
+BEGIN
+  RETURN NOT EXISTS (SELECT FROM ${table} t, (SELECT ${key}) referrer WHERE ${referred});
 END ${quote};

@@ -60,8 +60,8 @@ BEGIN
         RETURN NEW;
       END IF;
     END IF;
-    -- Whoever it is for, what a sweep's trigger inserts may be a copy of what is being erased.
-    IF cenotaph.sweeping() THEN
+    -- A trigger that a cleared row sets off has the erased values, and links that name only the live owners.
+    IF cenotaph.sweeping() AND current_setting('cenotaph.clearing', true) = 'true' THEN
       RETURN NULL;
     ELSIF ${states_something} THEN
       PERFORM cenotaph_private.require_named_columns(TG_RELID);
@@ -70,6 +70,10 @@ BEGIN
       PERFORM cenotaph_private.refuse_late(cenotaph_private.swept_owner(${id}, 'unlinked', cenotaph_private.row_digest(${id}, 'unlinked', TG_RELID, NEW)));
     END IF;
     ${insert_steps}
+    -- What a sweep's trigger inserts for nobody, under a shared parent or under a reused key may be a copy too.
+    IF cenotaph.sweeping() AND ${may_be_a_copy} THEN
+      RETURN NULL;
+    END IF;
     ${mark_new_row}
     RETURN NEW;
   END IF;
