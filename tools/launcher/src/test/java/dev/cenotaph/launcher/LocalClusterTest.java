@@ -3,13 +3,18 @@ package dev.cenotaph.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +43,30 @@ class LocalClusterTest {
     List<String> command = new ArrayList<>(Jvm.command(layout, node, List.of()));
     command.set(command.size() - 2, FakeNode.class.getName());
     return command;
+  }
+
+  @Test
+  void whoeverTakesAStoppedNodesPortGetsNoToken() throws IOException {
+    int port = URI.create(layout.spec("a-0").http()).getPort();
+    HttpServer other = HttpServer.create(new InetSocketAddress(Ports.LOOPBACK, port), 0);
+    List<String> shown = new CopyOnWriteArrayList<>();
+    other.createContext(
+        "/",
+        call -> {
+          shown.addAll(call.getRequestHeaders().getOrDefault("Authorization", List.of()));
+          call.close();
+        });
+    other.start();
+    try {
+      // A call can time out on a busy machine.
+      for (int tries = 0; tries < 30 && shown.isEmpty(); tries++) {
+        assertThat(cluster.node("a-0").metrics()).isEmpty();
+      }
+    } finally {
+      other.stop(0);
+    }
+
+    KnownBug.expectedToFail("known-26", () -> assertThat(shown).isEmpty());
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
@@ -196,6 +197,20 @@ class SurvivingTokensTest {
             config, found.backup(history).images, List.of(storeWith(madeUp).get(0), silent));
     assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
     assertThat(tokens.notes()).singleElement().asString().contains("ledger-0", "dpo");
+  }
+
+  @Test
+  void aTokenWhoseRevocationSurvivesWithNoSealDoesNotWork() throws IOException {
+    create("leaver");
+    Token revoked = operator("leaver").toBuilder().setRevokedIn(9).build();
+    StoreCopy silent =
+        new StoreCopy("notes-0", new Uncalled(), FenceCopyReply.getDefaultInstance());
+
+    SurvivingTokens tokens =
+        new SurvivingTokens(
+            config, found.backup(history).images, List.of(storeWith(revoked).get(0), silent));
+    KnownBug.expectedToFail(
+        "known-25", () -> assertThatThrownBy(() -> tokens.operator("leaver's")));
   }
 
   private void create(String name) {

@@ -3,6 +3,7 @@ package dev.cenotaph.engines.repeats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.engines.repeats.StoredWrites.Bounds;
 import dev.cenotaph.protocol.v1.Sender;
@@ -41,6 +42,18 @@ class ManyKeysTest {
       nanos += Duration.ofSeconds(1).toNanos() / 4_000;
     }
     assertThat(added).isEqualTo(600_000);
+  }
+
+  @Test
+  void aRepeatIsNeverStoredAgainHoweverLateItComes() {
+    for (int added = 0; added < 1_200_000; added++) {
+      assertThat(table.judge(keyed("ann", added))).isEqualTo(Verdict.NEW);
+      table.add(keyed("ann", added));
+      nanos += Duration.ofSeconds(1).toNanos() / 1_000;
+    }
+
+    KnownBug.expectedToFail(
+        "known-8", () -> assertThat(table.judge(keyed("ann", 0))).isNotEqualTo(Verdict.NEW));
   }
 
   @ParameterizedTest
