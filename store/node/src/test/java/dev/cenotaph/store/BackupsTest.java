@@ -143,8 +143,18 @@ class BackupsTest {
     backups.prune();
     assertThat(aside).as("though the authority's clock is as fast").exists();
 
-    var corrected = new Backups(node.config().cluster().store("main"), node.layout());
+    var now = new AtomicReference<>(Instant.now());
+    var corrected = new Backups(node.config().cluster().store("main"), node.layout(), now::get);
     assertThat(corrected.backups().get(0).expiresAtMs()).isLessThan(fast.millis());
+
+    corrected.heardTime(System.currentTimeMillis());
+    now.set(fast.instant());
+    corrected.prune();
+    assertThat(aside).as("though one clock has leapt since the start").exists();
+
+    corrected.heardTime(fast.millis());
+    corrected.prune();
+    assertThat(aside).doesNotExist();
   }
 
   @Test
