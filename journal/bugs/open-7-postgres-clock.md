@@ -30,3 +30,7 @@ standby can record nothing, so it still trusts its clock.
 ## Test
 
 `LeaseClockTest`, whose last test is expected to fail.
+
+## What failed
+
+The first version read the time before the sequence. A tester found that a backend which paused between the two took that for a step back. It now reads the time last.

@@ -112,14 +112,14 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
     link = database.patientLink("sweeper");
     fences = database.yieldingLink("fences");
     this.record = record;
-    SweepGate gate = new SweepGate(link);
-    sweeps = new Sweeps(gate::batch, Sweeps.Reach.ALL);
+    sweeps = new Sweeps(new SweepGate(link, table -> true)::batch, Sweeps.Reach.ALL);
     drain = new Drain(link, published::get);
     unsharing =
         new Unsharing(
             link,
             new Drain(link, published::get),
-            gate,
+            new SweepGate(
+                link, table -> table.mayShare() || !table.owningLinks().equals(table.links)),
             inspector,
             () -> Positions.range(1, published.get()).minus(progress));
   }

@@ -4,11 +4,13 @@ import dev.cenotaph.postgres.attach.Drift;
 import dev.cenotaph.postgres.attach.SweepHold;
 import dev.cenotaph.postgres.catalog.CatalogCache;
 import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Keeps a sweep from changing rows by rules that no longer fit, or that are about to change. What
@@ -22,21 +24,24 @@ final class SweepGate {
       "SELECT format('%s has a new column in the place of %I', relation, name) FROM cenotaph_private.rule_column WHERE replaced";
 
   private final Database.Link link;
+  private final Predicate<PersonalTable> reaches;
   private final CatalogCache<List<String>> obstacles = new CatalogCache<>();
 
-  SweepGate(Database.Link link) {
+  /** Its batches change only the tables that pass the test. */
+  SweepGate(Database.Link link, Predicate<PersonalTable> reaches) {
+    this.reaches = reaches;
     this.link = link;
   }
 
   boolean isOpen() throws IOException {
-    return link.acrossTables(sql -> obstacles.get(sql, SweepGate::find)).isEmpty();
+    return link.acrossTables(sql -> obstacles.get(sql, this::find)).isEmpty();
   }
 
   <T> T batch(Sql.Work<T> work) throws IOException {
     return link.acrossTables(
         sql -> {
           sql.run(SweepHold.BEGIN_BATCH);
-          List<String> found = obstacles.get(sql, SweepGate::find);
+          List<String> found = obstacles.get(sql, this::find);
           if (!found.isEmpty()) {
             throw new IOException("The fence is broken: " + found.get(0));
           }
@@ -44,9 +49,9 @@ final class SweepGate {
         });
   }
 
-  private static List<String> find(Sql sql) throws SQLException {
+  private List<String> find(Sql sql) throws SQLException {
     List<String> found = new ArrayList<>(sql.texts(PREPARING + " UNION ALL " + REPLACED));
-    Drift.misfit(sql).map(StoreFault::getDetail).ifPresent(found::add);
+    Drift.misfit(sql, reaches).map(StoreFault::getDetail).ifPresent(found::add);
     return found;
   }
 }

@@ -33,8 +33,12 @@ final class BlankCheck {
             AND objid = indexrelid AND (refobjid, refobjsubid) = (attrelid, attnum)))) r (reason)
       WHERE attrelid = ?::bigint AND attname = ?""";
 
+  /** A row may break an unvalidated one whether it is blanked or not. */
   private static final String CHECKS =
-      "SELECT conname, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = ?::bigint AND contype = 'c'";
+      """
+      SELECT conname, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = ?::bigint AND contype = 'c' AND (convalidated
+        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey) AND attname = ANY (?::name[])))""";
+
   private static final String ANY_SAMPLE =
       "SELECT bool_or(%s) IS TRUE FROM (SELECT b.* FROM %s t, %s b LIMIT 1000) t";
 
@@ -107,7 +111,11 @@ final class BlankCheck {
   private static void requireSamplesFit(Sql sql, PersonalTable table) throws SQLException {
     List<Map.Entry<String, String>> checks = new ArrayList<>(List.of(Map.entry("", "true")));
     checks.addAll(
-        sql.list(CHECKS, row -> Map.entry(row.getString(1), row.getString(2)), table.oid));
+        sql.list(
+            CHECKS,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            table.oid,
+            table.blanked().stream().map(Column::name).toArray(String[]::new)));
     for (var check : checks) {
       try {
         checkArgument(

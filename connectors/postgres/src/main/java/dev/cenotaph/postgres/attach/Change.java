@@ -74,7 +74,7 @@ record Change(
     change.requireNoColumnPutAside(sql);
     LinkCheck.require(sql, change.schema, change::accepts);
     Replication.requireNoneStopped(sql, change.schema);
-    RuleCheck.require(sql, change.schema);
+    RuleCheck.require(sql, change.schema, change.schema.tables);
     if (format >= Format.STAMPED) {
       Replication.requireSameLinks(sql, change);
     }

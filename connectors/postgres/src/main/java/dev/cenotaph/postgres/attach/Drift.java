@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Holds the rules in force against the tables as migrations have left them. A change is harmless if
@@ -33,13 +34,14 @@ public final class Drift {
   public static List<StoreFault> faults(Sql sql) throws SQLException {
     List<StoreFault> faults = new ArrayList<>(Faults.ofTheFence(sql));
     if (faults.stream().noneMatch(StoreFault::getMayHoldErasedRows)) {
-      misfit(sql).ifPresent(faults::add);
+      misfit(sql, table -> true).ifPresent(faults::add);
     }
     return faults;
   }
 
   /** It is empty for a table that has been dropped, which is a fault of its own. */
-  public static Optional<StoreFault> misfit(Sql sql) throws SQLException {
+  public static Optional<StoreFault> misfit(Sql sql, Predicate<PersonalTable> matters)
+      throws SQLException {
     List<Schema.Entry> entries = Schema.entries(sql);
     if (entries.stream().anyMatch(Schema.Entry::isGone)) {
       return Optional.empty();
@@ -51,7 +53,7 @@ public final class Drift {
             // A new key to a subject is harmless: its rows keep only that subject's erasure
             // partial.
             LinkCheck.require(sql, schema, table -> true);
-            RuleCheck.require(sql, schema);
+            RuleCheck.require(sql, schema, schema.tables.stream().filter(matters).toList());
             return true;
           });
       return Optional.empty();

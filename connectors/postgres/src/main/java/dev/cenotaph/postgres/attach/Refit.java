@@ -31,6 +31,10 @@ final class Refit {
             + Switch.fromFormat(change.format())
             + Sql.resource("upgrade/carry-over.sql")
             + Quote.join(inForce.tables, "", table -> new FenceScript(inForce, table).columns())
+            + Quote.join(
+                inForce.tables,
+                "",
+                table -> Switch.tidy(inForce, table, List.of("cenotaph_"), List.of()))
             + FenceScript.enforce(inForce)
             + SharedScripts.privileges()
             + Repairs.NOTE

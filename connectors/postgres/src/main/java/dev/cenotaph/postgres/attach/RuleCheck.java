@@ -80,9 +80,9 @@ final class RuleCheck {
     this.table = table;
   }
 
-  static void require(Sql sql, Schema schema) throws SQLException {
+  static void require(Sql sql, Schema schema, List<PersonalTable> tables) throws SQLException {
 
-    for (PersonalTable table : schema.tables) {
+    for (PersonalTable table : tables) {
       RuleCheck check = new RuleCheck(sql, schema, table);
       check.types();
       check.keep();

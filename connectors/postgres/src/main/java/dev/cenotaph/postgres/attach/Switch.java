@@ -200,7 +200,7 @@ final class Switch {
   private static String tidy(Change change, PersonalTable table) {
     Schema schema = change.schema();
     Schema.Entry was = change.was(table);
-    List<FenceScript.Check> checks = new FenceScript(schema, table).checks();
+
     List<String> dropped = new ArrayList<>(was == null ? List.of() : was.rule().addedColumns());
     dropped.removeAll(table.rule.addedColumns());
     List<String> indexes =
@@ -209,6 +209,13 @@ final class Switch {
             .filter(index -> index.table() == table)
             .map(NewIndex::name)
             .toList();
+    return tidy(schema, table, indexes, dropped);
+  }
+
+  /** It keeps the indexes whose names start with one of these, and drops those columns. */
+  static String tidy(
+      Schema schema, PersonalTable table, List<String> indexes, List<String> dropped) {
+    List<FenceScript.Check> checks = new FenceScript(schema, table).checks();
     String block =
         Template.read("attach/tidy.sql")
             .with("table", Quote.text(table.name))

@@ -63,12 +63,14 @@ BEGIN
   END LOOP;
   -- What looks like a comment may be part of a string, so the text is searched both with and without them.
   statements := replace(statements || ';' || regexp_replace(statements, '--[^\n]*|/\*([^*]|\*(?!/))*\*/', ' ', 'g'), '"', '');
-  FOR item IN SELECT DISTINCT relation, '\malter\s+table\s+(if\s+exists\s+)?(only\s+)?([^\s;]+\.)?'
-        || regexp_replace(replace(relname, '"', ''), '(\W)', '\\\1', 'g') || '\s([^;]*,)?\s*' AS prefix
+  FOR item IN SELECT DISTINCT relation, '\malter\s+table\s+(if\s+exists\s+)?(only\s+)?([^;.]+\.\s*){0,2}'
+        || regexp_replace(replace(relname, '"', ''), '(\W)', '\\\1', 'g') || '[\s*]+(([^;'']|''[^'']*'')*,)?\s*' AS prefix
       FROM pg_event_trigger_ddl_commands() JOIN cenotaph.member ON relation = objid
       JOIN pg_class c ON c.oid = objid
       WHERE TG_TAG = 'ALTER TABLE' AND objid <> ALL (nullif(current_setting('cenotaph.unsecured', true), '')::oid[]) LOOP
-    IF statements ~* (item.prefix || 'enable\s+row\s+level\s+security') THEN
+    -- If the text leaves a doubt, a table's own policies take effect.
+    IF statements ~* (CASE WHEN EXISTS (SELECT FROM pg_policy WHERE polrelid = item.relation AND polname !~ '^cenotaph_')
+        THEN '' ELSE item.prefix END || 'enable\s+row\s+level\s+security') THEN
       PERFORM cenotaph_private.hand_over(item.relation);
     END IF;
     IF statements ~* (item.prefix || 'force\s+row\s+level\s+security') THEN

@@ -40,7 +40,8 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph.leased() RETURNS boolean
 RETURN CASE WHEN pg_is_in_recovery() THEN cenotaph.leased_as_standby()
   ELSE cenotaph.is_running(pg_sequence_last_value('cenotaph.lease'))
-    AND (cenotaph.now_ms() < pg_sequence_last_value('cenotaph.clock')) IS NOT TRUE END;
+    -- The time is read last, or a pause in between would look like a step back.
+    AND (pg_sequence_last_value('cenotaph.clock') > cenotaph.now_ms()) IS NOT TRUE END;
 
 -- Notes how far the clock has come, and ends the lease if it has gone back by more than 100 ms. The agent calls this
 -- with each heartbeat, and so does whoever finds the database closed. Only a new lease starts afresh.

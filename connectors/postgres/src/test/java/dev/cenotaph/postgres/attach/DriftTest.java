@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.postgres.AttachedBank;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -163,5 +164,43 @@ class DriftTest extends AttachedBank {
     assertThat(faultDetails()).singleElement().asString().contains("copies into words");
     add("", rule + ", \"words\": null}}");
     assertThat(faultDetails()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "notes * ENABLE",
+        "notes ADD separator text DEFAULT ';', ENABLE",
+        "U&\"n\\006ftes\" ENABLE"
+      })
+  void noSpellingOfAnEnableLeavesTheTeamsPolicyOff(String words) throws Exception {
+    server.sql("CREATE POLICY none ON notes USING (false)");
+    server.sql("ALTER TABLE " + words + " ROW LEVEL SECURITY");
+
+    assertThat(sql(app, "TABLE notes")).isEmpty();
+  }
+
+  @Test
+  void anUnvalidatedCheckOfAnotherColumnIsHarmless() throws Exception {
+    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"blank\": {\"body\": \"\"}}");
+
+    server.sql(
+        "ALTER TABLE notes ADD age int DEFAULT 16; ALTER TABLE notes ADD CHECK (age >= 18) NOT VALID");
+
+    assertThat(faultDetails()).isEmpty();
+  }
+
+  @Test
+  void ownersGoOnLeavingSharedRowsWhileAnotherTablesRuleDoesNotFit() throws Exception {
+    add(
+        "CREATE TABLE chats (a text, b text); CREATE TABLE bills (who text, payer text); INSERT INTO chats VALUES ('ann', 'bo')",
+        """
+        {"name": "public.chats", "subject": ["a", "b"], "owned": {}}, {"name": "public.bills", "subject": "who", "anonymize": ["payer"]}""");
+    server.sql("ALTER TABLE bills ALTER payer SET NOT NULL");
+    fence("ann", 2);
+
+    store.engine().conceal(Duration.ofMinutes(1));
+
+    assertThat(sql(app, "SELECT concat(a, b) FROM chats")).containsExactly("bo");
   }
 }

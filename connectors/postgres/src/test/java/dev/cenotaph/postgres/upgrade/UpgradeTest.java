@@ -163,4 +163,17 @@ class UpgradeTest extends OldShop {
 
     assertThat(stamps("lines")).isEqualTo("1{1:ann} 2{1:bob} 3{1:bob} 5{1:eve}");
   }
+
+  @Test
+  void theNewFenceComesTogetherWithItsConstraints() throws Exception {
+    String checks =
+        "SELECT conrelid::regclass || ' ' || conname FROM pg_constraint WHERE conname ~ '^cenotaph_owner' ORDER BY 1";
+    load(4);
+    Crashes.before("Building an index", config);
+    List<String> atFirst = server.sql(checks);
+
+    upgrade();
+
+    assertThat(atFirst).isEqualTo(server.sql(checks));
+  }
 }
