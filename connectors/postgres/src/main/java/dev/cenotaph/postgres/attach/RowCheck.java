@@ -35,9 +35,6 @@ final class RowCheck {
   private static final String CUT_OFF =
       "%s has rows whose link, %s, may have led to a subject who has been swept since, such as %s."
           + " Delete or clear any that were theirs, and name the table in \"accept\"";
-  private static final String LEFT_OVER =
-      "%s has rows that may have lost a subject, and still have %s, such as %s. An earlier erasure"
-          + " may have left those. Set them to null. If they are no erased subject's, name the table in \"accept\"";
 
   private static final String NOT_FILLED_IN =
       "%s has a new column in the place of %s, and rows that would become nobody's, such as %s. They may be hidden rows, which"
@@ -132,7 +129,12 @@ final class RowCheck {
                       mayHaveLostASubject,
                       Quote.list(added, column -> column.in("t"))));
       checkArgument(
-          row.isEmpty(), LEFT_OVER, table.name, Quote.list(added, Column::name), row.orElse(""));
+          row.isEmpty(),
+          "%s has rows that may have lost a subject, and still have %s, such as %s. An earlier erasure"
+              + " may have left those. Set them to null. If they are no erased subject's, name the table in \"accept\"",
+          table.name,
+          Quote.list(added, Column::name),
+          row.orElse(""));
     }
   }
 
