@@ -5,6 +5,7 @@ describes the code as it was then, so some classes and folders have since been r
 describes the product as it is.
 
 [bugs/](bugs/) has a file for each bug that testers found after release 0.2.0: how it showed, its cause, its fix and what failed.
+[leads.md](leads.md) has the suspicions that are still to be tried.
 
 ## The fence
 
@@ -98,6 +99,7 @@ describes the product as it is.
 - [Rows whose age or owner PostgreSQL cannot tell](postgres-undated-rows.md)
 - [PostgreSQL: the owner is stored on the row](postgres-stamps.md)
 - [Attaching and upgrading while apps write](postgres-attaching.md)
+- [PostgreSQL: checking the rules after every migration](postgres-rules-after-migrations.md)
 - [PostgreSQL: how a logical subscriber confirms an erasure](postgres-subscribers.md)
 - [PostgreSQL: what became of each test when stamps replaced key history](postgres-tests.md)
 - [Redis trusts no clock by default](redis-barrier.md)
@@ -119,6 +121,7 @@ describes the product as it is.
 - [Renewing certificates with no restart](renewing-certificates.md)
 - [Changing the authority's members](changing-members.md)
 - [Moving copies between nodes](moving-copies.md)
+- [Deleting on proof](proof-before-deleting.md)
 - [Splitting a store](splitting.md)
 - [What apps hold across a split](cursors-across-splits.md)
 

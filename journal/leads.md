@@ -167,3 +167,121 @@ These come from reading, and were not run.
 - By the code, `check-service` never erases a subject twice, and never asks for an export's second page.
 - Seen once: a Redis key with generation 3, copied under a subject at generation 1, was swept, though S9 keeps newer rows. See open-9.
 - Valkey, TLS, Redis's ACLs, standby agents and MySQL were not run.
+
+## After the fixes: requests, holds and brakes
+
+Not tried:
+
+- A file's first part does not reserve the limit for its later parts. If the same token spends its allowance elsewhere meanwhile, the first part is erased and the rest wait.
+- A revoked token that repeats its own keyed change at a node that was paused is exempt from the second check, and could see that one hold or request as it is now. A call that reads only the node's own state is answered until the node hears of the revocation.
+- A node that is paused between reading the clocks and proposing a request shortens that grace period by the pause.
+- A request's `requested_at` and default due date still come from one node's clock.
+- If two tokens' requests for one subject both have tickets, the certificate names only the one that started first.
+- A keyed repeat of `delete-newer-rows` also orders a store that has reported newer rows since the first sending.
+- A list that is edited between two runs of `--yes --include-reopened` counts as a new list.
+- From the testers, and untouched: `erase --by email` drops a second address from a slow pipe, `--due 1970-01-01T00:00:00Z` sets the default, and `webhook add` takes a port above 65,535.
+
+The reader cannot tell these from real ids: a heading with the ids' own form (`DSR-311` among `cus-1042`), and a cut-off last id when ids differ in length and no column follows.
+
+## After the fixes: built-in stores
+
+- The extra reading at each backup was not measured. It holds the upkeep thread, so checkpoints wait. A seed reads the rows twice.
+- A backup's own bytes are not read back; the live rows are read just before it.
+- Either end of an only copy's move may now go on alone. The simulation's move seeds pass, but the Promela models do not have that rule.
+- A copy that left before a split gets its proof from the parent alone, though it also has the child's rows.
+- A replica that diverges after it has reported `preparing` done can still stall the cutting.
+- An engine's inner folder that is replaced by an older one, under a newer checkpoint, is not noticed.
+- Data that is kept after a crash can be ahead of its idempotency keys, and a live backup of the three other engines can be too.
+- `accept-loss` on an only copy that lost its data and backups still discards a trimmed but sound log.
+- A purge still stops before the engine if the log fails, so damaged rows beside a damaged log block it until a restore.
+- A read that meets damage raises no alert until the next backup, move or split.
+- A kept copy raises no alert of its own kind. Its node is not ready, and says why.
+- `Salvage.fetch` has no deadline, so a source that freezes holds the repair.
+- No test covers the wipe's setting aside, the discarding of a seed that cannot be opened, `Inheritance.hasRowOf`, or `store rebalance --wait` after an abandoned move.
+
+## After the fixes: recovery and the archive
+
+- Promise V21 ("one readable archive is enough") is now "most archives", as disaster-4 needs.
+- open-19's stopped shard after restarts during a move was not tried, and has no test.
+- leads-7 is noticed only by the node that the shard left. It is missed if that node has lost its spool, or if the shard moves again before the node returns.
+- `SurvivingBackups` compares clocks of different machines. It was not run with three copies or with replicas.
+- A base's `delete_newer_rows` order survives a recovery. It was not tried with a later reopening that the recovery lacks.
+- At level 4, a recovery that forgets the old directory's retirement can leave two directories.
+- `FieldFatesTest` fails when anyone adds a field to Summary, SavedControls, SavedHolds, Registration, Hosting or Directives. Add the name to one of its lists. It checks that a fate is declared, and not that it is true.
+
+## After the fixes: the authority's members
+
+These are by reasoning, and none was reproduced.
+
+- Three machines that are all installed afresh from their first bundles still look like a new cluster to a store with lost disks and its first bundle. Founding by an explicit step was not built.
+- With one of three dead, a group that has seated the newcomer waits while that is down. So `authority remove` of a seated joiner needs it running.
+- A clean stop in the instant in which an addition commits loses its parting, and counts as a crash.
+- `startup.pml` has a fixed membership. Its searches of `BLOCKERS` with two or three restarts ran out of memory at 34 million states, with no error. `Ballots` is in no model, and the simulation uses neither blockers nor partings.
+- By Ratis's source, `RatisServer.followFrom` should be refused in a saved term with no vote, which would keep the first timer of 20 days. Three members in that state did elect a leader, and the reason is unknown.
+
+## After the fixes: services and buckets
+
+These are untried.
+
+- A fenced store's library read still hides undated rows while the operator is asked. Rule 8 would fail it, but services.md promises hiding, and the script of libs-1 needs it.
+- `store add` with a taken name, the same level and another URL succeeds as a change of address, with no question.
+- A vendor that has `--needs` before any store is the directory loses the addresses of those erased meanwhile.
+- `delete-newer-rows` may not consult holds. In a bucket, a hub that is paused during that sweep could wake after a reopening.
+- A counted store's patrol removes rows but ends no lapse while one subject's count always fails.
+- A prefix that is too short is not noticed if it has over 16 folders. A right prefix that erasures have emptied, in a shared bucket, is faulty after a hub's restart.
+- An export of tens of thousands of objects from a versioned SeaweedFS bucket may now time out, since each page lists the whole folder.
+- The patrol cannot see restored objects that no listing shows. `recheck` does.
+- `Testimony` has five new fields of level 5, and the audit log has the new event `reopened_rows_proposed`. A recovery's table of fields must cover the former.
+- The new S3 calls are untested on AWS, like the rest.
+
+## After the fixes: PostgreSQL, for operators
+
+- A subscriber whose stamps have other names than its publisher's is open for about a second after its first copy. One whose file has other links altogether is not noticed.
+- An agent that reaches a deposed primary, and cannot reach the promoted one, confirms on the deposed one until the other answers.
+- A data-only restore of a table from before a move goes through the judge, which may take a stated stamp whose parent has gone.
+- Any role can set `cenotaph.changing`, which makes the event triggers pass over its statements.
+- A team's restrictive policy binds from its creation, before any `ENABLE`. A trigger's copy of a blanked column is found only in a direct assignment.
+- The cost of the sweep's gate and of the lease's second sequence was not measured.
+
+## After the fixes: PostgreSQL, for apps
+
+- An old snapshot from before a parent's links changed sees its children's earlier stamps, which are not null. It may show them after an erasure. Not tried.
+- A sweep's trigger can still write an erased value into a column that no rule lists, in a row that stays.
+- A late write under a parent that the app itself deleted before the erasure gets `23503` with no event, or `CE005` for `(unknown)`. So does one under a key that 0.4.0 swept.
+- `cenotaph.swept_key` grows for good, and lets a superuser tell whose an anonymized row was.
+- `fill_hidden` and `blank` run with the server's deferred unique checks off. Not tried.
+- The guard of pgapp-27 reads SQL text. It misses a null, SQL's `EXECUTE`, and roles with `BYPASSRLS`.
+- A shared row that lost an owner before its table's first `anonymize` has no mark, so a later widening misses it. Not tried.
+- Between the upgrade's two steps, the old `CHECK` may refuse a move with `23514`. Read, not tried.
+- The cost of the new triggers and of counting by partition was not measured.
+
+## After the fixes: a tester of requests and libraries
+
+These come from reading the code.
+
+- `ResourcePool.isStarved` lets a large call in after 1 s if its own connection holds no large call. So many connections of one token may pass the new share of 7/16, up to 11/16.
+- A long file that stops after its first part and is run again gets a new batch key. Its tail may then fit the limit and be erased with no approval, while the first batch stays growing.
+- The pin of `--include-reopened` is a hash of the list. A repeat with `--by email`, or with one line corrected, may have another list, and so erase someone who has returned.
+- Python's `Transport.once` has its own deadline, so paused authority nodes can take a store call past `timeout_s`.
+- I only read the console's changes, the Java and TypeScript libraries, workers' pages and `ports.json`. I did not try a recovery with several requests for one subject.
+
+## After the fixes: a tester of PostgreSQL
+
+- `cenotaph.leased()` reads the time before it reads `cenotaph.clock`, so a backend that is paused between the two finds no lease. With pauses of 0.4 s,
+  `DIRECT=1 paused-backend-finds-the-database-closed` saw that 16 times on 15 (087aae7a). On 18 (15565aa1) it saw 67, and its watcher saw one lapse.
+  It saw none on 0.4.0 or without pauses. No app's statement failed in 200 pauses, so this is no find. Reading the sequence first should end it.
+- One `UPDATE users; ALTER TABLE users` deadlocked under load. I did not run the twin under load, so a plain database may do the same.
+- I did not try subscribers, read replicas, restores, reopened subjects or changes of ids by `--after`. The migrations are hand-written SQL, and no framework ran.
+
+## After the fixes: checks still to make
+
+- No seeded test yet runs operators' procedures in sequence. PostgreSQL's checks by marked values and by a plain twin have run by hand, and are not in CI.
+- The fixes' cost in speed has not been measured. The brief's three failures, `machine-loss.json`, `reshape.json` and `soak.json` have not run on them with three copies.
+- `store-down.json` once had 83,356 failed writes, with three copies at 100,000 writes a second on a saturated machine. It was not traced.
+- These were each seen once: workers stopped after a takeover, `RebuiltCopiesTest` hung, a write waited 16 s with no fault, 46 writes ended `Unknown` in a bulk erasure, five gets missed a row in a split, four splits at peak never reported, and the small bench failed three writes.
+- An external store that is rolled back across no erasure should give a false `nothing_found` ([agents-8](bugs/)). One try on Redis did not show it.
+- Backups and archives hold the seal key, and a removed member keeps the signing key. A stolen node token or certificate cannot be withdrawn without a full stop.
+- `SlowDisksTest`'s seeds and mutant, and `RandomSourcesTest`, were [loosened in 0.4.0](bugs/changed-tests-of-0.4.0.md) and are not restored. PostgreSQL's random tests no longer change ids.
+- The manual's contradictions have not been settled, except where a fix touched them.
+- `archive set` accepts a missing folder. A recovery of a split and a move may list a wrong written-off disk. A taker that names shards misses a split's children.
+- A dry run says "found nowhere, so check for a typo" even when a store gave no answer.
