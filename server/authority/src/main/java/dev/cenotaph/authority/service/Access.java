@@ -106,7 +106,7 @@ final class Access {
           !outcome.getOvertaken() && !outcome.hasConflict();
       case START, RECEIPT, CHANGE_SHARD, REPORT_PLACE -> false;
       // These decide nothing.
-      case RECHECK, ROTATE_AFTER, PIN_POSITION, KIND_NOT_SET -> false;
+      case RECHECK, ROTATE_AFTER, KIND_NOT_SET -> false;
       // These are never proposed.
       case RECOVERED, RECOVER, SALVAGE, RELOCATE, FINDING -> false;
     };

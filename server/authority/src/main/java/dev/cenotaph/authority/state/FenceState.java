@@ -198,7 +198,6 @@ public final class FenceState {
       case DECLARE -> inspections.declare(change.getDeclare(), stores.registry(), intent);
       case CONTROL -> controls.apply(change, stores.registry(), intent);
       case ROTATE_AFTER -> Outcome.newBuilder().setNumber(change.getRotateAfter());
-      case PIN_POSITION -> Outcome.newBuilder().setNumber(log.position());
       case KIND_NOT_SET -> throw fromLaterRelease();
     };
   }
