@@ -28,6 +28,7 @@ import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -150,13 +151,9 @@ public final class AuthorityRecovery implements Closeable {
     MemberChange.Builder seats =
         MemberChange.newBuilder()
             .setRecovered(SurvivingMembers.after(config, lists, order.lost, number));
-    state.raiseLevelTo(level(sources.standing(), survey.stores()));
-    var forgotten =
-        new ForgottenLayout(
-            state,
-            layout,
-            new SurvivingBackups(Lists.transform(survey.stores(), StoreCopy::status)),
-            by);
+    List<FenceCopyReply> answers = Lists.transform(survey.stores(), StoreCopy::status);
+    state.raiseLevelTo(level(sources.standing(), answers));
+    var forgotten = new ForgottenLayout(state, layout, new SurvivingBackups(answers), by);
     forgotten.repeat(stores);
     forgotten.list(config.cluster());
     List<String> ofStores = new ArrayList<>(hosting.registerForgotten(state, by));
@@ -284,11 +281,11 @@ public final class AuthorityRecovery implements Closeable {
   }
 
   /** Nodes may have written what only that level can read, so it must not fall. */
-  static int level(List<Image> images, List<StoreCopy> stores) {
+  static int level(List<Image> images, List<FenceCopyReply> answers) {
     return IntStream.concat(
             images.stream()
                 .mapToInt(image -> image.asLoaded().controls().saved().getLevel().getLevel()),
-            stores.stream().mapToInt(store -> store.status().getLevel()))
+            answers.stream().mapToInt(FenceCopyReply::getLevel))
         .filter(level -> level <= Levels.NEWEST)
         .max()
         .orElse(0);

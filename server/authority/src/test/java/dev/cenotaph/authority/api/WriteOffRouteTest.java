@@ -3,7 +3,12 @@ package dev.cenotaph.authority.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.authority.state.FenceState;
+import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.ShardBook;
+import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Newcomer;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.Role;
@@ -14,6 +19,8 @@ import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +40,27 @@ class WriteOffRouteTest extends ApiTest {
     ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
     confirm("crm-0");
     confirm("crm-1");
+  }
+
+  @Test
+  void everyHubCanBeWrittenOffAndThenIsNoWitness() throws Exception {
+    Command.Builder command =
+        Command.newBuilder()
+            .setFormat(FenceState.FORMAT)
+            .addChanges(Change.newBuilder().setRegister(Placement.ofHubs(2)));
+    List<String> hubs = List.of("hub-0", "hub-1");
+    hubs.forEach(
+        hub -> command.addChangesBuilder().getStartBuilder().setNode(hub).setShard(0).setBootId(1));
+    api.fenceGroup.submit(command.build().toByteString()).join();
+    Supplier<Set<String>> witnesses =
+        () -> api.authority.operations().controls().peek(View::startedNodes).orElseThrow();
+
+    for (String hub : hubs) {
+      assertThat(witnesses.get()).contains(hub);
+      assertThat(api.post("/v1/nodes/" + hub + "/write-off", "{'reason': 'Fire'}").status())
+          .isEqualTo(200);
+      assertThat(witnesses.get()).doesNotContain(hub);
+    }
   }
 
   @Test

@@ -2,11 +2,16 @@ package dev.cenotaph.authority.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.state.ForgottenMove;
 import dev.cenotaph.authority.state.Placement;
 import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.authority.state.v1.Finding;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.state.v1.Relocation;
+import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.CopyPlace;
@@ -17,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +101,62 @@ class ForgottenLayoutTest {
     state.apply(
         Change.newBuilder().setRelocate(Relocation.newBuilder().setStore("kv").setNewest(moved)));
     assertThat(ForgottenMove.isShownBy(state.view(), "kv-0", moved.build())).isFalse();
+  }
+
+  @Test
+  void aSpareNodeIsListedAndADrainedOneIsNot() {
+    List<NodeSpec> nodes =
+        Stream.of(1, 2)
+            .map(
+                n ->
+                    new NodeSpec(
+                        "kv-" + n,
+                        "kv",
+                        n,
+                        "http://127.0.0.1:1",
+                        "127.0.0.1:2",
+                        null,
+                        List.of(),
+                        "data",
+                        "pid"))
+            .toList();
+
+    repeat(backedUp("kv-1", 0, 500, 0))
+        .list(new ClusterMap(Timeline.CLUSTER, List.of(SOLE), nodes));
+
+    assertThat(state.view().roster("kv").orElseThrow().nodes()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aBackupOfLevelFourTakesFindingsAndTheLevelThatANodeKnows(@TempDir Path dir)
+      throws IOException {
+    try (var old = new Image("backup", dir, Timeline.CLUSTER, () -> 1000, command -> {})) {
+      Command first =
+          Command.newBuilder()
+              .setFormat(4)
+              .addChanges(Change.newBuilder().setRegister(Placement.of(SOLE)))
+              .build();
+      old.load(
+          (machine, atSnapshot) -> {
+            machine.reset();
+            machine.apply(1, first.toByteString());
+            atSnapshot.run();
+            return LogPosition.NONE;
+          },
+          (machine, atSnapshot) -> {
+            machine.reset();
+            return LogPosition.NONE;
+          });
+
+      old.learn("kv", Finding.newBuilder().setCopies(Placement.of(SOLE.withCopies(3, 3))), "olga");
+      assertThat(old.view().shards().state("kv", 0).getCopiesCount()).isEqualTo(3);
+      assertThat(old.view().controls().level()).isEqualTo(4);
+
+      old.raiseLevelTo(
+          AuthorityRecovery.level(
+              List.of(old), List.of(FenceCopyReply.newBuilder().setLevel(5).build())));
+      assertThat(old.view().controls().level()).isEqualTo(5);
+    }
   }
 
   private ForgottenLayout repeat(FenceCopyReply... answers) {

@@ -89,6 +89,22 @@ class RecoveredBrakesTest {
   }
 
   @Test
+  void noRequestOfABatchWhoseCancellationIsInDoubtStartsByItself() throws IOException {
+    Change.Builder file = Change.newBuilder();
+    for (int i = 0; i < 5001; i++) {
+      file.getEraseBuilder().addSubjectsBuilder().setSubject("cus-" + i).setExpectedGeneration(1);
+    }
+    Timeline deposed = grace(now, 60).apply(file).proposeKnowingly().deposed();
+    deposed.control(Control.newBuilder().setBrakes(BrakeOrder.newBuilder().setCancelBatch(1)));
+    assertThat(deposed.holds().numbers().waiting().size()).isOne();
+
+    Image state = found.ofMembers(3).disk("a", deposed).recover().state();
+    confirm(state);
+
+    assertThat(erasedInTheEnd(state)).isEmpty();
+  }
+
+  @Test
   void eachOperatorsRequestForOneSubjectIsKept() throws IOException {
     Timeline deposed = grace(now, 60).erase("ann").proposeKnowingly().deposed().erase("ann");
 

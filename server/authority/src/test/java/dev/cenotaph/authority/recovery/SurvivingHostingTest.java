@@ -2,6 +2,7 @@ package dev.cenotaph.authority.recovery;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.authority.recovery.Survivors.Result;
 import dev.cenotaph.authority.state.Placement;
@@ -10,7 +11,10 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Hosting;
+import dev.cenotaph.protocol.v1.Receipt;
+import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -85,6 +89,28 @@ class SurvivingHostingTest {
         .filteredOn(store -> store.name().equals("crm"))
         .map(store -> requireNonNull(store.retired()).position())
         .containsExactly(1L);
+  }
+
+  @Test
+  void aReopeningWaitsForACallToAForgottenStoreThatWasRetired() throws IOException {
+    Timeline backup = now.copy();
+    now.apply(add("crm", service("counted")))
+        .erase("ann")
+        .apply(Change.newBuilder().setRetire("crm"));
+    Result result = found.store("hub-0", now).backup(backup).recover();
+    Image state = result.state();
+    state.apply(Change.newBuilder().setControl(Control.newBuilder().setConfirmHolds(true)));
+    state.apply(
+        Change.newBuilder().setStart(StartRequest.newBuilder().setNode("ledger-0").setBootId(1)));
+    Receipt.Builder swept =
+        Receipt.newBuilder().setSequence(1).setVerified(Positions.of(1).toMessage());
+    swept.getFromBuilder().setNode("ledger-0").setNumber(1).setEra(result.era());
+    swept.addObservationsBuilder().getPatrolledBuilder().setClean(swept.getVerified());
+    state.apply(Change.newBuilder().setReceipt(swept));
+    Change.Builder reopening = Change.newBuilder();
+    reopening.getReopenBuilder().setSubject("ann").setExpectedGeneration(2);
+
+    assertThatThrownBy(() -> state.apply(reopening)).hasMessageContaining("under way in crm");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -101,6 +102,23 @@ class WitnessesTest extends AuthorityFixture {
     assertThat(lookUp).isNotDone();
     cluster.vouch(NONE, "search-0");
     assertThat(settled(lookUp)).isCompleted();
+  }
+
+  @Test
+  void oldDisksDoNotForgetAnErasureThatOneNodeOfThreeWitnessed(@TempDir Path folder) {
+    enrol();
+    Mark old = attend();
+    loop.pass(Duration.ofSeconds(5));
+    List<ByteString> snapshot = List.copyOf(cluster.committed);
+    CompletableFuture<?> erasure = erasure();
+    greet("search-0", greet("search-0", NONE).getNewest());
+    assertThat(erasure).isCompleted();
+
+    putBack(snapshot, folder);
+    cluster.vouch(old, "ledger-0", "ledger-1");
+    loop.pass(Duration.ofSeconds(1));
+
+    KnownBug.expectedToFail("open-2", () -> assertThat(node(0).notServing()).isPresent());
   }
 
   @Test

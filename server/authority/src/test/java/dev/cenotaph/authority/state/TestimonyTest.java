@@ -342,6 +342,25 @@ class TestimonyTest extends CopiesFixture {
   }
 
   @Test
+  void aRecoveryDoesNotTurnACountIntoNotChecked() {
+    join("counted");
+    long id = erase();
+    confirmBoth();
+    assertThat(reopen()).isEmpty();
+    apply(Change.newBuilder().setRecover(Recover.newBuilder().setRevision(1L << 40)));
+    takeOver("counted");
+
+    Receipt.Builder again = fromHub().setVerified(all().toMessage());
+    again.getFromBuilder().setEra(1L << 40);
+    again.addObservationsBuilder().getCallsBuilder().addNotChecked(id);
+    assertThat(send(again).getStanding()).isEqualTo(Standing.CURRENT);
+
+    assertThat(erasure(id).getStoresList())
+        .hasSize(2)
+        .noneMatch(store -> store.getTestimony().getNotChecked());
+  }
+
+  @Test
   void retiringTheStoreCompletesNoErasureThatItNeverCarriedOut() {
     join("counted");
     long id = erase();
