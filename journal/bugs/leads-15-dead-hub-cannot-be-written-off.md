@@ -14,7 +14,7 @@ The route looked only among the stores, and the ledger spares a shard's last cop
 
 ## Fix
 
-The route takes hubs. The last hub needs the flag `last_hub`, and so level 5.
+The route takes hubs. The last hub needs the flag `last_hub`, and so level 5. From that level, a hub that starts again counts again.
 
 ## Cost
 
@@ -22,4 +22,4 @@ At level 4 the last hub must be started on a new machine instead.
 
 ## Test
 
-`WriteOffRouteTest.everyHubCanBeWrittenOffAndThenIsNoWitness`.
+`WriteOffRouteTest.everyHubCanBeWrittenOffUntilItStartsAgain`.

@@ -22,7 +22,7 @@ A file that was left behind for a store that never joined holds erasures up in t
 
 ## What failed
 
-A note alone would have let erasures complete. A guessed level would have put false evidence on certificates.
+A note alone would have let erasures complete. A guessed level would have put false evidence on certificates. At first `store add` refused the store as one of another kind, which only a run on a cluster showed.
 
 ## Test
 

@@ -9,6 +9,7 @@ import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.connector.UnfencedStore;
 import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,6 +64,10 @@ final class StoreFiles implements AutoCloseable {
   }
 
   Opened open(String store, Hosting hosting) throws StoreFailure {
+    if (hosting.getKind().equals(Hubs.UNKNOWN_KIND)) {
+      throw new StoreFailure(
+          "a recovery found only its file; add it again with store add, or retire it");
+    }
     Connector connector = connectors.get(hosting.getKind());
     if (connector == null || !connector.capabilities().levels().contains(hosting.getLevel())) {
       throw new StoreFailure(

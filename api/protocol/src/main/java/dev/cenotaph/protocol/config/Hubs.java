@@ -17,6 +17,9 @@ public final class Hubs {
   public static final String LACKS_NEEDS =
       "it needs identifiers that it was not added with; see store add --needs";
 
+  /** Of a store that a recovery knew only by a hub's file. No connector serves it. */
+  public static final String UNKNOWN_KIND = "(unknown)";
+
   private Hubs() {}
 
   /** A hub's folder of {@code NAME.json} files, which say where its stores are. */

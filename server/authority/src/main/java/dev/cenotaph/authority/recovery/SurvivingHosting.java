@@ -110,7 +110,7 @@ record SurvivingHosting(int hubs, List<Image> images, List<? extends Chain> node
         state,
         store,
         Hosting.newBuilder()
-            .setKind(Placement.UNKNOWN_KIND)
+            .setKind(Hubs.UNKNOWN_KIND)
             .setLevel(StoreLevel.ATTESTED.text())
             .setJoinedAt(0)
             .build(),
@@ -146,8 +146,7 @@ record SurvivingHosting(int hubs, List<Image> images, List<? extends Chain> node
   /** A level only rises, a directory stays one, and within one level the needs only grow. */
   private static Hosting later(Hosting one, Hosting other) {
     boolean outdated =
-        one.getKind().equals(Placement.UNKNOWN_KIND)
-            || StoreLevel.of(one).isBelow(StoreLevel.of(other));
+        one.getKind().equals(Hubs.UNKNOWN_KIND) || StoreLevel.of(one).isBelow(StoreLevel.of(other));
     Hosting.Builder merged = (outdated ? other : one).toBuilder();
     if (one.getLevel().equals(other.getLevel())) {
       merged

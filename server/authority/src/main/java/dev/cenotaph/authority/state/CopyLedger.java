@@ -46,6 +46,8 @@ record CopyLedger(
   /** Older commands must replay to the directives that they first gave. */
   private static final int FIRST_FORMAT_TO_LIST_DISKS = 3;
 
+  private static final int FIRST_FORMAT_TO_TAKE_HUBS_BACK = 5;
+
   /** Registers a copy in each of these places that has none. */
   Registration add(StoreCopies copies, List<Place> places, Intent intent) {
     Set<Place> taken = new HashSet<>();
@@ -159,6 +161,13 @@ record CopyLedger(
     NodeState node = nodes.get(member);
     long diskId = request.getDiskId();
     Registration store = copies.store();
+    if (store.getHubs()
+        && member.writtenOff()
+        && request.getBootId() != node.bootId()
+        && format >= FIRST_FORMAT_TO_TAKE_HUBS_BACK) {
+      // A hub has no disk to tell it by, so each new process counts again.
+      return replace(copies, member, diskId, intent);
+    }
     if (diskId != 0 && diskId != node.disk().id()) {
       if (node.disk().id() == 0 && !member.writtenOff() && !mayReplace(copies, member, request)) {
         nodes.set(member, node.on(node.disk().record().toBuilder().setId(diskId)));

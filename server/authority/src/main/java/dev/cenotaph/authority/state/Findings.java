@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.util.Optional;
@@ -52,7 +53,7 @@ record Findings(Ledgers all, RegistryLedger stores) {
     if (known != null
         && !known.hasRetired()
         && request.hasHosting()
-        && known.getHosting().getKind().equals(Placement.UNKNOWN_KIND)) {
+        && known.getHosting().getKind().equals(Hubs.UNKNOWN_KIND)) {
       Hosting.Builder named =
           known.getHosting().toBuilder()
               .setKind(request.getHosting().getKind())

@@ -12,8 +12,6 @@ import java.util.stream.IntStream;
  * does not depend on how its release would place them.
  */
 public final class Placement {
-  /** Of a hosted store that a recovery knew only by a hub's file. No connector serves it. */
-  public static final String UNKNOWN_KIND = "store of unknown kind";
 
   private Placement() {}
 

@@ -43,7 +43,7 @@ class WriteOffRouteTest extends ApiTest {
   }
 
   @Test
-  void everyHubCanBeWrittenOffAndThenIsNoWitness() throws Exception {
+  void everyHubCanBeWrittenOffUntilItStartsAgain() throws Exception {
     Command.Builder command =
         Command.newBuilder()
             .setFormat(FenceState.FORMAT)
@@ -61,6 +61,17 @@ class WriteOffRouteTest extends ApiTest {
           .isEqualTo(200);
       assertThat(witnesses.get()).doesNotContain(hub);
     }
+
+    command
+        .clearChanges()
+        .addChangesBuilder()
+        .getStartBuilder()
+        .setNode("hub-1")
+        .setShard(0)
+        .setBootId(2)
+        .setReplaces(1);
+    api.fenceGroup.submit(command.build().toByteString()).join();
+    assertThat(witnesses.get()).contains("hub-1");
   }
 
   @Test

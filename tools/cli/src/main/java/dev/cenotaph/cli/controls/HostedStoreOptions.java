@@ -15,6 +15,7 @@ import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.ClusterFile;
+import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
@@ -107,7 +108,8 @@ final class HostedStoreOptions {
     for (JsonNode known : api.stores()) {
       String name = known.path("name").asText();
       checkArgument(
-          !name.equals(store) || known.path("kind").asText().equals(kind),
+          !name.equals(store)
+              || List.of(kind, Hubs.UNKNOWN_KIND).contains(known.path("kind").asText()),
           "%s exists, with another kind",
           store);
       if (known.path("kind").asText().equals(kind) && !name.equals(store)) {
