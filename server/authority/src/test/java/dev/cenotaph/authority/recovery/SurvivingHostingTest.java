@@ -104,8 +104,7 @@ class SurvivingHostingTest {
         Change.newBuilder().setStart(StartRequest.newBuilder().setNode("ledger-0").setBootId(1)));
     Receipt.Builder swept =
         Receipt.newBuilder().setSequence(1).setVerified(Positions.of(1).toMessage());
-    swept.getFromBuilder().setNode("ledger-0").setNumber(1).setEra(result.era());
-    swept.addObservationsBuilder().getPatrolledBuilder().setClean(swept.getVerified());
+    swept.getFromBuilder().setNode("ledger-0").setNumber(1).setEra(result.era() + 1);
     state.apply(Change.newBuilder().setReceipt(swept));
     Change.Builder reopening = Change.newBuilder();
     reopening.getReopenBuilder().setSubject("ann").setExpectedGeneration(2);

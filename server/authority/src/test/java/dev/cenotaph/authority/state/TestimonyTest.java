@@ -351,11 +351,11 @@ class TestimonyTest extends CopiesFixture {
     takeOver("counted");
 
     Receipt.Builder again = fromHub().setVerified(all().toMessage());
-    again.getFromBuilder().setEra(1L << 40);
+    again.getFromBuilder().setEra((1L << 40) + 1);
     again.addObservationsBuilder().getCallsBuilder().addNotChecked(id);
     assertThat(send(again).getStanding()).isEqualTo(Standing.CURRENT);
 
-    assertThat(erasure(id).getStoresList())
+    assertThat(erasure(id).getStoresMap().values())
         .hasSize(2)
         .noneMatch(store -> store.getTestimony().getNotChecked());
   }
