@@ -14,7 +14,7 @@ Nothing turned writes away beforehand.
 
 ## Fix
 
-Writes get 429 while a disk lacks room for the node's unflushed log, its next segments and a reserve. On a file system that copies on write, the spool's mark is written and not mapped.
+An only copy's writes get 429 while a disk lacks room for the node's unflushed log, its next segments and a reserve. On a file system that copies on write, the spool's mark is written and not mapped.
 
 ## Cost
 

@@ -51,6 +51,7 @@ class NodeMovesTest {
   private NodeMoves moves;
   private long diskId;
   private int port;
+  private int shards = 1;
 
   /** How the shard's new copy answers a question about what it holds. */
   private volatile Function<Position, OfferRequest> successor;
@@ -158,6 +159,19 @@ class NodeMovesTest {
         });
   }
 
+  @Test
+  void aCopyFromBeforeASplitIsKeptUntilTheChildShowsASoundBackupToo() throws Exception {
+    shards = 2;
+    var whole = successor;
+    keepsItsRowsWhileTheSuccessorAnswers(
+        question -> {
+          if (question.getShard() == 1) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+          }
+          return whole.apply(question);
+        });
+  }
+
   private void keepsItsRowsWhileTheSuccessorAnswers(Function<Position, OfferRequest> lacking)
       throws Exception {
     var whole = successor;
@@ -248,7 +262,15 @@ class NodeMovesTest {
 
   private void hearThatItIsOn(String holder) {
     StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
-    map.addShardsBuilder().setMoved(true).setPrimary(holder).addCopiesBuilder().setNode(holder);
+    for (int shard = 0; shard < shards; shard++) {
+      map.addShardsBuilder()
+          .setShard(shard)
+          .setMoved(true)
+          .setPrimary(holder)
+          .addCopiesBuilder()
+          .setNode(holder);
+      map.getTableBuilder().addRowsBuilder().setResidue(shard).setModulus(shards);
+    }
     map.addNodesBuilder().setName("main-1").setRpc("127.0.0.1:" + port);
     node.host().learn(map.build());
   }

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.data.Layout;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,8 +29,14 @@ final class DiskRoom {
     owedBytes.put(shard, bytes);
   }
 
-  /** One of a copy's folders whose disk is too full, or null. */
-  @Nullable Path full(int shard, Layout layout) {
+  /**
+   * One of a copy's folders whose disk is too full, or null. One of three copies is never too full,
+   * since to stop is what lets another take over.
+   */
+  @Nullable Path full(int shard, Layout layout, int copies) {
+    if (copies >= StoreSpec.REPLICATED) {
+      return null;
+    }
     Look last = looks.get(shard);
     if (last == null || System.nanoTime() - last.atNanos() > LOOK_LASTS_NANOS) {
       last =

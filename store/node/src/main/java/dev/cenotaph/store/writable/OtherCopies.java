@@ -18,12 +18,16 @@ import java.util.OptionalLong;
 import org.slf4j.LoggerFactory;
 
 /** Asks a shard's other copies what they hold. Each question blocks. */
-public record OtherCopies(CopyContext context) {
+public record OtherCopies(CopyContext context, int shard) {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  public OtherCopies(CopyContext context) {
+    this(context, context.identity().shard());
+  }
 
   /** The primary comes first, since it is the likeliest to be up. */
   List<String> names() {
-    int shard = context.identity().shard();
+
     String primary = context.peers().primaryOf(context.identity().store().name(), shard);
     return context.peers().copiesOf(shard).stream()
         .filter(node -> !node.equals(context.identity().node()))
@@ -64,7 +68,7 @@ public record OtherCopies(CopyContext context) {
             .node(node)
             .orElseThrow(
                 Status.UNAVAILABLE.withDescription("It has no address")::asRuntimeException);
-    return inquire(context.config(), question.setShard(context.identity().shard()).build(), found);
+    return inquire(context.config(), question.setShard(shard).build(), found);
   }
 
   private static Holding inquire(NodeConfig config, Position question, NodeSpec node) {
@@ -80,24 +84,21 @@ public record OtherCopies(CopyContext context) {
 
   /** Asks the primary to log a record, if it can be reached. */
   void askForRecord(String primary) {
-    Position question =
-        Position.newBuilder().setShard(context.identity().shard()).setNeedsRecord(true).build();
+    Position question = Position.newBuilder().setShard(shard).setNeedsRecord(true).build();
     context.peers().node(primary).ifPresent(node -> ask(context.config(), question, node));
   }
 
   /** The furthest of a copy's log, data and backups, unless it does not answer. */
   Optional<Holding> ask(String node) {
-    return context
-        .peers()
-        .node(node)
-        .flatMap(found -> ask(context.config(), context.identity().shard(), found));
+    return context.peers().node(node).flatMap(found -> ask(context.config(), shard, found));
   }
 
   /** An offset that covers every confirmed write, unless that node is silent or does not lead. */
   public OptionalLong endOf(NodeSpec primary) {
-    Position shard =
-        Position.newBuilder().setShard(context.identity().shard()).setOfPrimary(true).build();
-    return ask(context.config(), shard, primary).stream().mapToLong(Holding::lastRecord).findAny();
+    Position question = Position.newBuilder().setShard(shard).setOfPrimary(true).build();
+    return ask(context.config(), question, primary).stream()
+        .mapToLong(Holding::lastRecord)
+        .findAny();
   }
 
   static Optional<Holding> ask(NodeConfig config, int number, NodeSpec node) {

@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
@@ -179,7 +180,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   @Override
   public void inquire(Position shard, StreamObserver<OfferRequest> reply) {
     WritableCopy copy = primaries.of(shard.getShard());
-    boolean ownStore = copy.context().peers().isOtherNode(Callers.require(Role.NODE).name());
+    boolean ownStore =
+        StoreSpec.storeOfNode(Callers.require(Role.NODE).name())
+            .equals(copy.context().identity().store().name());
     if (!ownStore) {
       isCopyElseReplica(copy.context(), shard.getShard());
     }

@@ -10,6 +10,7 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
@@ -45,18 +46,48 @@ final class Succession {
             other.lineage().includes(other.reaches())
                 && ends.stream().allMatch(other::contains)
                 && !own.isGivenUpBy(other.lineage());
-    var others = new OtherCopies(context);
+    int shard = context.identity().shard();
+    String why = whyUnproven(context, shard, hasAll, confirmed);
+
+    // Files from before a split have the other shards' rows too, though no record after the cut.
+    int held =
+        context.backups().restorable().stream()
+            .mapToInt(backup -> Math.max(context.identity().store().shards(), backup.heldModulus()))
+            .reduce(own.store().heldModulus(), Math::min);
+    Predicate<Holding> hasItsPart =
+        hasAll.or(kin -> kin.reaches().offset() - confirmed < WriteLog.OFFSETS_SKIPPED / 2);
+    for (int kin = shard % held;
+        why == null && kin < context.peers().shardMap().shards();
+        kin += held) {
+      why = kin == shard ? null : whyUnproven(context, kin, hasItsPart, 0);
+    }
+    return why;
+  }
+
+  private static @Nullable String whyUnproven(
+      CopyContext context, int shard, Predicate<Holding> hasAll, long confirmed) {
+    var others = new OtherCopies(context, shard);
+    List<String> nodes = new ArrayList<>(others.names());
+    if (shard != context.identity().shard() && context.peers().ownShards().contains(shard)) {
+      nodes.add(0, context.identity().node());
+    }
     var reasons = new StringJoiner(". ");
-    for (String node : others.names()) {
+    for (String node : nodes) {
       try {
         // The first question costs the other copy nothing.
         if (hasAll.test(others.inquire(node, Position.newBuilder()))
             && hasAll.test(others.backUp(node, confirmed))) {
           return null;
         }
-        reasons.add(node + " lacks some of its rows");
+        reasons.add(node + " lacks some of its rows of shard " + shard);
       } catch (StatusRuntimeException e) {
-        reasons.add(node + " shows no sound backup (" + e.getStatus().getDescription() + ")");
+        reasons.add(
+            node
+                + " shows no sound backup of shard "
+                + shard
+                + " ("
+                + e.getStatus().getDescription()
+                + ")");
       }
     }
     return reasons.toString();

@@ -139,7 +139,8 @@ public final class WritableCopy implements NodeRole {
     if (sound.isEmpty()) {
       return;
     }
-    Path full = onNode.room.full(context.identity().shard(), context.layout());
+    int shard = context.identity().shard();
+    Path full = onNode.room.full(shard, context.layout(), context.peers().copiesOf(shard).size());
     if (log == null || log.isClosed()) {
       answers.notPrimary(sound);
     } else if (full != null && sound.stream().anyMatch(write -> write.value() != null)) {

@@ -14,10 +14,11 @@ class DiskRoomTest {
   void whatOtherShardsHaveYetToFlushCountsAsUsed() {
     var layout = new Layout(dir, dir, dir, dir);
     var room = new DiskRoom();
-    assertThat(room.full(0, layout)).isNull();
+    assertThat(room.full(0, layout, 1)).isNull();
 
     room.owe(0, dir.toFile().getTotalSpace());
 
-    assertThat(room.full(1, layout)).isEqualTo(dir);
+    assertThat(room.full(1, layout, 1)).isEqualTo(dir);
+    assertThat(room.full(1, layout, 3)).as("another copy can take over").isNull();
   }
 }
