@@ -73,12 +73,17 @@ final class Blanking {
                 row.place())
             .get(0);
     Version now = withTriggers(was);
+    // A short value, such as a country's code, may be a part of what replaces another.
+    List<String> telling =
+        was.blanked.stream()
+            .filter(erased -> now.blanked.stream().noneMatch(blank -> blank.contains(erased)))
+            .toList();
     return Quote.join(
         IntStream.range(0, others.size())
             .filter(i -> !now.others.get(i).equals(was.others.get(i)))
             .filter(
                 i ->
-                    was.blanked.stream()
+                    telling.stream()
                         .noneMatch(
                             erased ->
                                 has(now.others.get(i), erased) && !has(was.others.get(i), erased)))
@@ -89,7 +94,8 @@ final class Blanking {
   }
 
   private static boolean has(String literal, String value) {
-    return literal.toLowerCase(Locale.ROOT).replace("''", "'").contains(value);
+    return !literal.equals("NULL")
+        && literal.toLowerCase(Locale.ROOT).replace("''", "'").contains(value);
   }
 
   /** The second update replaces what a trigger has taken from OLD in the first. */

@@ -323,7 +323,8 @@ BEGIN
         FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped)
       THEN replace(context || ';' || current_query(), '"', '') ~* ('\minsert\s+into\s+([^\s;(]+\.)?'
         || regexp_replace(replace(relname, '"', ''), '(\W)', '\\\1', 'g')
-        || '(\s+as\s+\w+)?(\s+overriding\s+\w+\s+value)?\s+(values\M(?![^;]*\.\*\s*[,)])|select\M(?!([^;]*[.,])?\s*\*))') END) THEN
+        || '(\s+as\s+\w+)?(\s+overriding\s+\w+\s+value)?\s+(values\M(?![^;]*\.\*\s*[,)])|select\M(?!([^;]*[.,]|\s+all|\s+distinct(\s+on\M[^;]*\))?)?\s*\*))')
+        AND (context || current_query()) !~* 'cenotaph_(generation|owner)' END) THEN
     RAISE 'cenotaph: this INSERT would put a value of yours into one of the fence''s columns of %', part
       USING ERRCODE = 'invalid_column_reference', HINT = 'The table has a column that was added after those. List the columns.';
   END IF;

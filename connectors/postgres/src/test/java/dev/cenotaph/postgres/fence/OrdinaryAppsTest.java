@@ -163,9 +163,11 @@ class OrdinaryAppsTest extends AttachedBank {
     assertFails("42P10", app, "INSERT INTO notes VALUES ('bo', 'lost', 1)");
     assertFails("42P10", app, "insert into public.\"notes\" select 'bo', 'lost', 1 * 2");
 
-    sql(app, "INSERT INTO notes VALUES ('bo', 'short')");
-    sql(app, "INSERT INTO notes (customer, cenotaph_generation, stars) VALUES ('bo', 1, 5)");
-    sql(app, "INSERT INTO notes SELECT * FROM notes WHERE stars = 5");
+    sql(
+        app,
+        "INSERT INTO notes VALUES ('bo', 'short');"
+            + "INSERT INTO notes (customer, cenotaph_generation, stars) VALUES ('bo', 1, 5)");
+    sql(app, "INSERT INTO notes SELECT DISTINCT * FROM notes WHERE stars = 5");
     assertThat(sql(app, "SELECT sum(stars) FROM notes")).containsExactly("10");
   }
 

@@ -151,7 +151,7 @@ class OutcomesTest extends AttachedBank {
   void aTriggersCopyOfABlankedColumnGoesAndNoNewOneIsMade() throws Exception {
     add(
         """
-        CREATE TABLE users (id text PRIMARY KEY, name text, words tsvector, names text DEFAULT '');
+        CREATE TABLE users (id text PRIMARY KEY, name text, words tsvector, names text DEFAULT '', land text DEFAULT 'ER');
         CREATE TABLE ledger (who text REFERENCES users);
         CREATE FUNCTION index() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
           IF NEW.name IS DISTINCT FROM OLD.name THEN
@@ -161,10 +161,11 @@ class OutcomesTest extends AttachedBank {
         END $$;
         CREATE TRIGGER index BEFORE INSERT OR UPDATE ON users FOR EACH ROW EXECUTE FUNCTION index();
         INSERT INTO users VALUES ('cy', 'Cy O''Secret'); INSERT INTO ledger VALUES ('cy')""",
-        BLANKED);
+        BLANKED.replace("\"\"", "\"erased\", \"land\": null"));
 
     erase("cy");
 
-    assertThat(server.sql("SELECT concat(name, words, names) FROM users")).containsExactly("");
+    assertThat(server.sql("SELECT concat(name, words, names) FROM users"))
+        .containsExactly("erased'erased':1");
   }
 }
