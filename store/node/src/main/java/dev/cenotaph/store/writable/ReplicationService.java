@@ -224,14 +224,24 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
     out.start(
         () -> {
+          var held = new CompletableFuture<Void>();
+          var sent = new CompletableFuture<Void>();
           try {
-            CompletableFuture.runAsync(
-                    () -> Io.run(() -> Salvage.send(copy, out::send)), copy.context().upkeep())
-                .join();
+            copy.context()
+                .upkeep()
+                .execute(
+                    () -> {
+                      held.complete(null);
+                      sent.join();
+                    });
+            held.join();
+            // Only the call's own thread is woken when the stream has room again.
+            Salvage.send(copy, out::send);
             stream.onCompleted();
-          } catch (CompletionException e) {
+          } catch (IOException | RuntimeException e) {
             stream.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException());
           } finally {
+            sent.complete(null);
             calls.release();
           }
         });
