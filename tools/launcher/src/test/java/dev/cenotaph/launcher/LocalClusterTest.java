@@ -8,6 +8,7 @@ import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -48,7 +49,8 @@ class LocalClusterTest {
   @Test
   void whoeverTakesAStoppedNodesPortGetsNoToken() throws IOException {
     int port = URI.create(layout.spec("a-0").http()).getPort();
-    HttpServer other = HttpServer.create(new InetSocketAddress(Ports.LOOPBACK, port), 0);
+    HttpServer other =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
     List<String> shown = new CopyOnWriteArrayList<>();
     other.createContext(
         "/",
