@@ -81,6 +81,7 @@ class RightsTest {
           Participation/Head: copy-0 notes-0
           Participation/Record: copy-0 notes-0
           Participation/Start: copy-0 notes-0
+          Peer/Archived: authority-1
           Peer/AwaitApplied: authority-1
           Peer/AwaitVouched: authority-1
           Peer/Cleared: authority-1

@@ -37,7 +37,7 @@ final class Bootstrap {
   private static final Duration SPLIT_POLL = Duration.ofSeconds(1);
   private static final String BEHIND =
       "This authority node has not caught up yet. If that lasts, start the other members, or name"
-          + " one that is gone for good in \"cenotaph recover NODE --lost DEAD\"";
+          + " one that is gone for good in the command \"recover NODE --lost DEAD\"";
   private static final String REQUESTER = "configuration";
 
   private final Loop loop;
