@@ -14,12 +14,12 @@ Reads were bounded for each store and not for the hub, and a parsed page is many
 
 ## Fix
 
-A hub reads one page at a time for each 192 MiB of its heap.
+A hub parses one page at a time for each 192 MiB of its heap.
 
 ## Cost
 
-On a small hub, a slow service's page holds up other services' exports.
+On a small hub, pages take turns.
 
 ## Test
 
-`ReopenedSubjectsTest.aPageWaitsUntilTheHubHasRoomForIt`.
+`ServiceClientTest`.

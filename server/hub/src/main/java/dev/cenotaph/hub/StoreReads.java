@@ -32,13 +32,6 @@ final class StoreReads {
   /** A store whose pages never end must not hold an export for ever. */
   private static final int MOST_PAGES = 1_000_000;
 
-  /** The largest page of small rows takes most of this while it is parsed. */
-  private static final long HEAP_PER_PAGE = 192 << 20;
-
-  /** The pages that all stores together may be reading. */
-  static final Semaphore PAGES =
-      new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_PER_PAGE), true);
-
   private final StoreLevel level;
   private final MarkedStore.Opener opener;
   private final FenceLog fences;
@@ -83,16 +76,7 @@ final class StoreReads {
 
   /** Call it only once a barrier has passed. */
   CompletableFuture<RowPage> list(String subject, String cursor) {
-    return run(
-        "export",
-        () -> {
-          PAGES.acquireUninterruptibly();
-          try {
-            return page(subject, cursor);
-          } finally {
-            PAGES.release();
-          }
-        });
+    return run("export", () -> page(subject, cursor));
   }
 
   /** Call it only once a barrier has passed. */

@@ -13,7 +13,6 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,18 +49,6 @@ class ReopenedSubjectsTest {
   private StoreReads reads() {
     return new StoreReads(
         StoreLevel.FENCED, store::opened, fences, undated()::possible, name -> loop);
-  }
-
-  @Test
-  void aPageWaitsUntilTheHubHasRoomForIt() {
-    int room = StoreReads.PAGES.drainPermits();
-    var page = reads().list("cy", "");
-    try {
-      assertThat(page).failsWithin(Duration.ofMillis(300));
-    } finally {
-      StoreReads.PAGES.release(room);
-    }
-    assertThat(page).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @ParameterizedTest

@@ -15,10 +15,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 
 /** The calls that a hub makes to a service. An answer counts only if every field is in order. */
 public record ServiceClient(ServiceCalls calls, ServiceAddress address)
     implements GuardedStore, Directory {
+  /** The largest page of small rows takes most of this while it is parsed. */
+  private static final long HEAP_PER_PAGE = 192 << 20;
+
+  /** The pages that may be parsed at once. Waiting for a service takes none. */
+  static final Semaphore PAGES =
+      new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_PER_PAGE), true);
+
   private static final int PROTOCOL = 1;
   private static final int MOST_RESOLVED = 1000;
   private static final Duration STATE_TIMEOUT = Duration.ofSeconds(5);
@@ -122,7 +130,15 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
     if (cursor.isEmpty() && NO_SUCH_CALL.contains(answer.status())) {
       return Optional.empty();
     }
-    AnswerFields page = AnswerFields.of(answer);
+    PAGES.acquireUninterruptibly();
+    try {
+      return Optional.of(pageOf(AnswerFields.of(answer), guarded));
+    } finally {
+      PAGES.release();
+    }
+  }
+
+  private static Page pageOf(AnswerFields page, boolean guarded) throws StoreFailure {
     List<Item> items = new ArrayList<>();
     for (AnswerFields item : page.list("items")) {
       String value = item.text("value");
@@ -131,6 +147,6 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
           new Item(item.text("key"), ByteString.copyFrom(BaseEncoding.base64().decode(value))));
     }
     String next = page.json().hasNonNull("next") ? page.text("next") : "";
-    return Optional.of(new Page(guard(page, guarded), items, next));
+    return new Page(guard(page, guarded), items, next);
   }
 }
