@@ -162,30 +162,15 @@ final class Bucket implements ObjectStore, UnfencedStore {
 
   @Override
   public Optional<Download> download(Folder folder, String name) throws StoreFailure {
-    for (Folder one : Lists.reverse(live(folder))) {
-      Optional<S3Calls.Head> found = pages.filled(keys.of(one, name));
-      if (found.isPresent()) {
-        return found.map(calls::signDownload);
-      }
-    }
-    return Optional.empty();
+    return pages.filled(keys.of(folder, name)).map(calls::signDownload);
   }
 
   @Override
   public Listing<String> names(Folder folder, String cursor) throws StoreFailure {
-    List<Folder> all = live(folder);
-    Folder at = folderAt(all, cursor);
-    Listing<S3Object> page = page(all, cursor, NAMES_PER_PAGE);
-    List<String> names =
-        new ArrayList<>(
-            Lists.transform(page.items(), one -> one.key().substring(keys.of(at).length())));
-    for (Folder later : all.subList(all.indexOf(at) + 1, all.size())) {
-      for (List<String> some : Lists.partition(List.copyOf(names), S3Connector.BATCH)) {
-        each.map(some, name -> pages.filled(keys.of(later) + name).map(again -> name))
-            .forEach(again -> again.ifPresent(names::remove));
-      }
-    }
-    return new Listing<>(names, page.next());
+    Listing<S3Object> page = page(List.of(folder), cursor, NAMES_PER_PAGE);
+    int start = keys.of(folder).length();
+    return new Listing<>(
+        page.items().stream().map(one -> one.key().substring(start)).toList(), page.next());
   }
 
   @Override
@@ -280,7 +265,10 @@ final class Bucket implements ObjectStore, UnfencedStore {
                         "The cursor is from another subject or generation"));
   }
 
-  /** Below the level fenced, writers that pass no gate go on using an earlier folder. */
+  /**
+   * Below the level fenced, writers that pass no gate go on using an earlier folder. Apps never
+   * read from one, since a restore puts erased objects there too.
+   */
   private List<Folder> live(Folder present) throws StoreFailure {
     return level == StoreLevel.FENCED ? List.of(present) : through(present);
   }

@@ -345,14 +345,16 @@ class BucketTest {
   }
 
   @Test
-  void aCountedBucketServesAReopenedSubjectsFirstFolderToo() throws Exception {
+  void aCountedBucketDeletesFromAnErasedFolderButNeverServesIt() throws Exception {
     Bucket bucket = open(server.createBucket(name, false), StoreLevel.COUNTED);
     Folder third = new Folder("ann", 3);
     List.of("ann/scan", "ann/both", "ann@3/both")
         .forEach(key -> server.plant(name, "people/" + key, "x"));
 
-    assertThat(all(cursor -> bucket.names(third, cursor))).containsExactly("scan", "both");
-    assertThat(bucket.download(third, "scan")).isPresent();
+    assertThat(all(cursor -> bucket.names(third, cursor))).containsExactly("both");
+    assertThat(bucket.download(third, "scan")).isEmpty();
+    assertThat(bucket.download(third, "both")).isPresent();
+    assertThatIllegalArgumentException().isThrownBy(() -> bucket.names(third, "ann/"));
     bucket.delete(third, "both");
     assertThat(exported(bucket, "ann")).containsExactly("ann/scan");
   }
