@@ -6,6 +6,8 @@ Found by a developer. The manual only warned of it.
 
 **Fix.** `PrefixCheck` fails a prefix with no subject's folder in a bucket that has other objects, before any upload too. It also fails a count if the subject's folder lies inside one of a few folders under the prefix. A first version demanded a flag for every empty bucket, and passed a prefix that was too short. The probe also tries again after a hang-up, and after nothing else.
 
-**Cost.** An empty prefix in a shared bucket needs `prefix_is_right`. A short prefix with over 16 folders is not noticed.
+**Cost.** In a shared bucket, a prefix that [no hub has seen in use](hubs-2-emptied-prefix-stops-the-bucket.md) needs `prefix_is_right`. A short prefix with over 16 folders is not noticed.
 
 **Test.** `BucketTest.aWrongPrefixIsNotTakenForAnEmptyStore`.
+
+**Still open.** An independent tester of the hubs found that `people/12/invoices/7/` keeps subject 7's erasure partial while the right prefix has few folders. A prefix that is too short lists just the same. The check stays, since it names its remedy, and without it such a prefix confirms erasures that deleted nothing. `BucketTest.aSubfolderThatIsNamedLikeAnotherSubjectDoesNotFailItsCount` shows it.

@@ -59,12 +59,14 @@ final class Bucket implements ObjectStore, UnfencedStore {
     calls.ping();
     prefix.requireNotMistyped();
     probe.require();
+    prefix.remember();
   }
 
   @Override
   public List<String> needs() throws StoreFailure {
     calls.ping();
     prefix.requireNotMistyped();
+    prefix.remember();
     return List.of();
   }
 
@@ -76,6 +78,9 @@ final class Bucket implements ObjectStore, UnfencedStore {
           long removed = 0;
           for (Folder folder : through(last)) {
             removed += sweep.remove(keys.of(folder), limit - removed);
+          }
+          if (removed > 0) {
+            prefix.sawFolder();
           }
           return removed;
         });

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 final class PrefixCheck {
   private static final int FEW_FOLDERS = 16;
   private static final int MOST_LISTINGS = 32;
+  private static final String MARKER = ".cenotaph-prefix";
   private static final String REMEDY =
       ". Correct the prefix, or set prefix_is_right in the store's file";
 
@@ -31,6 +32,9 @@ final class PrefixCheck {
   private final boolean vouchedFor;
   private final Supplier<List<String>> parents =
       Suppliers.memoizeWithExpiration(() -> Io.call(this::findParents), Duration.ofMinutes(1));
+  private final Supplier<Boolean> recentMarking =
+      Suppliers.memoizeWithExpiration(this::mark, Duration.ofMinutes(1));
+  private volatile boolean marked;
 
   /** Erasures may empty a prefix that is right. */
   private volatile boolean hadFolders;
@@ -46,13 +50,41 @@ final class PrefixCheck {
       return;
     }
     if (calls.filledFolders(keys.prefix(), FEW_FOLDERS).stream()
-        .anyMatch(folder -> keys.folderOf(folder).isPresent())) {
-      hadFolders = true;
+            .anyMatch(folder -> keys.folderOf(folder).isPresent())
+        || hasMarker()) {
+      sawFolder();
     } else if (calls.objects("", "", FEW_FOLDERS).items().stream()
-        .anyMatch(one -> one.size() > 0 && !one.key().startsWith(keys.prefix()))) {
+        .filter(one -> one.size() > 0 && !one.key().endsWith(MARKER))
+        .anyMatch(one -> !one.key().startsWith(keys.prefix()))) {
       throw new StoreFailure(
           "the bucket has objects, but no subject's folder is under the prefix" + REMEDY);
     }
+  }
+
+  void sawFolder() {
+    hadFolders = true;
+  }
+
+  /** Leaves a marker under a prefix that has had folders, for the hubs that open it later. */
+  void remember() {
+    if (hadFolders && !marked && !vouchedFor && !keys.prefix().isEmpty()) {
+      marked = recentMarking.get();
+    }
+  }
+
+  private boolean mark() {
+    try {
+      return hasMarker()
+          || (!calls.locksNewObjects()
+              && calls.createPlaceholder(keys.prefix() + MARKER).isPresent());
+    } catch (StoreFailure e) {
+      // Erasures must go on in a bucket that is full, or that takes no writes from the hubs.
+      return false;
+    }
+  }
+
+  private boolean hasMarker() throws StoreFailure {
+    return calls.head(keys.prefix() + MARKER).isPresent();
   }
 
   /** For a subject that has nothing under the prefix. */

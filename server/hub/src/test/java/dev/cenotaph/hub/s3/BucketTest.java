@@ -2,6 +2,7 @@ package dev.cenotaph.hub.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -397,6 +398,50 @@ class BucketTest {
     right.removeThrough(List.of(first("ann")), 100);
     server.plant(name, "logs/1", "x");
     right.check();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPrefixThatErasuresEmptiedStillWorksAfterARestart(boolean versioned) throws Exception {
+    Bucket before = create(versioned);
+    server.plant(name, "logo.png", "x");
+    server.plant(name, "people/ann/scan", "x");
+    before.check();
+    before.removeThrough(List.of(first("ann")), 100);
+
+    Bucket after = under("people", false);
+    after.check();
+    assertThat(after.folders("").items()).isEmpty();
+    store(after, first("bob"), "file");
+    assertThatIOException()
+        .isThrownBy(under("poeple", false)::check)
+        .withMessageContaining("Correct the prefix");
+  }
+
+  @Test
+  void aCountedBucketRemembersAFolderThatOnlyItsSweepSaw() throws Exception {
+    BucketSettings settings = server.createBucket(name, false);
+    Bucket before = open(settings, StoreLevel.COUNTED);
+    server.plant(name, "people/ann/scan", "x");
+    before.removeThrough(List.of(first("ann")), 100);
+    assertThat(before.needs()).isEmpty();
+    server.plant(name, "logo.png", "x");
+
+    assertThat(open(settings, StoreLevel.COUNTED).needs()).isEmpty();
+  }
+
+  @Test
+  void aSubfolderThatIsNamedLikeAnotherSubjectDoesNotFailItsCount() throws Exception {
+    Bucket bucket = create(false);
+    server.plant(name, "people/12/invoices/7/a.pdf", "x");
+    assertThat(bucket.countThrough(List.of(first("8")))).containsExactly(0L);
+    assertThat(under("people", true).countThrough(List.of(first("7")))).containsExactly(0L);
+
+    KnownBug.expectedToFail(
+        "bucket-with-a-wrong-prefix",
+        () ->
+            assertThatCode(() -> bucket.countThrough(List.of(first("7"))))
+                .doesNotThrowAnyException());
   }
 
   private Bucket under(String prefix, boolean vouchedFor) throws IOException {
