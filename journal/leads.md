@@ -188,7 +188,6 @@ The reader cannot tell these from real ids: a heading with the ids' own form (`D
 - The extra reading at each backup was not measured. It holds the upkeep thread, so checkpoints wait. A seed reads the rows twice.
 - A backup's own bytes are not read back; the live rows are read just before it.
 - Either end of an only copy's move may now go on alone. The simulation's move seeds pass, but the Promela models do not have that rule.
-- A copy that left before a split gets its proof from the parent alone, though it also has the child's rows.
 - A replica that diverges after it has reported `preparing` done can still stall the cutting.
 - An engine's inner folder that is replaced by an older one, under a newer checkpoint, is not noticed.
 - Data that is kept after a crash can be ahead of its idempotency keys, and a live backup of the three other engines can be too.
@@ -208,6 +207,8 @@ The reader cannot tell these from real ids: a heading with the ids' own form (`D
 - A base's `delete_newer_rows` order survives a recovery. It was not tried with a later reopening that the recovery lacks.
 - At level 4, a recovery that forgets the old directory's retirement can leave two directories.
 - `FieldFatesTest` fails when anyone adds a field to Summary, SavedControls, SavedHolds, Registration, Hosting or Directives. Add the name to one of its lists. It checks that a fate is declared, and not that it is true.
+- Not run on these changes: the simulation, the whole tests of store/node, fence/participant, server/hub and server/authority, `AuthorityBackupTest`, `AuthorityRecoveryTest`, and the upgrade check.
+- Seen on a cluster, with no test in the project: `store add` for a store that was found by its file, and the second recovery after leads-7's `diverged`.
 
 ## After the fixes: the authority's members
 
@@ -242,6 +243,8 @@ These are untried.
 - Any role can set `cenotaph.changing`, which makes the event triggers pass over its statements.
 - A team's restrictive policy binds from its creation, before any `ENABLE`. A trigger's copy of a blanked column is found only in a direct assignment.
 - The cost of the sweep's gate and of the lease's second sequence was not measured.
+- marks-2 remains for a misfit in a table that has shared rows or mentions, and for an undeclared table (`FAULT=table`). Neither has an expected-to-fail test.
+- All 38 PostgreSQL mutants apply. Only the new one was seen to be caught, since a run of them all timed out.
 
 ## After the fixes: PostgreSQL, for apps
 
@@ -254,6 +257,8 @@ These are untried.
 - A shared row that lost an owner before its table's first `anonymize` has no mark, so a later widening misses it. Not tried.
 - Between the upgrade's two steps, the old `CHECK` may refuse a move with `23514`. Read, not tried.
 - The cost of the new triggers and of counting by partition was not measured.
+- What is left of marks-5: a row that a trigger inserts for a live subject because a shared row was cleared is still dropped, with no alert. That is the price of pgapp-2, and the manual says so.
+- open-8's copy has two fixes: `Blanking`'s trial, and `BlankCheck`'s refusal by the trigger's text. The refusal also finds rows that 0.4.0 blanked. One of them should replace the other.
 
 ## After the fixes: a tester of requests and libraries
 
@@ -263,15 +268,29 @@ These come from reading the code.
 - A long file that stops after its first part and is run again gets a new batch key. Its tail may then fit the limit and be erased with no approval, while the first batch stays growing.
 - The pin of `--include-reopened` is a hash of the list. A repeat with `--by email`, or with one line corrected, may have another list, and so erase someone who has returned.
 - Python's `Transport.once` has its own deadline, so paused authority nodes can take a store call past `timeout_s`.
-- I only read the console's changes, the Java and TypeScript libraries, workers' pages and `ports.json`. I did not try a recovery with several requests for one subject.
+- These were only read: the console's changes, the Java and TypeScript libraries, workers' pages and `ports.json`. Not tried: a recovery with several requests for one subject.
 
 ## After the fixes: a tester of PostgreSQL
 
 - `cenotaph.leased()` reads the time before it reads `cenotaph.clock`, so a backend that is paused between the two finds no lease. With pauses of 0.4 s,
   `DIRECT=1 paused-backend-finds-the-database-closed` saw that 16 times on 15 (087aae7a). On 18 (15565aa1) it saw 67, and its watcher saw one lapse.
   It saw none on 0.4.0 or without pauses. No app's statement failed in 200 pauses, so this is no find. Reading the sequence first should end it.
-- One `UPDATE users; ALTER TABLE users` deadlocked under load. I did not run the twin under load, so a plain database may do the same.
-- I did not try subscribers, read replicas, restores, reopened subjects or changes of ids by `--after`. The migrations are hand-written SQL, and no framework ran.
+- One `UPDATE users; ALTER TABLE users` deadlocked under load. The twin was not run under load, so a plain database may do the same.
+- Not tried: subscribers, read replicas, restores, reopened subjects or changes of ids by `--after`. The migrations are hand-written SQL, and no framework ran.
+
+## After the fixes: a tester of stores, members and recovery
+
+- `DiskRoom` answers 429 before the table of repeats is consulted, so a repeat of a stored write may be told that it was never judged.
+- `WritableCopy.wipe` also asks only its own shard for proof, so it may have guard-2's gap.
+- `ArchivePoll` takes the highest mark once. One member's archive from another history may hold the whole authority until a restart or `hold confirm`. A peer of 0.4.0 counts as an archive that was read and is empty.
+- Nothing was run on mixed releases, one-way links, or the recovery of hubs (leads-3, 4, 8 and 9).
+
+## After the fixes: a tester of services and buckets
+
+- `Recount` may repeat its pass without end while one subject's count fails. One attempt saw no patrol in its window.
+- `Identifiers.isCurrent` may call a live address lost if the subject was reopened before the directory joined.
+- Lists now need `GetBucketVersioning`, which keys made for 0.4.0 may lack.
+- There was no load with faults, no vendor, no Redis export and no TypeScript.
 
 ## After the fixes: checks still to make
 

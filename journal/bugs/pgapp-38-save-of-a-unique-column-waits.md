@@ -2,7 +2,7 @@
 
 ## Found by
 
-The fixer of [pgapp-20](pgapp-20-saving-a-parent-deadlocks.md), while looking for its cause elsewhere.
+The developer who fixed [pgapp-20](pgapp-20-saving-a-parent-deadlocks.md), while looking for its cause elsewhere.
 
 ## How it showed
 

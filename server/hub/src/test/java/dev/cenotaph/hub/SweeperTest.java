@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
@@ -149,6 +151,24 @@ class SweeperTest {
     assertThat(sweeper.count(targets("ann", "bo"))).containsExactly(0, 0);
     assertThat(store.rows).containsEntry("bo", 2L);
     assertThat(store.guards).containsEntry("bo", 3L);
+  }
+
+  @Test
+  void anAnswerOfOldDoesNotReachRowsThatALaterRestoreBrings() throws IOException {
+    fence("bo", "bo");
+    join();
+    store.rows.put("bo", 2L);
+    listed.getDirectivesBuilder().setOldRows(Positions.of(1).toMessage());
+    List<Target> bo = List.of(new Target("bo", 1));
+    assertThat(sweeper.sweep(bo, 10)).containsExactly(2);
+
+    store.rows.put("bo", 1L);
+    store.guards.clear();
+    store.state = new GuardedStore.State("", "");
+    sweeper.shutOutEarlierWriters();
+    sweeper.sweep(bo, 10);
+
+    KnownBug.expectedToFail("hubs-4", () -> assertThat(store.rows).containsEntry("bo", 1L));
   }
 
   @Test
