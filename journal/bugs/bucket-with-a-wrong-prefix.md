@@ -10,4 +10,4 @@ Found by a developer. The manual only warned of it.
 
 **Test.** `BucketTest.aWrongPrefixIsNotTakenForAnEmptyStore`.
 
-**Still open.** An independent tester of the hubs found that `people/12/invoices/7/` keeps subject 7's erasure partial while the right prefix has few folders. A prefix that is too short lists just the same. The check stays, since it names its remedy, and without it such a prefix confirms erasures that deleted nothing. `BucketTest.aSubfolderThatIsNamedLikeAnotherSubjectDoesNotFailItsCount` shows it.
+**Still open.** [A subfolder can block another subject's erasure](hubs-3-subfolder-blocks-an-erasure.md).
