@@ -19,10 +19,13 @@ import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a leader's log to one follower. It differs from Ratis's own in three ways.
+ * Sends a leader's log to one follower. It differs from Ratis's own in four ways.
  *
  * <p>It believes a follower which says that it has lost entries. Ratis never sends an acknowledged
  * entry again, so a follower with an old disk would stay behind until the next election.
+ *
+ * <p>It sends the last entry again if its acknowledgement was lost. Ratis waits for the next
+ * entry's, but a leader takes none until its first is committed.
  *
  * <p>It tells an idle follower of a commit at once, by a heartbeat. Ratis waits for the next one
  * that is due, or appends a metadata entry, which costs every member a second sync.
@@ -34,11 +37,13 @@ final class Appender extends GrpcLogAppender {
   private static final Duration LEAST_TRANSFER_GRACE = Duration.ofSeconds(24);
 
   private static final long SLOW_SYNC_BYTES_PER_S = 10_000_000;
+  private static final Duration BETWEEN_REPEATS = Duration.ofMillis(500);
 
   private final AwaitForSignal signal = new KeptSignal();
   private final LongSupplier reached = this::reached;
   private volatile long toldCommitIndex = RaftLog.INVALID_LOG_INDEX;
   private volatile long sentSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
+  private volatile Timestamp sentEntriesAt = Timestamp.currentTime();
 
   /** Null unless a snapshot is being sent. */
   private volatile @Nullable Transfer transfer;
@@ -131,11 +136,31 @@ final class Appender extends GrpcLogAppender {
     transfer = null;
     boolean idle = !hasPendingDataRequests();
     long commitIndex = getRaftLog().getLastCommittedIndex();
+    if (idle && !heartbeat) {
+      repeatIfUnacknowledged(commitIndex);
+    }
     AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+    if (request != null && request.getEntriesCount() > 0) {
+      sentEntriesAt = Timestamp.currentTime();
+    }
     if (request != null && (idle || request.hasPreviousLog())) {
       toldCommitIndex = commitIndex;
     }
     return request;
+  }
+
+  /**
+   * For when no answer is awaited any more. A heartbeat's answer acknowledges nothing, and a
+   * follower refuses an entry that it knows to be committed.
+   */
+  private void repeatIfUnacknowledged(long commitIndex) {
+    FollowerInfo follower = getFollower();
+    long sent = follower.getNextIndex() - 1;
+    if (sent > Math.max(commitIndex, follower.getMatchIndex())
+        && !hasAppendEntries()
+        && sentEntriesAt.elapsedTimeMs() >= BETWEEN_REPEATS.toMillis()) {
+      follower.setNextIndex(sent);
+    }
   }
 
   @Override
