@@ -28,4 +28,6 @@ If the others commit the entry, the follower's match index stays behind until th
 
 ## Test
 
-`LostAcknowledgementTest` fails without the fix. `SeatingTest` is unchanged.
+`LostAcknowledgementTest` fails without the fix.
+
+Repeating `SeatingTest` under load halted two of three JVMs for another reason. It added a node before any leader had written an entry. The newcomer had an empty floor, and Ratis closed its server, by its source because it stood for election unseated. The set-up now waits for a leader of each group. A real addition is an entry of the fence log, so only an audit group that has never had a leader could meet this.

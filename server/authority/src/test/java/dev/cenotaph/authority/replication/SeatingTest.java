@@ -34,6 +34,9 @@ class SeatingTest {
     cluster.first = list(0, 1, 2).build();
     cluster.start(0, 1, 2);
     cluster.awaitCaughtUp();
+    // An empty log counts as caught up, but a real change of members needs a leader.
+    Cluster.insist(() -> cluster.fence(0).catchUp());
+    Cluster.insist(() -> cluster.audit(0).catchUp());
   }
 
   @AfterEach
