@@ -323,7 +323,7 @@ BEGIN
   -- This trigger costs each update and delete a little, so it is added only where it is needed. A migration would
   -- keep the locks until its end, so it gets only the tables that it has locked already, and sweeps see to the rest.
   FOR unwatched IN SELECT * FROM cenotaph_private.unwatched u WHERE u.relation IN (SELECT l.relation FROM pg_locks l
-      WHERE pid = pg_backend_pid() AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')) ORDER BY relispartition LOOP
+      WHERE pid = pg_backend_pid() AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock')) AND NOT relispartition LOOP
     PERFORM cenotaph_private.watch(unwatched);
   END LOOP;
   PERFORM set_config('cenotaph.changing', coalesce(changing, ''), true);
