@@ -26,7 +26,8 @@ out of order.
 
 ## Cost
 
-In that rare case an append log has a row twice, as after any failed job.
+In that rare case an append log has a row twice, as after any failed job. `WorkersTest.aJobOutlastsATakeoverThatSplitsItsBatch`
+shows the failed job, and is expected to fail.
 
 ## What failed
 

@@ -7,3 +7,5 @@ If the data or a backup is from before a split, every shard that shares its subj
 That costs each of them a backup. A child's repair cannot fetch from the kept parent, so the tester's script still fails: all 20 rows stay in files, and `accept-loss` serves only 10. Copying the parent's backup to the child was not tried.
 
 The test is `NodeMovesTest.aCopyFromBeforeASplitIsKeptUntilTheChildShowsASoundBackupToo`.
+
+`SalvageTest.aChildTakesItsRowsFromAParentThatAFormerNodeHasKept` shows that the child's repair finds no rows, and is expected to fail.

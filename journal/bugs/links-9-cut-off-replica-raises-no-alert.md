@@ -14,4 +14,5 @@ After 60 s the replica served an old value and was ready, with no alert. Only `c
 
 ## Test
 
-None yet.
+`ReplicaTest.itSaysSoWhenItIsCutOffFromAnOnlyCopyThatServes` is expected to fail. Its scripted map only names the primary, so a fix
+that has the authority say more must add that to the map.

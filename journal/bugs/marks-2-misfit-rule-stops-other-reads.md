@@ -19,3 +19,5 @@ Unsharing's gate checks only the tables that it changes. A misfit in one of thos
 ## Test
 
 `DriftTest.ownersGoOnLeavingSharedRowsWhileAnotherTablesRuleDoesNotFit`.
+
+`andDoSoIfThatTableHasSharedRowsToo`, in the same class, shows the `40001` that remains, and is expected to fail.

@@ -23,3 +23,9 @@ That sweep fails and is tried again while a table cannot be locked within 500 ms
 ## Test
 
 `OrdinaryAppsTest.aFirstTriggerLocksNoOtherTable`
+
+## What failed
+
+The first form of the fix also took in locked partitions. A partition has the trigger only through its parent, so a database's first
+`CREATE TRIGGER` failed if it was on a partition: `trigger "zzz_cen_sweep" for table "payments_old" does not exist`. Partitions are now left
+to the next sweep. `OrdinaryAppsTest.aFirstTriggerMayBeOnAPartition` fails without that.

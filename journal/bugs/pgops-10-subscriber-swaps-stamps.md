@@ -25,3 +25,5 @@ Such a subscriber needs one more `attach`. Its table is open between the first c
 ## Test
 
 `PublishedLinksTest.theSubscribersTableIsClosedUntilAnAttachTakesThePublishersNames`.
+
+`itIsClosedEvenBeforeTheAgentsNextSurvey`, in the same class, shows the gap that remains, and is expected to fail.

@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -254,6 +255,38 @@ class WorkersTest {
 
     assertThat(result).isEqualTo(Job.Result.FAILED);
     assertThat(queue.keys()).startsWith("a", "b", "c");
+  }
+
+  @Test
+  void aJobOutlastsATakeoverThatSplitsItsBatch() {
+    String[] keys = IntStream.range(0, 100).mapToObj(i -> "k" + i).toArray(String[]::new);
+    CompletableFuture<Void> allCalled = new CompletableFuture<>();
+    AtomicInteger firstResentBatch = new AtomicInteger();
+    // The first write goes alone. The others share a batch, which meets the takeover.
+    queue.script =
+        write -> {
+          if (write.id() == 1) {
+            allCalled.thenRun(write::accept);
+          } else if (write.id() <= keys.length && !write.sender().getResent()) {
+            write.notPrimary("");
+          } else if (firstResentBatch.compareAndSet(0, queue.batches.get())
+              || firstResentBatch.get() == queue.batches.get()) {
+            write.turnAway(TurnedAway.Cause.OVERLOADED);
+          } else {
+            write.accept();
+          }
+        };
+
+    Job.Result result =
+        runOneJob(
+            job -> {
+              CompletableFuture<?> written = putAll(job, "queue", keys);
+              allCalled.complete(null);
+              return written;
+            });
+
+    expectedToFail("clients-12", () -> assertThat(result).isEqualTo(Job.Result.DONE));
+    assertThat(failures).singleElement().asString().contains("OVERLOADED");
   }
 
   private CompletableFuture<?> putAll(Job job, String store, String... keys) {

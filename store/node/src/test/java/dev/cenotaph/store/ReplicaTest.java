@@ -17,6 +17,7 @@ import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Tuning;
 import dev.cenotaph.store.v1.OfferRequest;
@@ -72,6 +73,30 @@ class ReplicaTest {
     assertThat(replica.keysOf("ann")).isEqualTo(keys(1, 20));
     assertThat(replica.store().status().replayedRecords()).isEqualTo(21);
     assertThat(replica.store().status().replicaLagMs()).isZero();
+  }
+
+  @Test
+  void itSaysSoWhenItIsCutOffFromAnOnlyCopyThatServes() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    replica.close();
+    primary.put("ann", 10, 15);
+    // It keeps its files, and looks for its primary on a reserved port where nothing listens.
+    replica = new TestNode(dir, StoreKind.KEY_VALUE).replica();
+    StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
+    map.addShardsBuilder().setPrimary(primary.name()).addCopiesBuilder().setNode(primary.name());
+    long never = Long.MAX_VALUE;
+    replica.start(new Tuning(8192, never, never, Duration.ofHours(1), never, Duration.ZERO));
+    replica.host().learn(map.build());
+    until(() -> replica.store().status().notFollowing() != null);
+    until(
+        () ->
+            String.valueOf(replica.store().status().notServing())
+                .matches("null|.*cannot follow.*"));
+
+    String complaint = replica.store().status().notServing();
+
+    KnownBug.expectedToFail("links-9", () -> assertThat(complaint).contains("cannot follow"));
+    assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 10));
   }
 
   @Test

@@ -1,14 +1,19 @@
 package dev.cenotaph.store;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.StoreShards;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +55,54 @@ class SalvageTest {
       assertThat(holder.keysOf("ann")).isEqualTo(keys(0, 5));
       assertThat(holder.keysOf("bob")).containsExactly("scan");
       assertThat(holder.count("gone")).isZero();
+    }
+  }
+
+  @Test
+  void aChildTakesItsRowsFromAParentThatAFormerNodeHasKept() throws Exception {
+    try (var shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING)) {
+      TestNode holder = shard.nodes.get(0);
+      TestNode former = shard.nodes.get(1);
+      shard.primary().put("ann", 0, 5);
+      former.awaitCaughtUpWith(shard.primary());
+      shard.close();
+      holder.loseDisk();
+      holder.record.shard = null;
+      holder.record.reachable = false;
+      holder.alone = true;
+      holder.childRecord.log = Optional.of(LogMark.newBuilder().setEpochId(9).setOffset(5).build());
+      former.record.shard = null;
+      former.record.reachable = false;
+      // Since the former node's files were written, ann's half was split off and both have moved.
+      StoreShards.Builder map = StoreShards.newBuilder().setStore("main");
+      map.addNodesBuilder().setName(former.name());
+      for (int half = 0; half < 2; half++) {
+        String node = half == 0 ? shard.nodes.get(2).name() : holder.name();
+        map.addShardsBuilder()
+            .setShard(half)
+            .setVersion(9)
+            .setModulus(2)
+            .setMoved(true)
+            .addCopiesBuilder()
+            .setNode(node);
+        map.getTableBuilder().addRowsBuilder().setModulus(2);
+      }
+      shard.start(holder, former);
+      holder
+          .host()
+          .reportTo(
+              report ->
+                  PlaceRuling.newBuilder().setKind(PlaceRuling.Kind.HOLD).setShards(2).build());
+      holder.host().learn(map.build());
+      until(() -> holder.host().copy(1) != null);
+      Store child = holder.host().copy(1);
+      until(() -> String.valueOf(child.status().notServing()).contains("may be lost"));
+
+      var options = new RepairOptions(null, List.of(shard.nodes.get(2).name()));
+      Throwable refusal = catchThrowable(child.acceptLoss(options)::get);
+
+      expectedToFail("guard-2", () -> assertThat(refusal).isNull());
+      assertThat(refusal).hasMessageContaining("No copy has a row of this shard");
     }
   }
 }

@@ -1,9 +1,11 @@
 package dev.cenotaph.postgres.attach;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.postgres.AttachedBank;
 import java.sql.Connection;
@@ -202,5 +204,23 @@ class DriftTest extends AttachedBank {
     store.engine().conceal(Duration.ofMinutes(1));
 
     assertThat(sql(app, "SELECT concat(a, b) FROM chats")).containsExactly("bo");
+  }
+
+  @Test
+  void andDoSoIfThatTableHasSharedRowsToo() throws Exception {
+    add(
+        "CREATE TABLE chats (a text, b text); CREATE TABLE calls (a text, b text); INSERT INTO chats VALUES ('ann', 'bo')",
+        """
+        {"name": "public.chats", "subject": ["a", "b"], "owned": {}}, {"name": "public.calls", "subject": ["a", "b"], "owned": {}}""");
+    server.sql("ALTER TABLE calls ALTER a SET NOT NULL");
+    fence("ann", 2);
+    store.engine().conceal(Duration.ofSeconds(1));
+
+    Throwable refused = catchThrowable(() -> sql(app, "TABLE chats"));
+
+    expectedToFail("marks-2", () -> assertThat(refused).isNull());
+    assertFails("40001", app, "TABLE chats");
+    assertThat(faultDetails())
+        .anyMatch(fault -> fault.contains("no longer fit") && fault.contains("public.calls"));
   }
 }

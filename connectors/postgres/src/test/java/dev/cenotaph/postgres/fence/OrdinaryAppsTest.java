@@ -251,6 +251,21 @@ class OrdinaryAppsTest extends AttachedBank {
   }
 
   @Test
+  void aFirstTriggerMayBeOnAPartition() throws Exception {
+    server.sql(
+        """
+        CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER touch BEFORE UPDATE ON payments_old FOR EACH ROW EXECUTE FUNCTION touch()""");
+
+    assertThat(faultDetails()).isEmpty();
+    assertThat(erase("ann")).isEqualTo(62);
+    assertThat(
+            server.sql(
+                "SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = 'zzz_cen_sweep' AND tgenabled = 'A'"))
+        .contains("payments", "payments_old");
+  }
+
+  @Test
   void aRenamedTableStopsNoWrite() throws Exception {
     add(
         """

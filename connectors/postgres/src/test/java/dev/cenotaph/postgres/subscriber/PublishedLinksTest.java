@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.subscriber;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -50,6 +51,14 @@ class PublishedLinksTest extends AttachedBank {
 
     assertThat(copy.faultDetails()).isEmpty();
     assertThat(sql(copy.app, "SELECT id FROM gifts")).containsExactly("2");
+  }
+
+  @Test
+  void itIsClosedEvenBeforeTheAgentsNextSurvey() throws Exception {
+    copy.fence("cy", 2);
+
+    expectedToFail("pgops-10", () -> assertFails("CE002", copy.app, "TABLE gifts"));
+    assertThat(sql(copy.app, "SELECT id FROM gifts")).as("cy's gift shows").contains("1");
   }
 
   @Test
