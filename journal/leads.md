@@ -304,3 +304,6 @@ These come from reading the code.
 - The manual's contradictions have not been settled, except where a fix touched them.
 - `archive set` accepts a missing folder. A recovery of a split and a move may list a wrong written-off disk. A taker that names shards misses a split's children.
 - A dry run says "found nowhere, so check for a typo" even when a store gave no answer.
+- By the code, a counted bucket's export still has a reopened subject's restored files.
+- `BucketsTest`'s race once failed at a load of 200, when SeaweedFS gave no answer to a `PutObject` within 8 s.
+- No patrol finds what 0.4.0 left behind through pgapp-2, 9, 10, 19 or 36, since it has no trace of its subject.
