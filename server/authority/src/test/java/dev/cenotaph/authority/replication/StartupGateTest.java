@@ -8,6 +8,7 @@ import dev.cenotaph.authority.replication.StartupGate.Inquiry;
 import dev.cenotaph.authority.replication.StartupGate.Parting;
 import dev.cenotaph.authority.replication.StartupGate.Poll;
 import dev.cenotaph.authority.replication.StartupGate.Report;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.members.KnownMembers;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.AuthorityMember;
@@ -249,6 +250,18 @@ class StartupGateTest {
     known.learn(list(2, "b", "c").setJoining(node("d")).build());
 
     assertThat(heir.sawStart("b", 1)).isNull();
+  }
+
+  @Test
+  void aPartingIsKeptThoughAnotherNodeStartsMeanwhile() {
+    StartupGate heir = opened(among("b", "c"));
+    long generation = heir.inquiry().generation();
+    assertThat(heir.sawStart("d", 9)).isNull();
+
+    heir.parted("b", generation, PARTING);
+
+    Parting claimed = heir.sawStart("b", 1);
+    KnownBug.expectedToFail("seats-2", () -> assertThat(claimed).isEqualTo(PARTING));
   }
 
   private static Optional<Floor> pollTwice(
