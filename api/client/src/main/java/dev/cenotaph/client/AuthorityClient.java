@@ -128,6 +128,7 @@ public final class AuthorityClient {
   /** For a caller that sends this many subjects part by part, as to show its progress. */
   public ErasureBatch batch(
       int subjects, String ticket, @Nullable Instant due, boolean literalIds) {
+    checkArgument(due == null || due.toEpochMilli() != 0, "The due date is out of range");
     return new ErasureBatch(
         this,
         EraseRequest.newBuilder()

@@ -150,6 +150,30 @@ class CenotaphTest {
   }
 
   @Test
+  void soDoesACorrectedListUnderTheSameTicket() throws Exception {
+    run("erase", "twice", "typo-l", "--yes", "--include-reopened", "--wait", "--ticket", "DSR-3")
+        .expect(0);
+    run("reopen", "twice").expect(0);
+
+    run("erase", "twice", "typo-1", "--yes", "--include-reopened", "--ticket", "DSR-3").expect(4);
+
+    assertThat(run("status", "twice", "--json").json().get("erased").asBoolean()).isFalse();
+    assertThat(run("status", "typo-1", "--json").json().get("erased").asBoolean()).isTrue();
+  }
+
+  @Test
+  void aDueDateAtTheEpochIsNotTakenForNone() throws Exception {
+    assertThat(run("erase", "undated", "--yes", "--due", "1970-01-01T00:00:00Z").expect(2).err())
+        .contains("out of range");
+  }
+
+  @Test
+  void aWebhooksPortMustExist() throws Exception {
+    assertThat(run("webhook", "add", "desk", "http://127.0.0.1:80800/").expect(2).err())
+        .contains("port");
+  }
+
+  @Test
   void anAddressLateInALongFileIsNamedBeforeAnyoneIsErased() throws Exception {
     String ids =
         IntStream.range(0, 10_001).mapToObj(i -> "long-" + i + "\n").collect(Collectors.joining());

@@ -355,8 +355,14 @@ final class ControlLedger {
   }
 
   private static Deliveries union(Deliveries old, Deliveries more) {
-    return more.toBuilder()
-        .setAcknowledged(union(old.getAcknowledged(), more.getAcknowledged()))
+    Positions offered =
+        Positions.from(union(old.getOffered(), more.getOffered()))
+            .minus(Positions.from(more.getCompleted()));
+    Deliveries.Builder all = more.toBuilder().clearOffered();
+    if (!offered.isEmpty()) {
+      all.setOffered(offered.toMessage());
+    }
+    return all.setAcknowledged(union(old.getAcknowledged(), more.getAcknowledged()))
         .setCompleted(union(old.getCompleted(), more.getCompleted()))
         .setEvents(union(old.getEvents(), more.getEvents()))
         .setLapses(union(old.getLapses(), more.getLapses()))

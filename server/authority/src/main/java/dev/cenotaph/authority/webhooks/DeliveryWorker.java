@@ -112,12 +112,14 @@ final class DeliveryWorker implements Runnable {
           controls.read(view -> new Outbox(view, endpoint).next(shares, from, reversals)).get();
       turn = round.turn();
       Deliveries.Builder after = round.passed().toBuilder();
+      if (!after.getReversal().equals(saved().getReversal())) {
+        // A completion among them would follow the message that takes it back.
+        unsent.clear();
+      }
+      recordOffers(round);
       boolean delivered = deliver(dated(round.messages()), after);
       Deliveries next = withStatus(after);
-      Deliveries saved =
-          controls
-              .peek(view -> view.controls().deliveries(endpoint.name()))
-              .orElse(Deliveries.getDefaultInstance());
+      Deliveries saved = saved();
       if (!next.equals(saved)) {
         controls.delivered(Feed.beyond(saved, next)).get();
       }
@@ -126,6 +128,33 @@ final class DeliveryWorker implements Runnable {
       LOG.warn("Webhook {} waits for the authority: {}", endpoint.name(), e.getMessage());
       restsUntilMs = now + FIRST_BACKOFF_MS;
       return false;
+    }
+  }
+
+  private Deliveries saved() {
+    return controls
+        .peek(view -> view.controls().deliveries(endpoint.name()))
+        .orElse(Deliveries.getDefaultInstance());
+  }
+
+  /**
+   * An endpoint may act on a completion and fail to answer, so each is on record before it goes.
+   */
+  private void recordOffers(Outbox.Round round) throws InterruptedException, ExecutionException {
+    long[] completions =
+        round.messages().stream()
+            .map(Message::key)
+            .filter(key -> key.feed() == Feed.COMPLETED)
+            .mapToLong(Message.Key::number)
+            .toArray();
+    Positions fresh = Positions.of(completions).minus(Positions.from(round.passed().getOffered()));
+    if (!fresh.isEmpty() && controls.peek(view -> view.controls().level() >= 5).orElse(false)) {
+      controls
+          .delivered(
+              Feed.beyond(saved(), round.passed()).toBuilder()
+                  .setOffered(fresh.toMessage())
+                  .build())
+          .get();
     }
   }
 

@@ -34,7 +34,7 @@ enum Feed {
 
   /** Only what is new, since the whole can outgrow a command. */
   static Deliveries beyond(Deliveries saved, Deliveries now) {
-    Deliveries.Builder more = now.toBuilder();
+    Deliveries.Builder more = now.toBuilder().clearOffered();
     for (Feed feed : values()) {
       feed.setter.accept(more, feed.done(now).minus(feed.done(saved)).toMessage());
     }

@@ -12,9 +12,9 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Finds the erasures that are no longer as an endpoint was told. A lapse, a withdrawn confirmation
- * or a new store can turn any number partial at once, so one message names many. It is saved before
- * it is sent, and the next waits for it, so that they arrive in order and unchanged.
+ * Finds the erasures that are no longer as an endpoint may have been told. A lapse, a withdrawn
+ * confirmation or a new store can turn any number partial at once, so one message names many. It is
+ * saved before it is sent, and the next waits for it, so that they arrive in order and unchanged.
  */
 final class Reversals {
   private static final int ERASURES_PER_MESSAGE = 1000;
@@ -48,7 +48,11 @@ final class Reversals {
     Positions unsettled = catalog.unsettled();
     Positions settled = partial.minus(unsettled).lowest(ERASURES_PER_MESSAGE);
     Positions left =
-        Feed.COMPLETED.done(done).intersect(unsettled).minus(Positions.range(1, after));
+        Feed.COMPLETED
+            .done(done)
+            .plus(Positions.from(done.getOffered()))
+            .intersect(unsettled)
+            .minus(Positions.range(1, after));
     Positions open = left.lowest(ERASURES_PER_MESSAGE);
     Positions turned = ids(catalog, open.minus(partial), entry -> !catalog.isComplete(entry));
     Positions back =

@@ -207,6 +207,24 @@ class WebhookDeliveryTest extends ApiTest {
     assertThat(accepted).hasSize(4);
   }
 
+  @Test
+  void soDoesOneWhoseAnswerToTheCompletionWasLost() throws Exception {
+    rejection = 504;
+    accepts = message -> !message.equals("erasure.completed ann");
+    deliverSince(0);
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    await().atMost(Duration.ofSeconds(50)).until(() -> !rejected.isEmpty());
+
+    api.authority.operations().register("crm", 1, "olga").join();
+
+    awaitAccepted("erasures.partial_again 1");
+    accepts = message -> true;
+    api.confirm("crm", 1);
+    awaitAccepted("erasures.complete_again 1");
+    awaitAccepted("erasure.completed ann");
+  }
+
   private void awaitAccepted(String message) {
     await().atMost(Duration.ofSeconds(50)).until(() -> accepted.contains(message));
   }

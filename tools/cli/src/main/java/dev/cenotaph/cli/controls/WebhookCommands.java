@@ -6,6 +6,7 @@ import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.launcher.WebhooksFile;
 import dev.cenotaph.protocol.config.Webhook;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ public final class WebhookCommands {
       String caPem = caFile == null ? null : Files.readString(caFile);
       Webhook added =
           new Webhook(name, url, List.of(Webhook.newSecret()), System.currentTimeMillis(), caPem);
+      checkArgument(URI.create(url).getPort() <= 65_535, "A port cannot be above 65535");
       all.add(added);
       WebhooksFile.write(dir, all);
       print(added, "The receiver's secret: " + added.secrets().get(0));

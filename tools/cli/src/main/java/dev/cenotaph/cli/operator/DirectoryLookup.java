@@ -31,11 +31,28 @@ final class DirectoryLookup {
 
   /** It reads no further than the line's end, since the answer to a question may follow. */
   static DirectoryLookup read(String kind, InputStream in, PrintWriter prompts) throws IOException {
+    return read(kind, in, prompts, "");
+  }
+
+  /**
+   * With no question to answer, a second line would be a second person who was not erased. A pipe
+   * may bring it at any time, so that is read to its end. A terminal has pasted lines at once.
+   */
+  static DirectoryLookup readAlone(
+      String kind, InputStream in, boolean terminal, PrintWriter prompts) throws IOException {
+    DirectoryLookup person = read(kind, in, prompts, terminal ? "" : ", and end the input");
+    int most = terminal ? Math.min(MAX_BYTES, in.available()) : MAX_BYTES;
+    checkArgument(new String(in.readNBytes(most), UTF_8).isBlank(), "Give one %s at a time", kind);
+    return person;
+  }
+
+  private static DirectoryLookup read(String kind, InputStream in, PrintWriter prompts, String hint)
+      throws IOException {
     checkArgument(
         StoreSpec.isName(kind),
         "--by takes a kind, such as email. The value goes on standard input");
     if (in.available() == 0) {
-      prompts.println("Enter the " + kind + ":");
+      prompts.println("Enter the " + kind + hint + ":");
       prompts.flush();
     }
     ByteArrayOutputStream line = new ByteArrayOutputStream();
@@ -46,14 +63,6 @@ final class DirectoryLookup {
     String value = line.toString(UTF_8).strip();
     checkArgument(!value.isEmpty(), "Give the %s on standard input", kind);
     return new DirectoryLookup(kind, value);
-  }
-
-  /** Without a question to answer, a second line would be a second person who was not erased. */
-  void requireNoOther(InputStream in) throws IOException {
-    checkArgument(
-        new String(in.readNBytes(Math.min(MAX_BYTES, in.available())), UTF_8).isBlank(),
-        "Give one %s at a time",
-        kind);
   }
 
   List<String> subjects(HttpApi api, String ticket, boolean literalIds) throws IOException {

@@ -202,10 +202,10 @@ public final class EraseCommand extends ClusterCommand {
       checkArgument(
           named.isEmpty() && file == null,
           "--by reads standard input, and takes no subject or --file");
-      DirectoryLookup person = DirectoryLookup.read(by, System.in, progress());
-      if (yes || dryRun) {
-        person.requireNoOther(System.in);
-      }
+      DirectoryLookup person =
+          yes || dryRun
+              ? DirectoryLookup.readAlone(by, System.in, System.console() != null, progress())
+              : DirectoryLookup.read(by, System.in, progress());
       List<String> subjects = person.subjects(httpApi(), ticket, literalIds);
       if (ticket.isEmpty() && !dryRun) {
         ticket = "request-" + UUID.randomUUID();
@@ -315,7 +315,7 @@ public final class EraseCommand extends ClusterCommand {
               tally,
               reopened,
               includeReopened
-                  ? "give a new --ticket, since they returned after this command was first run"
+                  ? "give a new --ticket, since they returned after this request was first made"
                   : "add --include-reopened"));
     }
     if (cancelled > 0) {

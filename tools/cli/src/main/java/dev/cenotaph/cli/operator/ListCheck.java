@@ -60,8 +60,8 @@ record ListCheck(HttpApi api, Batch batch, PrintWriter progress) {
   }
 
   /**
-   * The generations of the reopened subjects. One who has returned since this list was first given
-   * under this ticket is left out, so that running a command again does not erase them.
+   * The generations of the reopened subjects. One who has returned since this request was first
+   * made is left out, so that running a command again does not erase them.
    */
   Map<String, Long> reopened(String ticket) throws IOException {
     try {
@@ -91,9 +91,7 @@ record ListCheck(HttpApi api, Batch batch, PrintWriter progress) {
   }
 
   private Map<String, Long> reopenedBeforeFirstRun(String ticket) throws IOException {
-    Hasher list = Hashing.sha256().newHasher().putString(ticket, UTF_8);
-    batch.subjects().stream().sorted().forEach(id -> list.putChar('\n').putString(id, UTF_8));
-    String key = list.hash().toString();
+    String key = requestKey(ticket);
     Map<String, Long> generations = new HashMap<>();
     for (List<String> part : parts()) {
       for (JsonNode one :
@@ -105,6 +103,15 @@ record ListCheck(HttpApi api, Batch batch, PrintWriter progress) {
       }
     }
     return generations;
+  }
+
+  /** A ticket names its request, however the list is corrected. With none, only the list can. */
+  private String requestKey(String ticket) {
+    Hasher name = Hashing.sha256().newHasher().putString(ticket, UTF_8);
+    if (ticket.isEmpty()) {
+      batch.subjects().stream().sorted().forEach(id -> name.putChar('\n').putString(id, UTF_8));
+    }
+    return name.hash().toString();
   }
 
   private List<List<String>> parts() {
