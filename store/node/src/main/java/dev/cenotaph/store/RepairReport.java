@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param absent the replicas and copies that did not answer, and keep whatever more they hold
  * @param recordedOffset how far the authority knew the lost log to have reached
  * @param setAside the backup in which the node's own data went, if it had rows that were given up
+ * @param fromLog the writes that the node's own log added to the copy that was kept
  */
 public record RepairReport(
     @Nullable Copy kept,
     List<Copy> others,
     List<String> absent,
     long recordedOffset,
-    @Nullable String setAside) {
+    @Nullable String setAside,
+    @Nullable Stretch fromLog) {
+  /** The offsets after one, up to and including another. */
+  public record Stretch(long after, long through) {}
 
   /**
    * One surviving copy of a shard.

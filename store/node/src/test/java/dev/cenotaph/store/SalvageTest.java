@@ -1,12 +1,10 @@
 package dev.cenotaph.store;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -94,15 +92,16 @@ class SalvageTest {
               report ->
                   PlaceRuling.newBuilder().setKind(PlaceRuling.Kind.HOLD).setShards(2).build());
       holder.host().learn(map.build());
+      former.host().learn(map.build());
       until(() -> holder.host().copy(1) != null);
       Store child = holder.host().copy(1);
       until(() -> String.valueOf(child.status().notServing()).contains("may be lost"));
 
       var options = new RepairOptions(null, List.of(shard.nodes.get(2).name()));
-      Throwable refusal = catchThrowable(child.acceptLoss(options)::get);
+      assertThat(child.acceptLoss(options).get().kept().node()).isEqualTo(former.name());
 
-      expectedToFail("guard-2", () -> assertThat(refusal).isNull());
-      assertThat(refusal).hasMessageContaining("No copy has a row of this shard");
+      until(() -> child.status().notServing() == null);
+      assertThat(child.count(List.of("ann"), () -> true).get()).containsExactly(5);
     }
   }
 }

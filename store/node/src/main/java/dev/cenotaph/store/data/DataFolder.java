@@ -125,7 +125,8 @@ public record DataFolder(Path root) {
     Folders.copy(backup.data(), prepare());
   }
 
-  Path incoming() {
+  /** What is ready for {@link #swapIn}. */
+  public Path incoming() {
     return root.resolve("incoming");
   }
 }

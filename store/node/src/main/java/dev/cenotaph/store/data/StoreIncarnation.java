@@ -16,9 +16,7 @@ import dev.cenotaph.participant.Custody;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.ReadFilter;
-import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Throttle;
-import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.store.Store;
 import dev.cenotaph.store.StoreStatus;
@@ -118,20 +116,6 @@ public final class StoreIncarnation implements OpenData, Closeable {
   public void keepOnly(Portion portion, Throttle pace) throws IOException {
     purger.dropOthers(portion, engineLoop, pace);
     heldModulus = portion.modulus();
-  }
-
-  /** Whether any stored row is of this shard's subjects. On the upkeep thread. */
-  public boolean hasRowOf(Portion portion) throws IOException {
-    RowScan scan = engine.rows().rawScan();
-    String cursor = "";
-    do {
-      RowScan.Stretch stretch = scan.scan(cursor, Limits.PAGE_ROWS);
-      if (stretch.rows().stream().anyMatch(row -> portion.owns(row.subject()))) {
-        return true;
-      }
-      cursor = stretch.next();
-    } while (!cursor.isEmpty());
-    return false;
   }
 
   /** Fills a new data folder with the rows, and gives it this marker. */

@@ -117,8 +117,13 @@ public record Lineage(int format, List<Span> spans) {
 
   /** This lineage, and then an epoch that begins at the marker and has written nothing. */
   public Lineage thenEmptyAt(LogMarker start) {
-    Span empty = new Span(start.logId(), start.offset(), start.offset(), 0);
-    return of(Stream.concat(spans.stream(), Stream.of(empty)).toList());
+    return then(start.offset(), start);
+  }
+
+  /** This lineage, and then an epoch that begins after an offset and ends at the marker. */
+  public Lineage then(long after, LogMarker end) {
+    Span next = new Span(end.logId(), after, end.offset(), 0);
+    return of(Stream.concat(spans.stream(), Stream.of(next)).toList());
   }
 
   /** The same epochs, as a shard that has never had a takeover would list them. */

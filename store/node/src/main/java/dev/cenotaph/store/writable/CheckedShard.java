@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckedShard implements ShardChannel {
   private static final String WRITTEN_OFF =
-      "Its disk is written off. It is wiped once its shard does without it";
+      "Its disk is written off. It is wiped once no shard needs its rows";
 
   private final ShardChannel authority;
   private final Identity identity;

@@ -4,12 +4,17 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.RepairReport;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.ReplicationWire;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.v1.OfferRequest;
+import dev.cenotaph.store.v1.Position;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +54,23 @@ record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage 
     return all;
   }
 
+  /**
+   * The best that a copy can give to a repair of its shard, or of the heir that a question names.
+   */
+  static Holding bestOf(WritableCopy copy, Position question) {
+    CopyIncarnation own = copy.current();
+    int laidOut = copy.context().identity().store().shards();
+    Predicate<Holding> fits =
+        each -> {
+          int held = each.backup == null ? own.store().heldModulus() : each.backup.heldModulus();
+          return question.getHeir() == 0
+              || (question.getHeir() - question.getShard()) % Math.max(laidOut, held) == 0;
+        };
+    Holding data = own.holding();
+    return furthest(data.withBackups(copy.context()).stream().filter(fits))
+        .orElse(new Holding(data.node, null, LogMarker.NONE, Lineage.NONE));
+  }
+
   /** An earlier primary's log can be longer by writes that were never confirmed. */
   boolean goesFurtherThan(Holding other) {
     long epoch = epoch();
@@ -86,6 +108,29 @@ record Holding(String node, @Nullable Backup backup, LogMarker reaches, Lineage 
       return 0;
     }
     return lineage.until(lastRecord()).newest().number();
+  }
+
+  /** Fills a folder. */
+  interface Transfer {
+    void to(Path folder) throws IOException;
+  }
+
+  /**
+   * Gets another node's holding ready to be swapped in.
+   *
+   * @throws IllegalStateException if it cannot be had
+   */
+  void fetchInto(DataFolder data, Transfer transfer) throws IOException {
+    try {
+      transfer.to(data.prepare());
+      if (data.incomingMarker().offset() < reaches.offset()) {
+        throw new IOException("It sent less than it had offered");
+      }
+    } catch (IOException e) {
+      data.tidy();
+      throw new IllegalStateException(
+          "Cannot fetch the copy of " + node + ", so nothing has changed. " + e.getMessage(), e);
+    }
   }
 
   RepairReport.Copy describe() {

@@ -4,6 +4,7 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Asks a shard's other copies what they hold. Each question blocks. */
@@ -40,12 +42,32 @@ public record OtherCopies(CopyContext context, int shard) {
    * answer to {@code silent}.
    */
   List<Holding> askFormer(List<String> silent) {
+    return askEach(
+        context.peers().otherNodes().stream().filter(node -> !names().contains(node)),
+        Position.newBuilder(),
+        silent);
+  }
+
+  /** The same, for what any node holds from before a split parted the heir from this shard. */
+  List<Holding> askForHeir(int heir, List<String> silent) {
+    return askEach(
+        Stream.concat(Stream.of(context.identity().node()), context.peers().otherNodes().stream()),
+        Position.newBuilder().setHeir(heir),
+        silent);
+  }
+
+  /** What those of the shard's copies hold that answer, this node's included. */
+  List<Holding> askHolders() {
+    return askEach(
+        context.peers().copiesOf(shard).stream(), Position.newBuilder(), new ArrayList<>());
+  }
+
+  private List<Holding> askEach(
+      Stream<String> nodes, Position.Builder question, List<String> silent) {
     List<Holding> found = new ArrayList<>();
-    for (String node : context.peers().otherNodes()) {
+    for (String node : nodes.toList()) {
       try {
-        if (!names().contains(node)) {
-          found.add(inquire(node, Position.newBuilder()));
-        }
+        found.add(inquire(node, question));
       } catch (StatusRuntimeException e) {
         if (!String.valueOf(e.getStatus().getDescription()).startsWith(WritableCopies.NO_COPY)) {
           silent.add(node);
@@ -74,9 +96,12 @@ public record OtherCopies(CopyContext context, int shard) {
   private static Holding inquire(NodeConfig config, Position question, NodeSpec node) {
     ManagedChannel channel = Channels.peer(config, node.rpc());
     try {
-      return Holding.from(
-          node.name(),
-          ReplicationGrpc.newBlockingStub(channel).withDeadlineAfter(PATIENCE).inquire(question));
+      OfferRequest offer =
+          ReplicationGrpc.newBlockingStub(channel).withDeadlineAfter(PATIENCE).inquire(question);
+      if (offer.getReaches().getHeir() != question.getHeir()) {
+        throw Status.UNIMPLEMENTED.withDescription("Its release is too old").asRuntimeException();
+      }
+      return Holding.from(node.name(), offer);
     } finally {
       channel.shutdownNow();
     }

@@ -17,6 +17,7 @@ import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Recovery;
+import dev.cenotaph.store.v1.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,18 +52,14 @@ final class Repair {
   private final Holding own;
   private final Holding best;
   private final boolean bestIsDamaged;
+  private final @Nullable LogRemains remains;
 
   /**
    * Chooses the copy, and fetches it if it is another node's.
    *
    * @throws IllegalStateException if a better one may exist, or the chosen one cannot be had
    */
-  Repair(
-      CopyContext context,
-      CopyIncarnation primary,
-      Survivors survivors,
-      Inheritance inheritance,
-      RepairOptions options)
+  Repair(CopyContext context, CopyIncarnation primary, Survivors survivors, RepairOptions options)
       throws IOException {
     this.context = context;
     data = context.data();
@@ -72,9 +70,12 @@ final class Repair {
     hearReplicas(primary.replicas().list(), survivors, options.without());
     List<String> silent = hearOtherCopies(primary.log().loss() == null);
     hearFormerCopies(options.without());
-    if (hasNoRow()) {
-      inheritance.find(options.from() != null).ifPresent(sources::add);
-    }
+    Optional<Holding> inherited =
+        hasNoRow()
+            ? new Inheritance(context, fences)
+                .fetch(options.from() != null, nodes -> goOnWithout(nodes, options.without()))
+            : Optional.empty();
+    inherited.ifPresent(sources::add);
     List<Holding> furthest = choose(options.from());
     requireNoBetterCopy(furthest.get(0), silent, options);
     Holding tried;
@@ -82,27 +83,39 @@ final class Repair {
     Iterator<Holding> untried = furthest.iterator();
     do {
       tried = untried.next();
-      damage = tried.equals(own) ? primary.store().damage() : damageOnceFetched(tried, survivors);
+      if (!tried.equals(own) && !inherited.equals(Optional.of(tried))) {
+        fetch(tried, survivors);
+      }
+      damage =
+          tried.equals(own)
+              ? primary.store().damage()
+              : data.damageInIncoming(context.identity().store().kind());
     } while (damage != null && untried.hasNext());
     best = tried;
     bestIsDamaged = damage != null;
     // A damaged copy may still be the best there is, but only an operator can choose it.
     if (bestIsDamaged && options.from() == null) {
-      data.tidy();
       throw new IllegalStateException(
           "The copy that goes furthest, %s, is damaged, so nothing has changed: %s. Choose a copy with --from NODE, or accept the loss on another of the shard's copies. If a damaged copy replaces this node's data, that is set aside"
               .formatted(best.backup() == null ? best.node() : best.backup().folder(), damage));
     }
+    boolean wantsLog = options.from() == null || own.node().equals(options.from());
+    remains = wantsLog ? addOwnLog(primary) : null;
   }
 
-  private @Nullable String damageOnceFetched(Holding source, Survivors survivors)
-      throws IOException {
-    if (source.backup() == null) {
-      fetch(source, survivors);
-    } else {
-      data.copyIn(source.backup());
+  private @Nullable LogRemains addOwnLog(CopyIncarnation primary) throws IOException {
+    // A copy whose log continues its data applies that as it closes.
+    if (best.equals(own) && primary.hasReadableLog() && primary.log().loss() == null) {
+      return null;
     }
-    return data.damageInIncoming(context.identity().store().kind());
+    return best.equals(own)
+        ? LogRemains.addTo(
+            own.reaches(),
+            lineageOfBest(),
+            () -> primary.store().snapshot(data.prepare(), own.reaches()),
+            context,
+            fences)
+        : LogRemains.addTo(data.incomingMarker(), lineageOfBest(), () -> {}, context, fences);
   }
 
   /** Adds the replicas' copies to the sources. */
@@ -161,8 +174,9 @@ final class Repair {
     Holding furthest = Holding.furthest(elsewhere.stream()).orElse(chosen);
     checkState(
         options.from() != null || !furthest.goesFurtherThan(chosen),
-        "%s holds more of the shard, so accept the loss there",
-        furthest.node());
+        "%s holds more of the shard, so accept the loss there. This copy can be read through offset %s. If that node sends you back, its log is damaged too, so add --from NODE on the one that reads further",
+        furthest.node(),
+        chosen.lastRecord());
     goOnWithout(silent, options.without());
   }
 
@@ -172,7 +186,7 @@ final class Repair {
         "No answer from %s, which may hold writes that no other copy has. Start it and ask again,"
             + " or repair without it (--without NODE)",
         String.join(", ", silent.stream().filter(node -> !excused.contains(node)).toList()));
-    absent.addAll(silent);
+    silent.stream().filter(node -> !absent.contains(node)).forEach(absent::add);
   }
 
   private Stream<Holding> allKnown() {
@@ -204,24 +218,13 @@ final class Repair {
   }
 
   private void fetch(Holding source, Survivors survivors) throws IOException {
-    try {
-      Path incoming = data.prepare();
-      if (salvageable.contains(source)) {
-        Salvage.fetch(context, source.node(), incoming, fences);
-      } else {
-        survivors.fetch(source.node(), incoming);
-      }
-      if (JournaledEngine.markerOf(incoming).offset() < source.reaches().offset()) {
-        throw new IOException("It sent less than it had offered");
-      }
-    } catch (IOException e) {
-      data.tidy();
-      throw new IllegalStateException(
-          "Cannot fetch the copy of "
-              + source.node()
-              + ", so nothing has changed. "
-              + e.getMessage(),
-          e);
+    if (source.backup() != null) {
+      data.copyIn(source.backup());
+    } else if (salvageable.contains(source)) {
+      Salvage.fetch(
+          context, source, Position.newBuilder().setShard(context.identity().shard()), fences);
+    } else {
+      source.fetchInto(data, folder -> survivors.fetch(source.node(), folder));
     }
   }
 
@@ -238,7 +241,7 @@ final class Repair {
       DurableFiles.rename(writes, aside);
       LOG.warn("What was left of the log is now in {}. The next purge deletes it.", aside);
     }
-    Lineage lineage = lineageOfBest();
+    Lineage lineage = remains == null ? lineageOfBest() : remains.lineage();
     String setAside = null;
     if (!best.equals(own)) {
       if (isGivenUp(own.reaches(), lineage) || (bestIsDamaged && own.reaches().offset() > 0)) {
@@ -247,15 +250,18 @@ final class Repair {
           setAside = context.backups().takeAside(engine, own.reaches()).folder().toString();
         }
       }
+    }
+    if (!best.equals(own) || remains != null) {
       data.swapIn();
     }
+    data.tidy();
     context.backups().setAside(backup -> bestIsDamaged || isGivenUp(backup.marker(), lineage));
     long kept = data.marker().offset();
     // No offset of a lost record may be used again, whichever copy may still hold that record.
     long highest =
         allKnown()
             .mapToLong(source -> source.reaches().offset())
-            .reduce(highestRecorded, Math::max);
+            .reduce(Math.max(kept, highestRecorded), Math::max);
     // The cut is such a record too, and a split goes on only in a log that has passed it.
     Cut cut = context.ownership().portion().cut();
     if (cut != null) {
@@ -279,7 +285,8 @@ final class Repair {
             allKnown().filter(source -> !source.equals(best)).map(Holding::describe).toList(),
             absent,
             recordedOffset,
-            setAside);
+            setAside,
+            remains == null ? null : remains.added());
     LOG.warn("An operator accepted the loss of the log: {}", report);
     return report;
   }
@@ -309,6 +316,7 @@ final class Repair {
 
   /** Whether a copy may hold records that the chosen one lacks. */
   private boolean isGivenUp(LogMarker copy, Lineage ofBest) {
-    return copy.offset() > 0 && !ofBest.through(best.reaches().offset()).includes(copy);
+    long end = remains == null ? best.reaches().offset() : remains.added().through();
+    return copy.offset() > 0 && !ofBest.through(end).includes(copy);
   }
 }

@@ -191,11 +191,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     }
     (ownStore && shard.getBackedUp()
             ? copy.current().prove(shard.getOffset())
-            : furthest(copy, shard.getOfPrimary()))
+            : furthest(copy, shard))
         .whenComplete(
             (best, failure) -> {
               if (failure == null) {
-                reply.onNext(best.toOffer(shard.getShard()));
+                OfferRequest.Builder offer = best.toOffer(shard.getShard()).toBuilder();
+                offer.getReachesBuilder().setHeir(shard.getHeir());
+                reply.onNext(offer.build());
                 reply.onCompleted();
               } else {
                 reply.onError(
@@ -209,17 +211,21 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
   }
 
   /** It reads a file, and the upkeep thread may be busy for longer than the caller waits. */
-  private static CompletableFuture<Holding> furthest(WritableCopy copy, boolean ofPrimary) {
-    return (ofPrimary ? copy.confirmPrimary() : CompletableFuture.completedFuture(null))
-        .thenApplyAsync(leads -> copy.current().holding().withBackups(copy.context()))
-        .thenApply(all -> Holding.furthest(all.stream()).orElseThrow());
+  private static CompletableFuture<Holding> furthest(WritableCopy copy, Position question) {
+    return (question.getOfPrimary()
+            ? copy.confirmPrimary()
+            : CompletableFuture.completedFuture(null))
+        .thenApplyAsync(leads -> Holding.bestOf(copy, question));
   }
 
   /** It holds the upkeep thread, so that no backup or part of the log goes meanwhile. */
   @Override
   public void salvage(Position shard, StreamObserver<BackupPiece> stream) {
     WritableCopy copy = primaries.of(shard.getShard());
-    copy.context().peers().requireCopy(shard.getShard());
+    // An heir may be on this very node.
+    if (!Callers.require(Role.NODE).name().equals(copy.context().identity().node())) {
+      copy.context().peers().requireCopy(shard.getHeir() == 0 ? shard.getShard() : shard.getHeir());
+    }
     Semaphore calls = enter(new Lane(shard.getShard(), false));
     var out = new Outbound<>((ServerCallStreamObserver<BackupPiece>) stream);
     out.start(
@@ -236,7 +242,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     });
             held.join();
             // Only the call's own thread is woken when the stream has room again.
-            Salvage.send(copy, out::send);
+            Salvage.send(copy, shard, out::send);
             stream.onCompleted();
           } catch (IOException | RuntimeException e) {
             stream.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException());

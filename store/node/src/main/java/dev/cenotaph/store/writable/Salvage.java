@@ -6,7 +6,6 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.rpc.Channels;
-import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
@@ -26,50 +25,62 @@ import java.util.function.Consumer;
 
 /**
  * Carries the rows of a copy that cannot take its shard over to a repair on another node. That is a
- * copy which has left the shard, or either end of an only copy's move. The authority may have
- * disowned it, so that it cannot apply its own log. The repair does that.
+ * copy which has left the shard, either end of an only copy's move, or a split's parent. The
+ * authority may have disowned it, so that it cannot apply its own log. The repair does that.
  */
 final class Salvage {
   private static final String LOG = "salvaged-log";
 
   private Salvage() {}
 
-  static void send(WritableCopy copy, Consumer<BackupPiece> out) throws IOException {
+  /** Sends what the copy has offered, as far as the wanted offset at least. */
+  static void send(WritableCopy copy, Position wanted, Consumer<BackupPiece> out)
+      throws IOException {
     CopyContext context = copy.context();
     CopyIncarnation own = copy.current();
-    Backup best =
-        Holding.furthest(own.holding().withBackups(context).stream()).orElseThrow().backup();
-    if (best != null) {
-      FolderTransfer.send(best.data(), out);
+    Holding best = Holding.bestOf(copy, wanted);
+    if (wanted.getHeir() != 0 && best.reaches().offset() == 0) {
+      throw new IOException("It has no rows of shard " + wanted.getHeir());
+    }
+    if (best.backup() != null) {
+      FolderTransfer.send(best.backup().data(), out);
       return;
     }
     if (own.reseed().underWay()) {
       throw new IOException("It is being rebuilt");
     }
+    LogMarker applied = own.store().applied();
     try {
       Path rows = context.data().prepare();
-      own.store().snapshot(rows, own.store().applied());
+      own.store().snapshot(rows, applied);
       FolderTransfer.send(rows, out);
     } finally {
       context.data().tidy();
     }
-    if (own.holding().reaches().offset() > 0 && own.hasReadableLog()) {
+    if (applied.offset() < wanted.getOffset() && own.hasReadableLog()) {
       FolderTransfer.send(
           context.layout().writes(),
           piece -> out.accept(piece.toBuilder().setPath(LOG + "/" + piece.getPath()).build()));
     }
   }
 
-  /** Blocks until the folder holds the other copy's rows, rolled forward. */
-  static void fetch(CopyContext context, String node, Path folder, Fencing fences)
+  /** Blocks until the other copy's rows are rolled forward, and ready to be swapped in. */
+  static void fetch(CopyContext context, Holding offer, Position.Builder shard, Fencing fences)
+      throws IOException {
+    Position wanted = shard.setOffset(offer.reaches().offset()).build();
+    offer.fetchInto(
+        context.data(), folder -> receive(context, offer.node(), wanted, folder, fences));
+  }
+
+  private static void receive(
+      CopyContext context, String node, Position wanted, Path folder, Fencing fences)
       throws IOException {
     NodeSpec source =
         context.peers().node(node).orElseThrow(() -> new IOException("It has no address"));
     ManagedChannel channel = Channels.peer(context.config(), source.rpc());
     try {
       var receiver = new FolderTransfer.Receiver(folder);
-      Position shard = Position.newBuilder().setShard(context.identity().shard()).build();
-      for (var pieces = ReplicationGrpc.newBlockingStub(channel).salvage(shard);
+      for (var pieces = ReplicationGrpc.newBlockingStub(channel).salvage(wanted);
           pieces.hasNext(); ) {
         receiver.receive(pieces.next());
       }
@@ -79,19 +90,24 @@ final class Salvage {
       channel.shutdownNow();
     }
     if (Files.exists(folder.resolve(LOG))) {
-      rollForward(
-          context,
-          folder,
-          fences.heldTombstones().orElseThrow(() -> new IOException("This node lacks its fences")));
+      try (JournaledEngine engine = context.openEngine(folder);
+          WriteLog log = new WriteLog(Layout.logIn(folder.resolve(LOG)))) {
+        rollForward(engine, log, engine.marker().offset(), fences);
+      }
       FileTrees.delete(folder.resolve(LOG));
     }
   }
 
-  private static void rollForward(CopyContext context, Path folder, Tombstones tombstones)
+  /** Applies the log's records after an offset, as far as they are sound. */
+  static void rollForward(JournaledEngine engine, WriteLog log, long after, Fencing fences)
       throws IOException {
-    try (JournaledEngine engine = context.openEngine(folder);
-        WriteLog log = new WriteLog(Layout.logIn(folder.resolve(LOG)));
-        LogReader reader = log.readAfter(engine.marker().offset())) {
+    // No sweep would follow a record whose erasure the data counts as done.
+    Tombstones tombstones =
+        fences
+            .heldTombstones()
+            .filter(held -> held.position() >= engine.progress().last())
+            .orElseThrow(() -> new IOException("This node has yet to get its fences. Ask again"));
+    try (LogReader reader = log.readAfter(after)) {
       long end = RollForward.apply(engine, reader::read, log.valueFiles(), tombstones);
       if (end > engine.marker().offset()) {
         engine.checkpoint(new LogMarker(log.lineage().writerOf(end), end));

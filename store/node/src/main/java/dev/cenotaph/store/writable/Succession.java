@@ -1,6 +1,7 @@
 package dev.cenotaph.store.writable;
 
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.log.WriteLog;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,32 +38,76 @@ final class Succession {
 
   /** Why a copy that has left its shard cannot be deleted yet, or null. It blocks. */
   static @Nullable String whyUnproven(CopyContext context, CopyIncarnation own) {
-    List<LogMarker> ends = own.confirmedEnds();
-    long confirmed = ends.stream().mapToLong(LogMarker::offset).max().orElse(0);
+    long confirmed = confirmedEnd(own);
     if (confirmed == 0 && own.holding().reaches().offset() == 0 && own.hasReadableLog()) {
       return null;
     }
-    Predicate<Holding> hasAll =
-        other ->
-            other.lineage().includes(other.reaches())
-                && ends.stream().allMatch(other::contains)
-                && !own.isGivenUpBy(other.lineage());
-    int shard = context.identity().shard();
-    String why = whyUnproven(context, shard, hasAll, confirmed);
+    String why = whyUnproven(context, context.identity().shard(), hasAllOf(own), confirmed);
+    for (int kin : kinOf(context, own)) {
+      why = why == null ? whyUnproven(context, kin, hasItsPartOf(own), 0) : why;
+    }
+    return why;
+  }
 
-    // Files from before a split have the other shards' rows too, though no record after the cut.
+  /** What has become of the rows that a copy still holds for other shards, best first. */
+  enum Heirs {
+    HAVE_THEM,
+    /** One has been repaired without them. */
+    GAVE_THEM_UP,
+    /** No copy of one shows any row, so its repair would look for them here. */
+    MAY_NEED_THEM
+  }
+
+  /** For a copy that is about to be wiped or rebuilt. It blocks. */
+  static Heirs askHeirs(CopyContext context, CopyIncarnation own) {
+    Heirs worst = Heirs.HAVE_THEM;
+    // Until the cutting ends, the primary has both halves.
+    if (confirmedEnd(own) == 0 || context.ownership().portion().split() == SplitPhase.CUTTING) {
+      return worst;
+    }
+    for (int kin : kinOf(context, own)) {
+      List<Holding> withRows =
+          new OtherCopies(context, kin)
+              .askHolders().stream().filter(each -> each.reaches().offset() > 0).toList();
+      if (withRows.isEmpty()) {
+        return Heirs.MAY_NEED_THEM;
+      }
+      if (withRows.stream().noneMatch(hasItsPartOf(own))) {
+        worst = Heirs.GAVE_THEM_UP;
+      }
+    }
+    return worst;
+  }
+
+  private static long confirmedEnd(CopyIncarnation own) {
+    return own.confirmedEnds().stream().mapToLong(LogMarker::offset).max().orElse(0);
+  }
+
+  private static Predicate<Holding> hasAllOf(CopyIncarnation own) {
+    List<LogMarker> ends = own.confirmedEnds();
+    return other ->
+        other.lineage().includes(other.reaches())
+            && ends.stream().allMatch(other::contains)
+            && !own.isGivenUpBy(other.lineage());
+  }
+
+  /** Another shard has no record from after the cut, so it lacks rows only after a repair. */
+  private static Predicate<Holding> hasItsPartOf(CopyIncarnation own) {
+    long confirmed = confirmedEnd(own);
+    return hasAllOf(own)
+        .or(kin -> kin.reaches().offset() - confirmed < WriteLog.OFFSETS_SKIPPED / 2);
+  }
+
+  /** The other shards whose rows are in the copy's files from before a split. */
+  private static int[] kinOf(CopyContext context, CopyIncarnation own) {
+    int shard = context.identity().shard();
     int held =
         context.backups().restorable().stream()
             .mapToInt(backup -> Math.max(context.identity().store().shards(), backup.heldModulus()))
             .reduce(own.store().heldModulus(), Math::min);
-    Predicate<Holding> hasItsPart =
-        hasAll.or(kin -> kin.reaches().offset() - confirmed < WriteLog.OFFSETS_SKIPPED / 2);
-    for (int kin = shard % held;
-        why == null && kin < context.peers().shardMap().shards();
-        kin += held) {
-      why = kin == shard ? null : whyUnproven(context, kin, hasItsPart, 0);
-    }
-    return why;
+    return IntStream.range(0, context.peers().shardMap().shards())
+        .filter(kin -> kin != shard && (kin - shard) % held == 0)
+        .toArray();
   }
 
   private static @Nullable String whyUnproven(

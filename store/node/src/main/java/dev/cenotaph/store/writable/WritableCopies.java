@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** A node's copies by shard, for the services that other nodes call. Thread-safe. */
 public final class WritableCopies {
@@ -55,10 +54,6 @@ public final class WritableCopies {
           .withDescription(caller.name() + " is no replica of this node's shards")
           .asRuntimeException();
     }
-  }
-
-  @Nullable WritableCopy find(int shard) {
-    return byShard.get(shard);
   }
 
   /** Throws UNAVAILABLE if the node has no copy of the shard, which it may yet be given. */

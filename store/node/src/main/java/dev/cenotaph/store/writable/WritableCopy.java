@@ -57,6 +57,8 @@ public final class WritableCopy implements NodeRole {
   private static final long RECORD_LOSS_PATIENCE_S = 30;
   private static final long CONFIRM_PATIENCE_S = 5;
   private static final int MEMBERS_TO_ASK = 5;
+  private static final String HEIR_LACKS_ROWS =
+      "A shard that was split from this one may lack its rows";
   private static final Logger LOG = LoggerFactory.getLogger(WritableCopy.class);
 
   private final CopyContext context;
@@ -224,10 +226,10 @@ public final class WritableCopy implements NodeRole {
     if (!alone) {
       checkStopped();
     }
-    Repair repair =
-        new Repair(context, current, survivors, new Inheritance(context, onNode), options);
+    Repair repair;
     long highestRecorded;
     try {
+      repair = new Repair(context, current, survivors, options);
       if (!alone) {
         recordLoss();
       }
@@ -235,8 +237,10 @@ public final class WritableCopy implements NodeRole {
       if (!alone) {
         checkStopped();
       }
-    } catch (IllegalStateException e) {
-      context.data().tidy();
+    } catch (IOException | RuntimeException e) {
+      if (!current.reseed().underWay()) {
+        context.data().tidy();
+      }
       throw e;
     }
     RepairReport report = reopenAfter(true, () -> repair.carryOut(highestRecorded));
@@ -320,7 +324,12 @@ public final class WritableCopy implements NodeRole {
     }
     Lineage seeded = current.reseed().ready();
     if (seeded != null && !current.isObsolete()) {
-      replace(current.isGivenUpBy(seeded), () -> SeedSwap.carryOut(context, seeded, current.log()));
+      replace(
+          seeded,
+          Succession.askHeirs(context, current) == Succession.Heirs.HAVE_THEM
+              ? null
+              : HEIR_LACKS_ROWS,
+          () -> SeedSwap.carryOut(context, seeded, current.log()));
     } else if (primary != null && current.isObsolete()) {
       new OtherCopies(context).ask(primary).ifPresent(this::wipe);
     }
@@ -387,20 +396,20 @@ public final class WritableCopy implements NodeRole {
 
   /** To wait for a primary that can show no sound backup would keep the shard a copy short. */
   private void wipe(Holding primary) {
+    Succession.Heirs heirs = Succession.askHeirs(context, current);
+    if (heirs == Succession.Heirs.MAY_NEED_THEM) {
+      return;
+    }
     Status proof = proofFrom(primary.node());
     if (!proof.isOk() && proof.getCode() != Status.Code.DATA_LOSS) {
       return;
     }
     LOG.warn("This copy of shard {} was written off. Wiping it", context.identity().shard());
+    String doubt = heirs == Succession.Heirs.HAVE_THEM ? null : HEIR_LACKS_ROWS;
     replace(
-        !proof.isOk() || current.isGivenUpBy(primary.lineage()),
-        () -> {
-          if (!proof.isOk()) {
-            context.setAllAside(
-                primary.node() + " shows no sound backup: " + proof.getDescription());
-          }
-          CopyFiles.wipe(context, primary.lineage());
-        });
+        primary.lineage(),
+        proof.isOk() ? doubt : primary.node() + " shows no sound backup: " + proof.getDescription(),
+        () -> CopyFiles.wipe(context, primary.lineage()));
   }
 
   private Status proofFrom(String primary) {
@@ -417,10 +426,14 @@ public final class WritableCopy implements NodeRole {
     return Succession.whyUnproven(context, current);
   }
 
-  private void replace(boolean applyAll, Io.Action change) {
+  /** {@code doubt} says why all its rows are first to be set aside, if they are. */
+  private void replace(Lineage primary, @Nullable String doubt, Io.Action change) {
     reopenAfter(
-        applyAll,
+        doubt != null || current.isGivenUpBy(primary),
         () -> {
+          if (doubt != null) {
+            context.setAllAside(doubt);
+          }
           change.run();
           return true;
         });

@@ -89,22 +89,28 @@ public final class AcceptLossCommand extends NodeCommand {
     } else {
       lines.add(
           node + " has accepted the loss" + (replicated ? ", and takes over." : " of its log."));
-      lines.add(
-          kept.offset() == 0
-              ? "No copy held a write, so it starts empty."
-              : "Kept " + describe(kept));
+      RepairReport.Stretch added = report.fromLog();
+      long end = added == null ? kept.offset() : added.through();
+      lines.add(end == 0 ? "No copy held a write, so it starts empty." : "Kept " + describe(kept));
+      if (added != null) {
+        lines.add(
+            "Added the writes after offset " + added.after() + " from its log, through " + end + ".");
+        if (added.after() > kept.offset()) {
+          lines.add("Any writes between that copy and those are lost, deletes included.");
+        }
+      }
       report.others().forEach(other -> lines.add("Also found " + describe(other)));
       if (replicated) {
         lines.add("Any writes that were confirmed after those are lost.");
       } else {
         lines.add(
-            report.recordedOffset() > kept.offset()
+            report.recordedOffset() > end
                 ? String.format(
                     Locale.ROOT,
                     "The log had reached offset %d at least. The writes after offset %d are lost.",
                     report.recordedOffset(),
-                    kept.offset())
-                : "No write that the authority knew of is lost. The log's last moments may be.");
+                    end)
+                : (added == null ? "No" : "No later") + " write that the authority knew of is lost. The log's last moments may be.");
       }
     }
     for (String absent : report.absent()) {

@@ -1,0 +1,98 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.protocol.config.StoreKind;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A repair keeps the writes of a sound log that no longer reaches back to the copy's files. */
+class LogRemainsTest {
+  @TempDir Path dir;
+  private TestNode node;
+  private int logStart;
+
+  @AfterEach
+  void stop() throws Exception {
+    node.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
+  void aCopyWithNothingElseKeepsThemButNoErasedRow(StoreKind kind) throws Exception {
+    loseAllButTheLog(kind, 0);
+    node.erased.add("gone");
+
+    RepairReport report = node.repair(new RepairOptions(null, List.of("copy-0")));
+
+    assertThat(node.keysOf("ann")).isEqualTo(keys(logStart, 110));
+    assertThat(node.count("gone")).isZero();
+    assertThat(report.fromLog()).isEqualTo(new RepairReport.Stretch(logStart, 111));
+    if (kind == StoreKind.QUEUE) {
+      var jobs = node.store().take(1000, Duration.ofHours(1), Duration.ZERO, () -> true).get();
+      assertThat(node.store().ack(jobs.stream().map(StoredRow::offset).toList()).get()).isEmpty();
+      assertThat(node.count("ann")).isZero();
+    }
+  }
+
+  @Test
+  void nothingIsLostIfAReplicaReachesIntoTheLog() throws Exception {
+    try (TestNode replica = loseAllButTheLog(StoreKind.APPEND_LOG, 100)) {
+      replica.start(NO_TRIMMING);
+
+      node.repair(RepairOptions.NONE);
+
+      assertThat(node.keysOf("ann")).isEqualTo(keys(0, 110));
+      replica.awaitCaughtUpWith(node);
+      assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 110));
+    }
+  }
+
+  @Test
+  void aReplicaThatReturnsWithTheGapsWritesKeepsThem() throws Exception {
+    try (TestNode replica = loseAllButTheLog(StoreKind.KEY_VALUE, 5)) {
+      node.repair(new RepairOptions(null, List.of("copy-0")));
+
+      replica.start(NO_TRIMMING);
+
+      until(() -> String.valueOf(replica.store().status().notServing()).contains("holds records"));
+      assertThat(replica.store().status().appliedOffset()).isEqualTo(5);
+    }
+  }
+
+  /** Gives the replica, which has stopped after so many rows. */
+  private TestNode loseAllButTheLog(StoreKind kind, int onReplica) throws Exception {
+    node = new TestNode(dir, kind);
+    node.serve(TestNode.EAGER_TRIMMING);
+    TestNode replica = node.replica();
+    if (onReplica > 0) {
+      node.put("ann", 0, onReplica);
+      replica.serve(NO_TRIMMING);
+      replica.awaitCaughtUpWith(node);
+      replica.close();
+    }
+    node.put("ann", onReplica, 100);
+    node.store().backup().get();
+    node.store().backup().get();
+    until(() -> node.store().status().logStartOffset() > 5);
+    node.close();
+    node.serve(NO_TRIMMING);
+    node.put("ann", 100, 110);
+    node.put("gone", 0, 1);
+    logStart = (int) node.store().status().logStartOffset();
+    node.close();
+    TestNode.delete(node.layout().data());
+    TestNode.delete(node.layout().backups());
+    return replica;
+  }
+}
