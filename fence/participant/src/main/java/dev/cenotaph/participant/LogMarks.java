@@ -3,10 +3,12 @@ package dev.cenotaph.participant;
 import static java.util.Objects.requireNonNull;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.barrier.Barrier;
 import dev.cenotaph.participant.saga.Receipts;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogMarks {
   private final Loop loop;
+  private final Barrier barrier;
   private final CompletableFuture<Optional<LogMark>> atStart = new CompletableFuture<>();
   private @Nullable Receipts receipts;
   private @Nullable LogMark newest;
   private boolean lost;
 
-  LogMarks(Loop loop) {
+  LogMarks(Loop loop, Barrier barrier) {
+    this.barrier = barrier;
     this.loop = loop;
   }
 
@@ -52,6 +56,27 @@ public final class LogMarks {
     CompletableFuture<Void> committed = new CompletableFuture<>();
     atStart.thenRunAsync(() -> sendLoss(() -> committed.complete(null)), loop);
     return committed;
+  }
+
+  /**
+   * Says how far the log is committed, for the authority's memory.
+   *
+   * @param soon whether the authority is to hear of it even if no other barrier is due
+   */
+  public void committed(LogMark mark, boolean soon) {
+    barrier.commits().note(mark, soon);
+  }
+
+  /** Completes once a majority has heard what is {@link #committed} so far, which may be never. */
+  public CompletableFuture<Void> commitsHeard() {
+    CompletableFuture<Void> heard = new CompletableFuture<>();
+    loop.execute(() -> barrier.onceCommitsAreHeard(() -> heard.complete(null)));
+    return heard;
+  }
+
+  /** What the authority's members remember of earlier incarnations' commits, so far. */
+  public List<LogMark> committedBefore() {
+    return barrier.commits().before();
   }
 
   void begin(Receipts channel, NodeCustody record) {

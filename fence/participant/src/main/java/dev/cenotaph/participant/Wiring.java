@@ -60,7 +60,6 @@ final class Wiring {
       Participant.Storage storage,
       LifeCycle node) {
     loop = env.loops().apply(Participant.GATE_LOOP);
-    logMarks = new LogMarks(loop);
     bootId = env.random().nextLong();
     fences = new FenceLog(env.fenceDisk(), identity.clusterId());
     AuthorityLink link = env.link();
@@ -80,6 +79,7 @@ final class Wiring {
     contact = new Contact(loop, lease, settings.deadline());
     BarrierPacer pacer = new BarrierPacer(loop, settings.barrierInterval());
     barrier = new Barrier(loop, link, fences, pacer, lease, node);
+    logMarks = new LogMarks(loop, barrier);
     shard = new ShardView(identity, env, this);
     orders = new OrderMemory(loop, identity, env);
     relay = new Relay(barrier, fences, env.metrics());

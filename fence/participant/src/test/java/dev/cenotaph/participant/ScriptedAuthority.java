@@ -16,6 +16,7 @@ import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -59,6 +60,7 @@ final class ScriptedAuthority implements AuthorityLink {
   UnaryOperator<BarrierReply> relayAlters = reply -> reply;
   final Endorser[] endorsers = {new Endorser(), new Endorser(), new Endorser()};
   int barriersToMembers;
+  LogMark committed;
   int receiptBatches;
   Positions confirmed = Positions.NONE;
   Positions exempt = Positions.NONE;
@@ -142,6 +144,7 @@ final class ScriptedAuthority implements AuthorityLink {
       return;
     }
     barriersToMembers++;
+    committed = request.getCommitted();
     reported = request.getPosition() - request.getLease().getUninstalled();
     leaseClaims += Integer.signum(request.getLease().getLengthMs());
     long through = Math.min(applied[member], request.getPosition() + request.getMaxFences());

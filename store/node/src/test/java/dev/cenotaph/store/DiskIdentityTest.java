@@ -9,7 +9,6 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,6 +129,8 @@ class DiskIdentityTest {
   void aWriterThatWasToldMoreRaisesAnAlertThoughTheSpoolWentBackToo() throws Exception {
     LogMark kept = node.store().confirmed();
     LogMark lost = putEverythingBackByOneWrite();
+    // The authority has restarted too.
+    node.record.committed = List.of();
     node.serve(NO_TRIMMING);
     node.put("bob", 0, 3);
     node.store().recall(kept);
@@ -181,18 +183,24 @@ class DiskIdentityTest {
     assertThat(node.alerts()).isEmpty();
   }
 
-  /** A stated limit: every file is as it would be if the write had never been sent. */
   @Test
-  void aSpoolThatGoesBackWithItsLogIsNotNoticedWithNoWriterToTell() throws Exception {
+  void theAuthorityRaisesAnAlertForASpoolThatGoesBackWithItsLog() throws Exception {
     putEverythingBackByOneWrite();
 
-    node.start(NO_TRIMMING);
-    Callable<String> verdict =
-        () -> requireNonNullElse(node.store().status().notServing(), "serves");
-    until(() -> verdict.call().matches("serves|.*may be lost.*"));
+    node.serve(NO_TRIMMING);
 
-    assertThat(verdict.call()).isEqualTo("serves");
-    KnownBug.expectedToFail("open-4", () -> assertThat(node.alerts()).contains("WRITES_LOST"));
+    until(() -> !node.alerts().isEmpty());
+    assertThat(node.alerts()).contains("WRITES_LOST", "The authority knows", "offset 6");
+  }
+
+  @Test
+  void aWriteIsConfirmedOnlyOnceTheAuthorityHasHeardOfItOrStaysSilent() throws Exception {
+    var heard = new CompletableFuture<Void>();
+    node.record.commitsHeard = () -> heard;
+
+    node.put("ann", 5, 6);
+
+    assertThat(heard).as("given up on").isDone();
   }
 
   /** Returns what the writer of that write was told. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two of three disks go back by one write, of which the authority has not heard. */
+/** Two of three disks go back by one write, of which the authority has no durable record. */
 class PutBackCopiesTest {
   @TempDir Path dir;
 
@@ -84,6 +84,8 @@ class PutBackCopiesTest {
 
   @Test
   void theThirdCopyAndAWriterEachRaiseAnAlertIfTheSpoolsWentBackToo() throws Exception {
+    // The authority has restarted too.
+    shard.nodes.forEach(node -> node.record.committed = List.of());
     startThePairOnOldDisks();
     TestNode primary = shard.primary();
     assertThat(primary.alerts()).isEmpty();
@@ -96,9 +98,8 @@ class PutBackCopiesTest {
     assertThat(third.alerts()).contains("WRITES_LOST", "This copy knows", "offset 6");
   }
 
-  /** A stated limit: nothing that the pair can read shows the write. */
   @Test
-  void theyLeadWithoutTheWriteIfTheSpoolsWentBackToo() throws Exception {
+  void theyLeadWithoutTheWriteButWithAnAlertIfTheSpoolsWentBackToo() throws Exception {
     startThePairOnOldDisks();
     until(
         () ->
@@ -108,6 +109,7 @@ class PutBackCopiesTest {
 
     assertThat(stopped).doesNotContain("had confirmed writes");
     assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
+    until(() -> pair.get(0).alerts().contains("The authority knows"));
   }
 
   private void letTheSpoolsStay() throws Exception {

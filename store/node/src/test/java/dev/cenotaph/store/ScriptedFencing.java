@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Stands in for the participant and the authority: it refuses a set of subjects, and never sweeps.
@@ -29,6 +30,7 @@ final class ScriptedFencing implements Fencing, Gate {
   private final Set<String> erased;
   private final NodeRecord record;
   private final Optional<LogMark> logAtStart;
+  private final List<LogMark> committedBefore;
   private final long incarnation;
   private final ShardChannel shard;
   private volatile boolean open;
@@ -44,6 +46,12 @@ final class ScriptedFencing implements Fencing, Gate {
     /** Runs as a read passes the gate. */
     volatile Runnable onBarrier = () -> {};
 
+    /** What its members have only in memory. */
+    volatile List<LogMark> committed = List.of();
+
+    volatile Supplier<CompletableFuture<Void>> commitsHeard =
+        () -> CompletableFuture.completedFuture(null);
+
     String node;
 
     /** Null if the node holds its shard's only copy. */
@@ -58,6 +66,7 @@ final class ScriptedFencing implements Fencing, Gate {
     this.record = record;
     incarnation = record.reachable ? ++record.incarnation : 0;
     logAtStart = record.log;
+    committedBefore = record.committed;
     shard =
         record.shard == null
             ? new OnlyCopy(record.node, incarnation > 0)
@@ -157,6 +166,21 @@ final class ScriptedFencing implements Fencing, Gate {
   @Override
   public CompletableFuture<Long> authorityTime() {
     return recordedLog().thenApply(answered -> System.currentTimeMillis());
+  }
+
+  @Override
+  public void committed(LogMark mark, boolean soon) {
+    record.committed = List.of(mark);
+  }
+
+  @Override
+  public CompletableFuture<Void> commitsHeard() {
+    return record.commitsHeard.get();
+  }
+
+  @Override
+  public List<LogMark> committedBefore() {
+    return committedBefore;
   }
 
   @Override

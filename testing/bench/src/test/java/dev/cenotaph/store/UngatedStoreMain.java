@@ -83,6 +83,19 @@ public final class UngatedStoreMain {
     }
 
     @Override
+    public void committed(LogMark mark, boolean soon) {}
+
+    @Override
+    public CompletableFuture<Void> commitsHeard() {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public List<LogMark> committedBefore() {
+      return List.of();
+    }
+
+    @Override
     public boolean cutOff() {
       return real.cutOff();
     }

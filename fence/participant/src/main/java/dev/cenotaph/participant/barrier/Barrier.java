@@ -56,6 +56,9 @@ public final class Barrier {
 
   private static final long NOT_WAITING = Long.MIN_VALUE;
 
+  /** News of a commit waits this long for a round that is to leave anyway. */
+  private static final long NEWS_WAITS_NANOS = Duration.ofMillis(10).toNanos();
+
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
@@ -64,6 +67,7 @@ public final class Barrier {
   private final Quorum quorum;
   private final BarrierTimer timer;
   private final Riders riders = new Riders();
+  private final CommitNews commits = new CommitNews();
   private BarrierRouter router;
   private @Nullable RelayProof proof;
   private long membersVersion;
@@ -191,6 +195,21 @@ public final class Barrier {
     return storesInService.contains(node.substring(0, Math.max(0, node.lastIndexOf('-'))));
   }
 
+  /** Any thread may call. */
+  public CommitNews commits() {
+    return commits;
+  }
+
+  /** Runs a step once a majority has had the {@link #commits} so far. A lease waits for nobody. */
+  public void onceCommitsAreHeard(Runnable then) {
+    if (lease.lengthMs() > 0) {
+      then.run();
+    } else {
+      commits.after(nextRound(), then);
+      request();
+    }
+  }
+
   /** Sends the next round as soon as the pacer allows. */
   public void request() {
     requestAt(loop.nanos());
@@ -208,6 +227,8 @@ public final class Barrier {
     loop.checkOnLoop();
     if (router.needsRoundToAll(passed < sent)) {
       requestOfAll();
+    } else if (commits.needsRound()) {
+      requestAt(loop.nanos() + NEWS_WAITS_NANOS);
     }
   }
 
@@ -264,6 +285,7 @@ public final class Barrier {
       request.setNonce(proof.nonce(sent));
     }
     riders.board(request);
+    commits.board(request, passed == 0);
     lease.sending(request);
     router.send(request.build(), isHedge, lease.lengthMs() > 0);
     // This sets the timer for the round's hedge.
@@ -312,6 +334,7 @@ public final class Barrier {
 
   private void receiveCurrent(int number, BarrierReply reply) {
     router.memberAnswered(number, reply.getRound());
+    commits.heard(reply);
     if (proof != null) {
       proof.learn(number, reply);
     }
@@ -388,6 +411,7 @@ public final class Barrier {
     if (round > passed) {
       passed = round;
       waitingSince = passed == sent ? NOT_WAITING : loop.nanos();
+      commits.passed(round);
     }
   }
 

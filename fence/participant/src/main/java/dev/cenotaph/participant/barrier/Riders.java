@@ -35,12 +35,18 @@ final class Riders {
 
   void board(BarrierRequest.Builder round) {
     byTicket.forEach(
-        (ticket, waiting) ->
-            round.addRiders(
-                Rider.newBuilder()
-                    .setTicket(ticket)
-                    .setNode(waiting.request.getFrom().getNode())
-                    .setNonce(waiting.request.getNonce())));
+        (ticket, waiting) -> {
+          BarrierRequest request = waiting.request;
+          Rider.Builder rider =
+              Rider.newBuilder()
+                  .setTicket(ticket)
+                  .setNode(request.getFrom().getNode())
+                  .setNonce(request.getNonce());
+          if (request.hasCommitted()) {
+            rider.setFrom(request.getFrom()).setCommitted(request.getCommitted());
+          }
+          round.addRiders(rider);
+        });
   }
 
   void endorsed(int member, BarrierReply reply) {

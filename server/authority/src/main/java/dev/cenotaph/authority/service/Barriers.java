@@ -47,6 +47,7 @@ public final class Barriers {
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final Presence presence;
   private final Endorser endorser = new Endorser();
+  private final CommitMemory commits = new CommitMemory();
   private long announced;
   private ShardBook announcedShards = ShardBook.EMPTY;
 
@@ -194,6 +195,12 @@ public final class Barriers {
     }
     if (view.standing(request.getFrom()) == Standing.CURRENT && view.bootId(copy) != 0) {
       presence.asked(copy);
+      if (request.hasCommitted()) {
+        commits.note(request.getFrom(), request.getCommitted());
+      }
+      if (request.getWantsCommitted()) {
+        commits.before(request.getFrom()).ifPresent(reply::setCommittedBefore);
+      }
     }
     if (view.roster() > request.getRoster()) {
       reply.addAllStoresInService(view.storesInService());
@@ -203,6 +210,9 @@ public final class Barriers {
     }
     if (view.controls().holds().rollback().isEmpty()) {
       for (Rider rider : request.getRidersList()) {
+        if (rider.hasCommitted() && view.standing(rider.getFrom()) == Standing.CURRENT) {
+          commits.note(rider.getFrom(), rider.getCommitted());
+        }
         reply.addEndorsements(endorser.endorse(rider, view.head(), view.roster()));
       }
     }

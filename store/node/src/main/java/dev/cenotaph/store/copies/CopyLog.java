@@ -240,9 +240,7 @@ public final class CopyLog implements FeedSource, AutoCloseable {
 
   /** The same, but an only copy does not wait for the authority, whose silence it must report. */
   public CompletableFuture<Void> confirmUnlessAlone() {
-    return role == null && sole != null
-        ? CompletableFuture.completedFuture(null)
-        : confirmPrimary();
+    return isAlone() ? CompletableFuture.completedFuture(null) : confirmPrimary();
   }
 
   /** The node that leads, as far as this copy can tell. */
@@ -252,6 +250,11 @@ public final class CopyLog implements FeedSource, AutoCloseable {
       return sole == null ? null : identity.node();
     }
     return now.primary();
+  }
+
+  /** Whether its own sync commits a write. */
+  public boolean isAlone() {
+    return role == null && sole != null;
   }
 
   /** Why a shard's only copy stays out, if it does. */

@@ -10,6 +10,7 @@ import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.replication.LogRegistry;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,15 @@ public interface Fencing extends LogRegistry, AutoCloseable {
 
   /** See {@link LogMarks#recordLoss}. */
   CompletableFuture<Void> recordLoss();
+
+  /** See {@link LogMarks#committed}. */
+  void committed(LogMark mark, boolean soon);
+
+  /** See {@link LogMarks#commitsHeard}. */
+  CompletableFuture<Void> commitsHeard();
+
+  /** See {@link LogMarks#committedBefore}. */
+  List<LogMark> committedBefore();
 
   /** See {@link Participant#authorityTime}. */
   CompletableFuture<Long> authorityTime();
@@ -101,6 +111,21 @@ public interface Fencing extends LogRegistry, AutoCloseable {
       @Override
       public CompletableFuture<Long> authorityTime() {
         return live.participant().authorityTime();
+      }
+
+      @Override
+      public void committed(LogMark mark, boolean soon) {
+        live.participant().logMarks().committed(mark, soon);
+      }
+
+      @Override
+      public CompletableFuture<Void> commitsHeard() {
+        return live.participant().logMarks().commitsHeard();
+      }
+
+      @Override
+      public List<LogMark> committedBefore() {
+        return live.participant().logMarks().committedBefore();
       }
 
       @Override

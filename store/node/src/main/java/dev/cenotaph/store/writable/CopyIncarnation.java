@@ -73,6 +73,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final KnownReplicas replicas;
   private final ConfirmedMark confirmed;
   private final LogRegistry registry;
+  private final HeardAnswers answers = new HeardAnswers();
   private volatile boolean obsolete;
 
   CopyIncarnation(CopyContext context) throws IOException {
@@ -120,6 +121,14 @@ final class CopyIncarnation implements CopyHost, Closeable {
     if (!behind || lineage.dropped(before)) {
       confirmed.set(mark);
     }
+    store.fencing().committed(mark, log.writer() != null);
+    if (log.isAlone()) {
+      answers.holdUntil(store.fencing().commitsHeard());
+    }
+  }
+
+  HeardAnswers answers() {
+    return answers;
   }
 
   /** How far the log is known to be committed. */

@@ -136,7 +136,7 @@ public final class WritableCopy implements NodeRole {
 
   private void write(
       CopyIncarnation now, @Nullable GroupCommit log, List<Write> writes, Outcomes outcomes) {
-    Answers answers = new Answers(outcomes);
+    Answers answers = new Answers(now.answers().holding(outcomes));
     Batch sound = checks.sound(Batch.of(writes), answers);
     if (sound.isEmpty()) {
       return;
@@ -338,6 +338,7 @@ public final class WritableCopy implements NodeRole {
     if (log == null || !store.opened()) {
       return;
     }
+    store.fencing().committedBefore().forEach(mark -> current.recall(mark, "The authority"));
     onNode.room.owe(
         context.identity().shard(),
         2 * context.tuning().segmentBytes() + log.bytesAfter(store.checkpointOffset()));

@@ -94,7 +94,11 @@ public final class AcceptLossCommand extends NodeCommand {
       lines.add(end == 0 ? "No copy held a write, so it starts empty." : "Kept " + describe(kept));
       if (added != null) {
         lines.add(
-            "Added the writes after offset " + added.after() + " from its log, through " + end + ".");
+            "Added the writes after offset "
+                + added.after()
+                + " from its log, through "
+                + end
+                + ".");
         if (added.after() > kept.offset()) {
           lines.add("Any writes between that copy and those are lost, deletes included.");
         }
@@ -110,7 +114,8 @@ public final class AcceptLossCommand extends NodeCommand {
                     "The log had reached offset %d at least. The writes after offset %d are lost.",
                     report.recordedOffset(),
                     end)
-                : (added == null ? "No" : "No later") + " write that the authority knew of is lost. The log's last moments may be.");
+                : (added == null ? "No" : "No later")
+                    + " write that the authority knew of is lost. The log's last moments may be.");
       }
     }
     for (String absent : report.absent()) {
