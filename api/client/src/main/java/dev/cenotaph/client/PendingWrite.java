@@ -17,6 +17,9 @@ final class PendingWrite extends Sendings {
   /** Its length in a {@link PackedBatch}. */
   int packedBytes;
 
+  /** Whether it must share every message with the write before it, so that both meet one fate. */
+  boolean joins;
+
   final long queuedAtNanos = System.nanoTime();
   private final Consumer<Outcome> callback;
   private Outcome outcome = Outcomes.ACCEPTED;

@@ -83,15 +83,22 @@ final class SentWrites {
     }
   }
 
-  /** Takes the next writes to send again, if any are left. The last may overshoot the bytes. */
+  /**
+   * Takes the next writes to send again, if any are left. The last, and those that join it, may
+   * overshoot the limits.
+   */
   @Nullable Run nextResend(int maxWrites, int maxBytes) {
     if (resendFromId == nextId) {
       return null;
     }
     List<PendingWrite> writes = new ArrayList<>();
     int bytes = 0;
-    while (resendFromId < nextId && writes.size() < maxWrites && bytes < maxBytes) {
+    while (resendFromId < nextId) {
       PendingWrite pending = get(resendFromId);
+      if ((writes.size() >= maxWrites || bytes >= maxBytes)
+          && (pending == null || !pending.joins)) {
+        break;
+      }
       if (pending != null) {
         writes.add(pending);
         bytes += pending.bytes;

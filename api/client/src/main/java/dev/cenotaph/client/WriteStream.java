@@ -242,7 +242,9 @@ final class WriteStream {
         return false;
       }
       for (int i = 0; i < together.size(); i++) {
-        queue.add(together.get(i), /* joins= */ i > 0);
+        PendingWrite pending = together.get(i);
+        pending.joins = i > 0;
+        queue.add(pending, pending.joins);
       }
       opening = advance(together.get(0).queuedAtNanos, /* scheduled= */ false);
     }

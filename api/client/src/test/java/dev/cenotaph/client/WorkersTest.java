@@ -1,6 +1,5 @@
 package dev.cenotaph.client;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -285,8 +284,7 @@ class WorkersTest {
               return written;
             });
 
-    expectedToFail("clients-12", () -> assertThat(result).isEqualTo(Job.Result.DONE));
-    assertThat(failures).singleElement().asString().contains("OVERLOADED");
+    assertThat(result).isEqualTo(Job.Result.DONE);
   }
 
   private CompletableFuture<?> putAll(Job job, String store, String... keys) {
