@@ -2501,7 +2501,7 @@ components:
       required: [kind, name, detail, may_hold_erased_rows]
       additionalProperties: false
       properties:
-        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following, writes_lost, damaged_rows, failed_call]}
+        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following, writes_lost, damaged_rows, disk_full, failed_call]}
         name: {type: string}
         detail: {type: string}
         may_hold_erased_rows: {type: boolean}

@@ -4,10 +4,16 @@ import { card, code, column, notice, numeric, table } from "./widgets.js";
 
 export const faultName = ({ kind, name }) => `${kind.replaceAll("_", " ")} ${name}`;
 
-const stopsErasures = ({ kind }) =>
-  !["unnameable_owner", "undated_rows", "not_following", "writes_lost", "damaged_rows"].includes(
-    kind,
-  );
+const ONLY_ALERTS = [
+  "unnameable_owner",
+  "undated_rows",
+  "not_following",
+  "writes_lost",
+  "damaged_rows",
+  "disk_full",
+];
+
+const stopsErasures = ({ kind }) => !ONLY_ALERTS.includes(kind);
 
 function effect(fault) {
   if (!stopsErasures(fault)) return "Not held up";

@@ -41,7 +41,8 @@ public final class StoreFaults {
         && kind != StoreFault.Kind.UNDATED_ROWS
         && kind != StoreFault.Kind.NOT_FOLLOWING
         && kind != StoreFault.Kind.WRITES_LOST
-        && kind != StoreFault.Kind.DAMAGED_ROWS;
+        && kind != StoreFault.Kind.DAMAGED_ROWS
+        && kind != StoreFault.Kind.DISK_FULL;
   }
 
   /** Names the first few. */

@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.CopyContext;
+import dev.cenotaph.store.data.DiskRoom;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderOwner;
 import dev.cenotaph.store.data.Layout;
@@ -61,6 +62,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
   private final Fencing.Starter fencing;
   private final LongConsumer logSyncNanos;
   private final Peers peers;
+  private final DiskRoom room = new DiskRoom();
   private final WritableCopies primaries = new WritableCopies();
   private final Map<Integer, ShardCopy> byShard = new ConcurrentHashMap<>();
   private final Semaphore cleaning = new Semaphore(CLEANING_AT_ONCE);
@@ -221,6 +223,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
         listCopies();
         primaries.remove(shard);
         copy.close();
+        room.owe(shard, 0);
       }
       return then.call();
     }
@@ -243,6 +246,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
             identity,
             layout,
             peers,
+            room,
             tuning,
             fencing,
             new Backups(spec, layout),
@@ -255,9 +259,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
     SeedSwap.finish(context);
     context.data().tidy();
     NodeRole role =
-        spec.primary() == null
-            ? new WritableCopy(context, primaries, this::report)
-            : new Replica(context);
+        spec.primary() == null ? new WritableCopy(context, this::report) : new Replica(context);
     if (role instanceof WritableCopy primary) {
       primaries.add(shard, primary);
     }

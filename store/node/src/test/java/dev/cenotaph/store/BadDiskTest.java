@@ -68,6 +68,34 @@ class BadDiskTest {
   }
 
   @Test
+  void aPrimaryWhoseDiskIsNearlyFullHandsOver() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
+    TestNode full = shard.primary();
+
+    full.fillDisk(true);
+
+    until(() -> !shard.primary().equals(full));
+    until(() -> put().equals("accepted"));
+  }
+
+  @Test
+  void aShardWithNoRoomOnTwoCopiesTakesOnlyDeletes() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
+    List<TestNode> full = shard.followers();
+
+    full.forEach(node -> node.fillDisk(true));
+
+    until(() -> put().equals("OVERLOADED"));
+    until(() -> shard.primary().write("ann", "k", null).equals(TestNode.ACCEPTED));
+    full.get(0).fillDisk(false);
+    until(() -> put().equals("accepted"));
+  }
+
+  private String put() throws Exception {
+    return shard.primary().write("ann", "k", TestNode.text("value")).name();
+  }
+
+  @Test
   void aPrimaryWhoseEngineHangsIsReplacedAndSaysSo() throws Exception {
     shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
     TestNode hung = shard.primary();

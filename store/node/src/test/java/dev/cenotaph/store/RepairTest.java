@@ -203,6 +203,8 @@ class RepairTest {
     far.start(NO_TRIMMING);
 
     assertAllHold("ann", keys(0, 20));
+    // What the restore set aside would hold up splits and drains.
+    until(() -> far.custody().backups().backups().size() == 1);
   }
 
   @Test

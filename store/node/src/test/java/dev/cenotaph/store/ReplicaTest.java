@@ -13,10 +13,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.rpc.Channels;
+import dev.cenotaph.protocol.v1.LookReply;
+import dev.cenotaph.protocol.v1.LookRequest;
+import dev.cenotaph.protocol.v1.MovesGrpc;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.data.DataFolder;
 import dev.cenotaph.store.data.Tuning;
@@ -24,11 +28,17 @@ import dev.cenotaph.store.v1.OfferRequest;
 import dev.cenotaph.store.v1.Position;
 import dev.cenotaph.store.v1.ReplicationGrpc;
 import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,14 +98,27 @@ class ReplicaTest {
     replica.start(new Tuning(8192, never, never, Duration.ofHours(1), never, Duration.ZERO));
     replica.host().learn(map.build());
     until(() -> replica.store().status().notFollowing() != null);
-    until(
-        () ->
-            String.valueOf(replica.store().status().notServing())
-                .matches("null|.*cannot follow.*"));
+    replica.awaitServing();
+    var authority =
+        new MovesGrpc.MovesImplBase() {
+          @Override
+          public void look(LookRequest copy, StreamObserver<LookReply> reply) {
+            reply.onNext(
+                LookReply.newBuilder().setServes(copy.getNode().equals(primary.name())).build());
+            reply.onCompleted();
+          }
+        };
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), TestPorts.reserve());
+    Server member = NettyServerBuilder.forAddress(address).addService(authority).build().start();
+    ManagedChannel channel = Channels.peer(replica.config(), "127.0.0.1:" + address.getPort());
 
-    String complaint = replica.store().status().notServing();
-
-    KnownBug.expectedToFail("links-9", () -> assertThat(complaint).contains("cannot follow"));
+    try (var lookout = new PrimaryLookout(replica.host(), () -> List.of(channel))) {
+      until(() -> replica.alerts().contains("NOT_FOLLOWING"));
+      until(() -> String.valueOf(replica.store().status().notServing()).contains("cannot follow"));
+    } finally {
+      channel.shutdownNow();
+      member.shutdownNow();
+    }
     assertThat(replica.keysOf("ann")).isEqualTo(keys(0, 10));
   }
 

@@ -38,6 +38,7 @@ import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
+import dev.cenotaph.store.data.DiskRoom;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.Tuning;
 import io.grpc.Server;
@@ -109,6 +110,7 @@ final class TestNode implements AutoCloseable {
   private volatile LiveParticipant.Store openStore;
   private volatile ScriptedFencing fencing;
   private volatile Loop upkeep;
+  private volatile DiskRoom room;
 
   /** A primary named "main". */
   TestNode(Path dir, StoreKind kind) {
@@ -241,6 +243,12 @@ final class TestNode implements AutoCloseable {
     return () -> open.unpin(pinned);
   }
 
+  /** Has another shard claim all of the disk, or none. */
+  void fillDisk(boolean full) {
+    room.owe(-1, full ? Long.MAX_VALUE / 2 : 0);
+    until(() -> alerts().contains("DISK_FULL") == full);
+  }
+
   /** Holds up the engine until the result is run. */
   Runnable hangEngine() {
     var released = new CompletableFuture<Void>();
@@ -310,6 +318,7 @@ final class TestNode implements AutoCloseable {
               heldModulus = copy.identity().heldModulus();
               openStore = opened;
               upkeep = copy.upkeep();
+              room = copy.room();
               onOpen.run();
               record.node = copy.identity().node();
               fencing = new ScriptedFencing(erased, record);

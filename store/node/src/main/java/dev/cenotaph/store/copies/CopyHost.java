@@ -25,6 +25,11 @@ public interface CopyHost {
   /** Whether the copy must sweep its data again before it serves. */
   boolean isQuarantined();
 
+  /** Whether one of the copy's disks is nearly full. */
+  default boolean isFull() {
+    return false;
+  }
+
   /** Whether the engine or an upload has stood still for seconds, as when a disk hangs. */
   default boolean isStuck() {
     return false;

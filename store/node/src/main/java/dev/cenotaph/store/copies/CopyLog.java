@@ -252,6 +252,12 @@ public final class CopyLog implements FeedSource, AutoCloseable {
     return now.primary();
   }
 
+  public FollowersRoom followersRoom() {
+    CopyRole now = role;
+    LeaderTerm term = now == null ? null : now.serving();
+    return term == null ? FollowersRoom.NO_FOLLOWER : term.room();
+  }
+
   /** Whether its own sync commits a write. */
   public boolean isAlone() {
     return role == null && sole != null;

@@ -112,13 +112,22 @@ final class Fitness {
     return why == null ? null : handOver(state, why, any -> true);
   }
 
-  /** The hand-over that the authority has asked for, once a follower is fit to take it. */
+  /**
+   * The hand-over that the authority or a full disk asks for, once a follower is fit to take it.
+   */
   @Nullable HandOver asked(ShardState state) {
+    HandOver toRoom =
+        host.isFull() ? handOver(state, "its disk is nearly full", to -> !to.isFull()) : null;
+    if (toRoom != null) {
+      return toRoom;
+    }
     Predicate<String> wanted = new Swap(state, node).successors();
     return handOver(
         state,
         "the authority has asked for it",
-        follower -> wanted.test(Objects.requireNonNull(follower.process()).getNode()));
+        follower ->
+            (host.isFull() || !follower.isFull())
+                && wanted.test(Objects.requireNonNull(follower.process()).getNode()));
   }
 
   private @Nullable HandOver toQuickerDisk(ShardState state) {

@@ -26,6 +26,7 @@ final class FollowerState {
   private long round = -1;
   private boolean ready;
   private boolean quarantined;
+  private boolean full;
   private long syncNanos;
   private long progressedNanos;
   private boolean connected;
@@ -78,6 +79,7 @@ final class FollowerState {
     }
     ready = progress.getReady();
     quarantined = progress.getQuarantined();
+    full = progress.getFull();
     syncNanos = TimeUnit.MICROSECONDS.toNanos(progress.getSyncMicros());
     progressedNanos = nowNanos;
     heard(nowNanos);
@@ -135,6 +137,10 @@ final class FollowerState {
 
   boolean isReady() {
     return ready;
+  }
+
+  boolean isFull() {
+    return full;
   }
 
   boolean isQuarantined() {

@@ -301,6 +301,16 @@ final class Leader {
     return best == null ? null : best.getNode();
   }
 
+  synchronized FollowersRoom followersRoom() {
+    List<CopyProcess> members = keepingUp(this::isMember);
+    if (members.isEmpty()) {
+      return FollowersRoom.NO_FOLLOWER;
+    }
+    return members.stream().allMatch(member -> stateOf(member).isFull())
+        ? FollowersRoom.ALL_FULL
+        : FollowersRoom.SOME;
+  }
+
   /** For how long no follower has said that it is waiting for the authority. */
   synchronized long nanosSinceAFollowerWasLate() {
     return followers.values().stream()

@@ -37,6 +37,7 @@ final class LeaderTerm {
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile @Nullable Leader leader;
   private volatile boolean serving;
+  private volatile FollowersRoom room = FollowersRoom.NO_FOLLOWER;
   private @Nullable Fitness fitness;
   private Fitness.@Nullable HandOver lastHandOver;
   private boolean applying;
@@ -92,6 +93,11 @@ final class LeaderTerm {
     return Objects.requireNonNull(leader).confirm();
   }
 
+  /** Any thread may call. */
+  FollowersRoom room() {
+    return room;
+  }
+
   /** Takes a follower's message. Any thread may call. */
   void receive(CopyMessage message) {
     Leader now = leader;
@@ -129,6 +135,7 @@ final class LeaderTerm {
       now.beat(false);
     }
     now.passReads();
+    room = now.followersRoom();
     review(now);
     noteCommitted();
     // It leads on until it is sealed, since the follower may be no better off.

@@ -307,6 +307,7 @@ final class LogReceiver {
               .setEntered(ahead.isEmpty())
               .setReady(copy.applier().isReady())
               .setSyncMicros(TimeUnit.NANOSECONDS.toMicros(syncNanos))
+              .setFull(copy.host().isFull())
               .setQuarantined(copy.host().isQuarantined());
       copy.peers().reply(greeting, CopyMessage.newBuilder().setProgress(progress));
       copy.applier().advance(active ? committed : LogApplier.UNKNOWN);

@@ -25,6 +25,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -297,6 +298,14 @@ public final class Backups implements BackupCatalog {
       prune();
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
     }
+  }
+
+  /** Lets the backups go that were set aside at these markers. Any thread may call. */
+  public synchronized void release(Collection<LogMarker> ends) {
+    leave(
+        oldestFirst.stream()
+            .filter(each -> setAsideAtMs.containsKey(each.folder()) && ends.contains(each.marker()))
+            .toList());
   }
 
   /** Finishes deleting those that have expired. On the thread that prunes. */

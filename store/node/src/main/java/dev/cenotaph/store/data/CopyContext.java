@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param identity its store's number of copies may be out of date. The shard's state has the truth.
  * @param peers shared by the node's copies
+ * @param room shared likewise
  * @param warnings what the copy wants alerts raised for
  * @param upkeep the one thread that takes the copy's backups, trims its log and replaces its data
  */
@@ -35,6 +36,7 @@ public record CopyContext(
     Identity identity,
     Layout layout,
     Peers peers,
+    DiskRoom room,
     Tuning tuning,
     Fencing.Starter fencing,
     Backups backups,
@@ -47,7 +49,7 @@ public record CopyContext(
   /**
    * An earlier authority would take an alert that it does not know for a reason to stop erasures.
    */
-  private static final int FIRST_LEVEL_TO_REPORT_DAMAGE = 5;
+  private static final int FIRST_LEVEL_TO_REPORT_DISKS = 5;
 
   public Ownership ownership() {
     return peers.ownership(identity.shard());
@@ -64,6 +66,7 @@ public record CopyContext(
         identity.holding(modulus),
         layout,
         peers,
+        room,
         tuning,
         fencing,
         backups,
@@ -81,10 +84,11 @@ public record CopyContext(
 
   /** All that the copy wants alerts raised for. */
   List<StoreFault> alerts() {
-    Optional<StoreFault> damaged =
-        damage.alert(identity.shard()).filter(any -> peers.level() >= FIRST_LEVEL_TO_REPORT_DAMAGE);
-    return Stream.concat(Objects.requireNonNull(warnings.get()).stream(), damaged.stream())
-        .toList();
+    Stream<StoreFault> ofDisks =
+        Stream.of(damage.alert(identity.shard()), room.alert(identity.shard(), layout))
+            .flatMap(Optional::stream)
+            .filter(any -> peers.level() >= FIRST_LEVEL_TO_REPORT_DISKS);
+    return Stream.concat(Objects.requireNonNull(warnings.get()).stream(), ofDisks).toList();
   }
 
   /**

@@ -1,10 +1,10 @@
-package dev.cenotaph.store.writable;
+package dev.cenotaph.store.data;
 
-import dev.cenotaph.protocol.config.StoreSpec;
-import dev.cenotaph.store.data.Layout;
+import dev.cenotaph.protocol.v1.StoreFault;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Whether a node's disks have room for more writes. A write of the log or a flush that fails ends
  * the node, so clients are turned away first. Thread-safe.
  */
-final class DiskRoom {
+public final class DiskRoom {
   private static final long LOOK_LASTS_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MOST_SPARE_BYTES = 256L << 20;
   private static final int DISK_PER_SPARE = 20;
@@ -25,18 +25,12 @@ final class DiskRoom {
 
   private record Look(@Nullable Path full, long atNanos) {}
 
-  void owe(int shard, long bytes) {
+  public void owe(int shard, long bytes) {
     owedBytes.put(shard, bytes);
   }
 
-  /**
-   * One of a copy's folders whose disk is too full, or null. One of three copies is never too full,
-   * since to stop is what lets another take over.
-   */
-  @Nullable Path full(int shard, Layout layout, int copies) {
-    if (copies >= StoreSpec.REPLICATED) {
-      return null;
-    }
+  /** One of a copy's folders whose disk is too full, or null. */
+  public @Nullable Path full(int shard, Layout layout) {
     Look last = looks.get(shard);
     if (last == null || System.nanoTime() - last.atNanos() > LOOK_LASTS_NANOS) {
       last =
@@ -46,6 +40,17 @@ final class DiskRoom {
       looks.put(shard, last);
     }
     return last.full();
+  }
+
+  Optional<StoreFault> alert(int shard, Layout layout) {
+    return Optional.ofNullable(full(shard, layout))
+        .map(
+            folder ->
+                StoreFault.newBuilder()
+                    .setKind(StoreFault.Kind.DISK_FULL)
+                    .setName("shard " + shard)
+                    .setDetail("The disk of " + folder + " is nearly full. Free some space")
+                    .build());
   }
 
   private boolean isFull(Path folder) {

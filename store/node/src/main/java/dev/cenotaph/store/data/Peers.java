@@ -18,6 +18,7 @@ import dev.cenotaph.protocol.v1.SplitPhase;
 import dev.cenotaph.protocol.v1.StoreShards;
 import dev.cenotaph.store.split.Ownership;
 import io.grpc.Status;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -38,11 +39,14 @@ import org.jspecify.annotations.Nullable;
  * by the node's configuration until it has heard the authority's shard map. Thread-safe.
  */
 public final class Peers {
+  private static final long WORD_LASTS_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final NodeConfig config;
   private final StoreSpec store;
   private final Map<String, StoreShards> heard = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> primaryServedAtNanos = new ConcurrentHashMap<>();
   private volatile ShardMap shardMap;
   private volatile boolean replicated;
   private volatile IntSupplier level = () -> 0;
@@ -227,11 +231,21 @@ public final class Peers {
         : null;
   }
 
-  /** Whether a shard has a primary that its other copies would replace if it fell silent. */
-  public boolean hasElectedPrimary(String storeName, int shard) {
-    return state(storeName, shard)
-        .filter(state -> state.getCopiesCount() > 1 && !state.getPrimary().isEmpty())
-        .isPresent();
+  /** On a replica's node, takes the authority's word on the shard that it follows. */
+  public void heardThatPrimaryServes(int shard) {
+    primaryServedAtNanos.put(shard, System.nanoTime());
+  }
+
+  /**
+   * Whether a replica's primary is up. The authority has just said so, or else the primary has
+   * other copies that would replace it if it fell silent.
+   */
+  public boolean primaryIsUp(String storeName, int shard) {
+    Long heardAt = primaryServedAtNanos.get(shard);
+    return (heardAt != null && System.nanoTime() - heardAt < WORD_LASTS_NANOS)
+        || state(storeName, shard)
+            .filter(state -> state.getCopiesCount() > 1 && !state.getPrimary().isEmpty())
+            .isPresent();
   }
 
   /** The copies of a shard that has stopped, of which any may be repaired. None if it has not. */

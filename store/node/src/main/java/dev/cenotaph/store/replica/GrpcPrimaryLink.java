@@ -100,9 +100,8 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     onTurn = listener;
   }
 
-  /** Whether the shard has several copies, and one of them leads. */
-  boolean primaryIsWatched() {
-    return context.peers().hasElectedPrimary(primaryStore, context.identity().shard());
+  boolean primaryIsUp() {
+    return context.peers().primaryIsUp(primaryStore, context.identity().shard());
   }
 
   boolean seeding() {

@@ -141,7 +141,7 @@ public final class Replica implements NodeRole {
   /** A fetch of a backup raises no alert however long it takes, and clears none until it ends. */
   private void watchFollowing() {
     long now = System.nanoTime();
-    if (!current.link().primaryIsWatched()) {
+    if (!current.link().primaryIsUp()) {
       ledSinceNanos = now;
     }
     String obstacle = obstacle(current);
@@ -162,15 +162,15 @@ public final class Replica implements NodeRole {
   }
 
   /**
-   * A primary with no other copy may simply be down, and its replica then serves what it has. One
-   * that keeps its place among three copies is up, so its silence is the replica's trouble.
+   * A primary may simply be down, and its replica then serves what it has. The silence of one that
+   * is up is the replica's trouble.
    */
   private @Nullable String obstacle(ReplicaIncarnation now) {
     String obstacle = now.follower().obstacle();
     Duration patience = context.tuning().replicaPatience();
     boolean cutOff =
         now.follower().silence().compareTo(patience) >= 0
-            && now.link().primaryIsWatched()
+            && now.link().primaryIsUp()
             && System.nanoTime() - ledSinceNanos >= patience.toNanos();
     return obstacle == null && cutOff ? "It hears nothing from the copy that leads" : obstacle;
   }

@@ -10,6 +10,7 @@ import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.ReplicationException.Kind;
 import dev.cenotaph.store.v1.LogPiece;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ final class RestoredLink implements PrimaryLink {
   public Subscription follow(LogMarker from, Receiver receiver) {
     return replaced == null
         ? link.follow(from, receiver)
-        : link.follow(replaced, new Verdict(receiver));
+        : link.follow(replaced, new Verdict(receiver, List.of(replaced, from)));
   }
 
   @Override
@@ -85,9 +86,14 @@ final class RestoredLink implements PrimaryLink {
   /** Takes the first answer, and ends the stream with it. */
   private final class Verdict implements Receiver {
     private final Receiver follower;
+
+    /** A second restore sets aside what the first one restored. */
+    private final List<LogMarker> setAside;
+
     private boolean given;
 
-    Verdict(Receiver follower) {
+    Verdict(Receiver follower, List<LogMarker> setAside) {
+      this.setAside = setAside;
       this.follower = follower;
     }
 
@@ -117,6 +123,7 @@ final class RestoredLink implements PrimaryLink {
 
     private ReplicationException contained() {
       settle();
+      context.backups().release(setAside);
       return new ReplicationException(Kind.AWAY, "The primary has all that a restore set aside");
     }
   }

@@ -22,12 +22,15 @@ import dev.cenotaph.store.data.RowDamage;
 import dev.cenotaph.store.data.StoreIncarnation;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,7 @@ public final class CopySplit implements AutoCloseable {
   private final ThreadLoop loop = new ThreadLoop("split");
   private final AtomicBoolean due = new AtomicBoolean();
   private final Runnable stopListening;
+  private final Set<Path> namedAside = ConcurrentHashMap.newKeySet();
 
   /** The last situation in which nothing was left to do. */
   private volatile @Nullable Situation settled;
@@ -241,6 +245,15 @@ public final class CopySplit implements AutoCloseable {
     List<Backup> displaced = backups.displaced();
     if (backups.restorable().stream().filter(old).anyMatch(not(displaced::contains))) {
       now.store().backup();
+    }
+    for (Backup backup : backups.all()) {
+      if (old.test(backup)
+          && !backups.restorable().contains(backup)
+          && namedAside.add(backup.folder())) {
+        LOG.warn(
+            "The split waits until {} expires, which is set aside. To go on sooner, stop the node and move it away",
+            backup.folder());
+      }
     }
     return backups.all().stream().noneMatch(old)
         && !backups.isDeleting()

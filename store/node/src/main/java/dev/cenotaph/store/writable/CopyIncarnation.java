@@ -8,6 +8,7 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Condition;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.ShardState;
@@ -16,6 +17,7 @@ import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.store.copies.CopyHost;
 import dev.cenotaph.store.copies.CopyLog;
 import dev.cenotaph.store.copies.CopyLoops;
+import dev.cenotaph.store.copies.FollowersRoom;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.StoreIncarnation;
@@ -33,6 +35,7 @@ import dev.cenotaph.store.replication.Recovery;
 import dev.cenotaph.store.replication.Replayer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -194,6 +197,30 @@ final class CopyIncarnation implements CopyHost, Closeable {
   @Override
   public boolean isQuarantined() {
     return store.fencing().condition() == Condition.QUARANTINED;
+  }
+
+  @Override
+  public boolean isFull() {
+    return context.room().full(context.identity().shard(), context.layout()) != null;
+  }
+
+  /** Why the shard takes only deletes, or null. */
+  @Nullable String lackOfRoom() {
+    int number = context.identity().shard();
+    Path own = context.room().full(number, context.layout());
+    FollowersRoom followers = log.followersRoom();
+    if (followers == FollowersRoom.SOME) {
+      // That follower takes over if need be.
+      return null;
+    }
+    if (own != null) {
+      return "The disk of " + own + " is nearly full";
+    }
+    // An only copy can go on without the copy that it is moving to.
+    return followers == FollowersRoom.ALL_FULL
+            && context.peers().copiesOf(number).size() >= StoreSpec.REPLICATED
+        ? "The disks of the shard's other copies are nearly full"
+        : null;
   }
 
   @Override

@@ -19,15 +19,12 @@ public final class WritableCopies {
 
   private final Map<Integer, WritableCopy> byShard = new ConcurrentHashMap<>();
 
-  final DiskRoom room = new DiskRoom();
-
   public void add(int shard, WritableCopy primary) {
     byShard.put(shard, primary);
   }
 
   public void remove(int shard) {
     byShard.remove(shard);
-    room.owe(shard, 0);
   }
 
   /** Each serves the whole node, and finds a call's copy with {@link #of}. */

@@ -62,18 +62,15 @@ public final class WritableCopy implements NodeRole {
   private static final Logger LOG = LoggerFactory.getLogger(WritableCopy.class);
 
   private final CopyContext context;
-  private final WritableCopies onNode;
   private final Function<PlaceReport, PlaceRuling> authority;
   private final WriteChecks checks;
   private final Survivors survivors = new Survivors();
   private final Multiset<Path> rebuilds = ConcurrentHashMultiset.create();
   private volatile CopyIncarnation current;
 
-  public WritableCopy(
-      CopyContext context, WritableCopies onNode, Function<PlaceReport, PlaceRuling> authority)
+  public WritableCopy(CopyContext context, Function<PlaceReport, PlaceRuling> authority)
       throws IOException {
     this.authority = authority;
-    this.onNode = onNode;
     this.context = context;
     checks = new WriteChecks(context.identity(), context.ownership());
     current = new CopyIncarnation(context);
@@ -141,15 +138,14 @@ public final class WritableCopy implements NodeRole {
     if (sound.isEmpty()) {
       return;
     }
-    int shard = context.identity().shard();
-    Path full = onNode.room.full(shard, context.layout(), context.peers().copiesOf(shard).size());
+    String full = now.lackOfRoom();
     if (log == null || log.isClosed()) {
       answers.notPrimary(sound);
     } else if (full != null && sound.stream().anyMatch(write -> write.value() != null)) {
       answers.turnAway(
           sound,
           TurnedAway.Cause.OVERLOADED,
-          "The disk of " + full + " is nearly full, so only deletes are taken. Free some space");
+          full + ", so only deletes are taken. Free some space");
     } else {
       Repeats repeats = now.repeats(log);
       var refusals = new LoggedRefusals(log, repeats, now.store()::opened);
@@ -339,9 +335,11 @@ public final class WritableCopy implements NodeRole {
       return;
     }
     store.fencing().committedBefore().forEach(mark -> current.recall(mark, "The authority"));
-    onNode.room.owe(
-        context.identity().shard(),
-        2 * context.tuning().segmentBytes() + log.bytesAfter(store.checkpointOffset()));
+    context
+        .room()
+        .owe(
+            context.identity().shard(),
+            2 * context.tuning().segmentBytes() + log.bytesAfter(store.checkpointOffset()));
     if (context.damage().isFresh()) {
       return;
     }
