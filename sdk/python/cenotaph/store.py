@@ -2,18 +2,18 @@
 
 import base64
 import itertools
-import uuid
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
 from ._http import Request, Response, Rounds, Transport, items
 from ._ids import checked, segment
+from ._keys import Key, Keys
 from .errors import CenotaphError, Refused, Unavailable
 
 _CALLS_AT_ONCE = 16
@@ -63,16 +63,17 @@ class _Shard:
 
 @dataclass
 class _Pending:
-    """`once` is the idempotency key of each of the write's sendings."""
+    """`once` is the idempotency key of each of the write's sendings, once there has been one."""
 
     write: Write
-    once: str = field(default_factory=lambda: uuid.uuid4().hex)
+    once: Key | None = None
     ended: bool = False
     error: CenotaphError | None = None
 
-    def entry(self) -> dict[str, object]:
+    def entry(self, keys: Keys) -> dict[str, object]:
+        self.once = keys.new()
         value = base64.b64encode(self.write.value).decode()
-        return {**vars(self.write), "value": value, "idempotency_key": self.once}
+        return {**vars(self.write), "value": value, "idempotency_key": self.once.text}
 
 
 class _Outage:
@@ -110,13 +111,14 @@ class Store:
         self._table: list[_Shard] = []
         self._doubted = False
         self._turns = itertools.count()
+        self._keys = Keys()
 
     def put(self, subject: str, generation: int, key: str, value: bytes) -> None:
         """Returns once the row is durable, or raises Refused. A resent write is stored once."""
-        self._change(subject, generation, key, _whole(value), uuid.uuid4().hex)
+        self._change(subject, generation, key, _whole(value))
 
     def delete(self, subject: str, generation: int, key: str) -> None:
-        self._change(subject, generation, key, None, uuid.uuid4().hex)
+        self._change(subject, generation, key, None)
 
     def put_many(self, writes: Sequence[Write]) -> list[CenotaphError | None]:
         """Gives each write's error, or None if it is stored.
@@ -204,7 +206,7 @@ class Store:
 
     def _put_batch(self, batch: list[_Pending]) -> None:
         """Ends the writes that are stored or refused, and leaves the others to go alone."""
-        request = Request.post("/v1/writes", {"writes": [one.entry() for one in batch]})
+        request = Request.post("/v1/writes", {"writes": [one.entry(self._keys) for one in batch]})
         try:
             response = self._call(batch[0].write.subject, request)
         except CenotaphError as error:
@@ -232,11 +234,19 @@ class Store:
                 one.error = error
 
     def _change(
-        self, subject: str, generation: int, key: str, value: bytes | None, once: str
+        self, subject: str, generation: int, key: str, value: bytes | None, once: Key | None = None
     ) -> None:
         method = "DELETE" if value is None else "PUT"
-        headers = {"Cenotaph-Generation": str(generation), "Idempotency-Key": once}
-        response = self._call(subject, Request(method, _path(subject, key), value, headers))
+        path = _path(subject, key)
+
+        def send(once: Key) -> Response:
+            headers = {"Cenotaph-Generation": str(generation), "Idempotency-Key": once.text}
+            return self._call(subject, Request(method, path, value, headers))
+
+        once = once or self._keys.new()
+        response = send(once)
+        if redated := self._keys.instead_of(once, response):
+            response = send(redated)
         if response.status == 409:
             raise _refused(response.details())
         response.ok()

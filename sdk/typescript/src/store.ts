@@ -1,8 +1,8 @@
-import { randomUUID } from "node:crypto";
 import { crc32 } from "node:zlib";
 import { CenotaphError, Refused, Unavailable } from "./errors.js";
 import { items, post, type Request, type Response, type Transport } from "./http.js";
 import { checked, segment } from "./ids.js";
+import { type Key, Keys } from "./keys.js";
 
 const CALLS_AT_ONCE = 16;
 
@@ -36,7 +36,7 @@ type Listed<T> = Omit<T, "value"> & { value?: string | null };
 /** `once` is the idempotency key of each of the write's sendings. A null outcome means stored. */
 interface Pending {
   write: Write;
-  once: string;
+  once?: Key;
   outcome?: CenotaphError | null | undefined;
 }
 
@@ -91,6 +91,7 @@ export class Store {
   #table: Shard[] = [];
   #doubted = false;
   #turns = 0;
+  readonly #keys = new Keys();
 
   constructor(
     private readonly name: string,
@@ -116,7 +117,7 @@ export class Store {
     // A write that is tried again must not follow a later one of its subject.
     const waves: Pending[][] = [];
     const counts = new Map<string, number>();
-    const pending = writes.map((write): Pending => ({ write, once: randomUUID() }));
+    const pending = writes.map((write): Pending => ({ write }));
     for (const one of pending) {
       checked(one.write.key);
       const earlier = counts.get(checked(one.write.subject)) ?? 0;
@@ -208,12 +209,13 @@ export class Store {
 
   /** Ends the writes that are stored or refused, and leaves the others to go alone. */
   async #putBatch(batch: Pending[]): Promise<void> {
+    for (const one of batch) one.once = this.#keys.make();
     const writes = batch.map(({ write: { subject, generation, key, value }, once }) => ({
       subject,
       generation,
       key,
       value: Buffer.from(value).toString("base64"),
-      idempotency_key: once,
+      idempotency_key: once!.text,
     }));
     const request = post("/v1/writes", { writes });
     const response = await this.#call(batch[0]!.write.subject, request).catch(ownError);
@@ -243,15 +245,16 @@ export class Store {
     generation: number,
     key: string,
     body?: Uint8Array,
-    once: string = randomUUID(),
+    once: Key = this.#keys.make(),
   ): Promise<void> {
-    const headers = { "Cenotaph-Generation": String(generation), "Idempotency-Key": once };
-    const response = await this.#call(subject, {
-      method,
-      path: pathOf(subject, key),
-      body,
-      headers,
-    });
+    const path = pathOf(subject, key);
+    const send = ({ text }: Key) => {
+      const headers = { "Cenotaph-Generation": String(generation), "Idempotency-Key": text };
+      return this.#call(subject, { method, path, body, headers });
+    };
+    const first = await send(once);
+    const redated = this.#keys.insteadOf(once, first);
+    const response = redated ? await send(redated) : first;
     if (response.status === 409) {
       const { details } = response.problem();
       throw new Refused(String(details.reason), Number(details.expected_generation));

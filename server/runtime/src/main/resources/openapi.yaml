@@ -2183,6 +2183,7 @@ components:
         primary: {type: string, description: "With 421, the HTTP address of the shard's primary if the node knows it"}
         expected_generation: {type: [integer, "null"]}
         observed_generation: {type: [integer, "null"]}
+        now_ms: {type: integer, description: "With 400 for a dated idempotency key that is too old, the node's time of day"}
         id: {type: string}
         request: {$ref: "#/components/schemas/Erasure"}
         pending_stores: {type: array, items: {type: string}}

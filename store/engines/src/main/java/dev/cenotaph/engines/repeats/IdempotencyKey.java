@@ -9,6 +9,9 @@ import dev.cenotaph.engines.Value;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record IdempotencyKey(String subject, long generation, long high, long low) {
   private static final int MAX_CHARS = 128;
+  private static final Pattern DATED = Pattern.compile("at=(\\d{1,15});");
 
   public static IdempotencyKey of(String subject, long generation, String text) {
     // Neither an id nor a key may hold a line break.
@@ -39,6 +43,12 @@ public record IdempotencyKey(String subject, long generation, long high, long lo
       }
     }
     return new IdempotencyKey(subject, generation, high, write.hash().asLong());
+  }
+
+  /** The time of day before which its write was not sent, if the key begins with one. */
+  public static OptionalLong dateMs(String text) {
+    Matcher date = DATED.matcher(text);
+    return date.lookingAt() ? OptionalLong.of(Long.parseLong(date.group(1))) : OptionalLong.empty();
   }
 
   /** Why the text cannot be a key, or null if it can. */

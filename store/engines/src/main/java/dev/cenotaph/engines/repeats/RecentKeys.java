@@ -28,6 +28,8 @@ final class RecentKeys {
   /** When the newest block that was dropped had been closed. */
   private long droppedAtNanos;
 
+  private boolean dropped;
+
   RecentKeys(KeyBounds bounds) {
     this.bounds = bounds;
     blockKeys = (bounds.least() + FULL_BLOCKS - 1) / FULL_BLOCKS;
@@ -58,6 +60,21 @@ final class RecentKeys {
   /** For a table that is loaded from one that {@link #lacksYoung}. */
   void noteYoungDropped() {
     droppedAtNanos = bounds.clock().read();
+  }
+
+  /** A table that 0.4.0 saved shows this only by its size. */
+  boolean mayHaveDropped() {
+    return dropped || oldestFirst.size() > FULL_BLOCKS;
+  }
+
+  /** For a table that is loaded from one that {@link #mayHaveDropped}. */
+  void noteDropped() {
+    dropped = true;
+  }
+
+  /** Whether a key that came so long ago may have been dropped since. */
+  boolean mayLack(long ageNanos) {
+    return mayHaveDropped() && ageNanos >= bounds.clock().read() - droppedAtNanos;
   }
 
   private boolean oldestIsOld() {
@@ -111,6 +128,7 @@ final class RecentKeys {
     maxBlocks = room();
     while (oldestFirst.size() > maxBlocks + 1
         || (oldestFirst.size() > FULL_BLOCKS + 1 && oldestIsOld())) {
+      dropped = true;
       long closedAtNanos = oldestFirst.remove(0).closedAtNanos;
       if (closedAtNanos - droppedAtNanos > 0) {
         droppedAtNanos = closedAtNanos;
@@ -128,6 +146,7 @@ final class RecentKeys {
 
   void copyTo(RecentKeys empty) {
     empty.droppedAtNanos = droppedAtNanos;
+    empty.dropped = dropped;
     if (!oldestFirst.isEmpty()) {
       empty.oldestFirst.addAll(oldestFirst.subList(0, oldestFirst.size() - 1));
       empty.oldestFirst.add(new KeyBlock(newest()));

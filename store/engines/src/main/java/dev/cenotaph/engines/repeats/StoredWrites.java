@@ -7,6 +7,7 @@ import dev.cenotaph.engines.format.SavedRefusal;
 import dev.cenotaph.engines.format.SavedWrites;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.Sender;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ public final class StoredWrites {
         .getRefusalsList()
         .forEach(one -> addRefusal(one.getSender(), one.getId(), one.getEvent()));
     saved.keys().forEachRemaining(keys::load);
+    if (saved.head().getKeysDropped()) {
+      keys.noteDropped();
+    }
     if (saved.head().getYoungKeysDropped()) {
       keys.noteYoungDropped();
     }
@@ -76,6 +80,11 @@ public final class StoredWrites {
       return keys.contains(stamp.key()) ? Verdict.STORED : Verdict.KEY_REUSED;
     }
     return verdict == Verdict.NEW && keys.full() ? Verdict.NO_ROOM : verdict;
+  }
+
+  /** Whether an idempotency key of this age may pass for new, though its write is stored. */
+  public boolean mayHaveForgottenKey(long ageMs) {
+    return keys.mayLack(TimeUnit.MILLISECONDS.toNanos(ageMs));
   }
 
   /** Whether only a larger heap can end {@link Verdict#NO_ROOM}. */
@@ -165,7 +174,10 @@ public final class StoredWrites {
   /** What {@link SavedTable#read} reads. The table must not change while they are in use. */
   public Contents encoded() {
     Iterable<SavedKey> saved = keys.toSave();
-    SavedWrites.Builder head = SavedWrites.newBuilder().setYoungKeysDropped(keys.lacksYoung());
+    SavedWrites.Builder head =
+        SavedWrites.newBuilder()
+            .setYoungKeysDropped(keys.lacksYoung())
+            .setKeysDropped(keys.mayHaveDropped());
     senders.save(head);
     refusals.save(head);
     return out -> new SavedTable(head.build(), saved.iterator()).writeTo(out);

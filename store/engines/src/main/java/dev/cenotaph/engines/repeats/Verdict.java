@@ -18,6 +18,8 @@ public enum Verdict {
    * know. Only a sender that still waits for the answer can tell that it has not.
    */
   DOUBTED,
+  /** Its key is dated so early that the shard may have stored and forgotten it. */
+  KEY_TOO_OLD,
   /** Its key is new, and cannot be remembered yet. */
   NO_ROOM
 }

@@ -85,7 +85,8 @@ enum Failure {
           case INVALID -> INVALID;
           case CAUSE_UNSPECIFIED, UNRECOGNIZED -> INTERNAL;
         };
-    return failure.problem(why.getDetail());
+    Problem problem = failure.problem(why.getDetail());
+    return why.getNowMs() == 0 ? problem : problem.with("now_ms", why.getNowMs());
   }
 
   private Problem problem(String detail) {

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,11 @@ public final class Repeats {
           Cause.INVALID,
           "This idempotency key was given to a write with another row or value, so nothing was"
               + " stored. Give each write a key of its own");
+  private static final TurnedAway KEY_TOO_OLD =
+      because(
+          Cause.INVALID,
+          "The shard has forgotten keys as old as this idempotency key's date, so this sending"
+              + " stored nothing. An earlier one may have. If there was none, check the clocks");
   private static final TurnedAway NO_ROOM =
       because(
           Cause.OVERLOADED,
@@ -235,6 +241,7 @@ public final class Repeats {
     return switch (verdict) {
       case NEW, STORED -> null;
       case KEY_REUSED -> KEY_REUSED;
+      case KEY_TOO_OLD -> KEY_TOO_OLD.toBuilder().setNowMs(System.currentTimeMillis()).build();
       case NO_ROOM -> table.needsMoreHeap() ? TOO_LITTLE_HEAP : NO_ROOM;
       case FORGOTTEN, OVERTAKEN -> TOO_LATE;
       case DOUBTED ->
@@ -257,6 +264,13 @@ public final class Repeats {
    */
   private Verdict judge(StoredWrites table, Write write) {
     Verdict verdict = table.judge(stampOf(write));
+    if (verdict == Verdict.NEW && write.idempotencyKey() != null) {
+      OptionalLong date = IdempotencyKey.dateMs(write.idempotencyKey());
+      if (date.isPresent()
+          && table.mayHaveForgottenKey(System.currentTimeMillis() - date.getAsLong())) {
+        return Verdict.KEY_TOO_OLD;
+      }
+    }
     return verdict == Verdict.KEY_REUSED
         ? table.judge(new Stamp(null, 0, false, nameOf(write)))
         : verdict;

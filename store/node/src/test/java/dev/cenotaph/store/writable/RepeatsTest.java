@@ -2,18 +2,38 @@ package dev.cenotaph.store.writable;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.repeats.IdempotencyKey;
+import dev.cenotaph.engines.repeats.KeyBounds;
+import dev.cenotaph.engines.repeats.SavedTable;
 import dev.cenotaph.engines.repeats.Stamp;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.store.Write;
 import dev.cenotaph.store.split.Ownership;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RepeatsTest {
+  private long nanos;
+  private final Ticker clock =
+      new Ticker() {
+        @Override
+        public long read() {
+          return nanos;
+        }
+      };
+  private final StoredWrites.Bounds bounds =
+      new StoredWrites.Bounds(
+          1 << 20, 1 << 10, new KeyBounds(8, Duration.ofMinutes(2), 100, clock));
+
   @Test
   void aKeyThatAnOlderReleaseStoredStillMarksARepeat() {
     StoredWrites table = new StoredWrites(StoredWrites.Bounds.DEFAULT);
@@ -24,6 +44,52 @@ class RepeatsTest {
             .sort(List.of(new Write(0, "ann", 1, "a", Value.EMPTY, null, "order-1")));
 
     assertThat(sorted.repeated().get(0)).isTrue();
+  }
+
+  @Test
+  void aDatedKeyThatMayBeForgottenIsNotStoredAgainEvenAfterARestart() throws IOException {
+    Write late = keyed("at=" + (System.currentTimeMillis() - 600_000) + ";order");
+    StoredWrites table = tableThatHasForgotten(late);
+    var saved = new ByteArrayOutputStream();
+    table.purge(owner -> true);
+    table.encoded().writeTo(saved);
+    var loaded =
+        new StoredWrites(bounds, SavedTable.read(new ByteArrayInputStream(saved.toByteArray())));
+
+    for (StoredWrites each : List.of(table, loaded)) {
+      Write fresh = keyed("at=" + System.currentTimeMillis() + ";another");
+      Repeats.Sorted sorted =
+          new Repeats(() -> each, new Ownership(0, 1)).sort(List.of(late, fresh));
+
+      assertThat(sorted.writes()).containsExactly(fresh);
+      assertThat(sorted.turnedAway().keySet()).singleElement().matches(why -> why.getNowMs() > 0);
+    }
+  }
+
+  @Test
+  void norIsAKeyWithNoDate() {
+    Write late = keyed("order");
+    StoredWrites table = tableThatHasForgotten(late);
+
+    Repeats.Sorted sorted = new Repeats(() -> table, new Ownership(0, 1)).sort(List.of(late));
+
+    KnownBug.expectedToFail(
+        "known-8", () -> assertThat(sorted.writes()).hasSize(sorted.repeated().cardinality()));
+  }
+
+  private StoredWrites tableThatHasForgotten(Write first) {
+    StoredWrites table = new StoredWrites(bounds);
+    var repeats = new Repeats(() -> table, new Ownership(0, 1));
+    assertThat(repeats.sort(List.of(first)).writes()).containsExactly(first);
+    for (int i = 0; i < 30; i++) {
+      nanos += Duration.ofSeconds(10).toNanos();
+      repeats.sort(List.of(keyed("other-" + i)));
+    }
+    return table;
+  }
+
+  private static Write keyed(String key) {
+    return new Write(0, "ann", 1, "a", Value.EMPTY, null, key);
   }
 
   @Test
