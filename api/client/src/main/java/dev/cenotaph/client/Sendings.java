@@ -22,6 +22,8 @@ class Sendings {
   /** An earlier sending may have stored the write. */
   private boolean inDoubt;
 
+  private boolean precedesDoubt;
+
   /** The node that answered the last sending with OUTCOME_UNKNOWN. */
   private @Nullable String unsureNode;
 
@@ -62,6 +64,11 @@ class Sendings {
     inFlight = false;
   }
 
+  /** A write that must not pass this one is in doubt, and is sent again if it is turned away. */
+  final void precedesDoubt() {
+    precedesDoubt = true;
+  }
+
   /** The node rejected the caller or the sender, and took no notice of the write. */
   final void notReceived() {
     maybeAudited = false;
@@ -92,7 +99,8 @@ class Sendings {
       inDoubt = true;
       return repeated ? outcome : null;
     }
-    if (notPrimary(rejection)) {
+    if (notPrimary(rejection)
+        || (precedesDoubt && rejection.hasTurnedAway() && outcome.retryable())) {
       return null;
     }
     // This refusal is final even after a doubtful sending, which was either refused too or stored a

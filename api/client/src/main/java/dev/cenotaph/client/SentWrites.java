@@ -69,6 +69,7 @@ final class SentWrites {
   /** The stream is over, and whatever it has not answered never will be. */
   void rewind() {
     forEach(Sendings::unanswered);
+    byFirstId.headMap(resendFromId).values().forEach(Batch::holdThoseAheadOfDoubt);
     resendFromId = settledBelow();
   }
 
@@ -210,6 +211,17 @@ final class SentWrites {
       this.writes = writes;
       this.sentAtNanos = sentAtNanos;
       unanswered = writes.length;
+    }
+
+    void holdThoseAheadOfDoubt() {
+      boolean doubtBehind = false;
+      for (int i = writes.length - 1; i >= 0; i--) {
+        PendingWrite pending = writes[i];
+        if (pending != null && doubtBehind) {
+          pending.precedesDoubt();
+        }
+        doubtBehind = pending != null && pending.joins && (doubtBehind || pending.maybeStored());
+      }
     }
 
     Batch splitOff(Predicate<PendingWrite> taken) {
