@@ -699,7 +699,7 @@ paths:
       tags: [authority]
       summary: "After a recovery, say that the holds are right, so that erasures can go on"
       security: [{token: [operator]}]
-      parameters: [{$ref: "#/components/parameters/CallKey"}]
+      parameters: [{name: holds_only, in: query, schema: {type: boolean}, description: "After a total loss, keep the stores closed while the lost erasures are repeated"}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/HoldCounts"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -2541,6 +2541,7 @@ components:
         held_requests: {type: integer}
         confirmed: {type: boolean, description: "False from a recovery until confirmHolds, and while the store nodes have yet to vouch for a restarted authority; nobody is erased meanwhile"}
         rollback: {type: [string, "null"], description: "Set while the authority is on old disks, which only a recovery mends"}
+        stores_closed: {type: [string, "null"], description: "Set from the recovery of a total loss until confirmHolds without holds_only; no store serves meanwhile"}
     Hold:
       type: object
       required: [id, subject, reason, state, placed_by, placed_at, expires_at, ended_by, ended_at]
@@ -2705,7 +2706,7 @@ components:
       required: [type, outage, store, shard, node, since, text]
       additionalProperties: false
       properties:
-        type: {type: string, enum: [authority_out, erasures_refused, hubs_out, shard_out, node_down, node_not_serving, shard_short]}
+        type: {type: string, enum: [authority_out, erasures_refused, stores_closed, hubs_out, shard_out, node_down, node_not_serving, shard_short]}
         outage: {type: boolean, description: "It stops reads, writes or erasures"}
         store: {type: [string, "null"]}
         shard: {type: [integer, "null"]}
@@ -2815,7 +2816,7 @@ components:
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: integer}
         requested_by: {type: string}
-        requested_at: {type: string, format: date-time}
+        requested_at: {type: [string, "null"], format: date-time, description: "Null if a recovery has lost it"}
         first_completed_at: {type: [string, "null"], format: date-time}
         issued_at: {type: string, format: date-time}
         stores:
