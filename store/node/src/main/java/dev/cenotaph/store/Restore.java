@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
-import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.http.NodeLock;
@@ -22,6 +21,7 @@ import dev.cenotaph.store.data.OldDeadLetters;
 import dev.cenotaph.store.data.Peers;
 import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.ReplacedRows;
+import dev.cenotaph.store.data.RollForward;
 import dev.cenotaph.store.writable.RestoreCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -168,10 +168,8 @@ public final class Restore {
     private void rollForward(NodeConfig config, JournaledEngine engine) throws IOException {
       try (var fences = new FenceLog(new FolderDisk(layout.fences()), config.cluster().id());
           var received = new ReceivedLog(data, layout.receivedValues())) {
-        if (HistoryTag.without(engine.progress()).last() > fences.position()) {
-          throw new IOException("its copy of the fence log lacks erasures that it has swept");
-        }
-        received.rollForward(engine, Tombstones.of(fences));
+        received.rollForward(
+            engine, RollForward.tombstonesFor(engine, Optional.of(Tombstones.of(fences))));
       }
     }
   }

@@ -68,7 +68,7 @@ class BadDiskTest {
   }
 
   @Test
-  void aPrimaryWhoseDiskIsNearlyFullHandsOver() throws Exception {
+  void aPrimaryWhoseDiskIsNearlyFullHandsOverAndGetsNoWriteUntilItHasRoom() throws Exception {
     shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
     TestNode full = shard.primary();
 
@@ -76,6 +76,10 @@ class BadDiskTest {
 
     until(() -> !shard.primary().equals(full));
     until(() -> put().equals("accepted"));
+    shard.awaitInSync(2);
+    assertThat(full.store().status().durableOffset()).isZero();
+    full.fillDisk(false);
+    full.awaitCaughtUpWith(shard.primary());
   }
 
   @Test

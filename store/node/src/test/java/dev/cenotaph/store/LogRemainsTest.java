@@ -4,9 +4,19 @@ import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.HistoryTag;
+import dev.cenotaph.core.Positions;
+import dev.cenotaph.engines.Engines;
+import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.store.data.DataFolder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +77,28 @@ class LogRemainsTest {
 
       until(() -> String.valueOf(replica.store().status().notServing()).contains("holds records"));
       assertThat(replica.store().status().appliedOffset()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void theLogIsAddedOnlyWithTheFencesOfAllThatTheSourceHasSwept() throws Exception {
+    try (TestNode replica = loseAllButTheLog(StoreKind.KEY_VALUE, 100)) {
+      node.erased.add("gone");
+      Path rows = new DataFolder(replica.layout().data()).current();
+      try (var fences = new FenceLog(new FolderDisk(dir.resolve("fences")), "test");
+          var engine = JournaledEngine.open(rows, Engines.of(StoreKind.KEY_VALUE))) {
+        fences.append(List.of(Fence.newBuilder().setSubject("gone").setGeneration(2).build()));
+        engine.commit(ProgressMark.OWNER.with(HistoryTag.tagged(Positions.of(1), fences), 7));
+      }
+      replica.start(NO_TRIMMING);
+      node.record.withheldFences = 1;
+      assertThatThrownBy(() -> node.repair(RepairOptions.NONE))
+          .hasMessageContaining("lacks erasures");
+
+      node.record.withheldFences = 0;
+      node.repair(RepairOptions.NONE);
+
+      assertThat(node.count("ann")).isEqualTo(110);
     }
   }
 

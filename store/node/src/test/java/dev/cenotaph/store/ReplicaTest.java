@@ -9,10 +9,8 @@ import static dev.cenotaph.store.TestNode.text;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -271,12 +269,10 @@ class ReplicaTest {
     replica.record.reachable = false;
     replica.start(NO_TRIMMING);
 
-    Throwable refusal = catchThrowable(() -> primary.repair(RepairOptions.NONE));
+    primary.repair(RepairOptions.NONE);
 
-    if (refusal != null) {
-      assertThat(refusal).hasMessageContaining("No answer from copy-0");
-    }
-    KnownBug.expectedToFail("brk5-3", () -> assertThat(refusal).isNull());
+    assertThat(primary.keysOf("ann")).isEqualTo(keys(0, 15));
+    assertThat(primary.keysOf("bob")).containsExactly("large");
   }
 
   @Test

@@ -67,6 +67,7 @@ final class Feed {
   private final WriteLog log;
   private final String node;
   private final BooleanSupplier paced;
+  private final BooleanSupplier resting;
   private Mode mode = Mode.GREETING;
   private long stream;
   private long sentThrough;
@@ -87,10 +88,11 @@ final class Feed {
   /** This alone belongs to the feed loop. */
   private @Nullable LogReader reader;
 
-  Feed(Source source, String node, BooleanSupplier paced) {
+  Feed(Source source, String node, BooleanSupplier paced, BooleanSupplier resting) {
     this.source = source;
     this.node = node;
     this.paced = paced;
+    this.resting = resting;
     log = source.log();
     greet();
   }
@@ -200,7 +202,7 @@ final class Feed {
   }
 
   private boolean hasRoom() {
-    return bytesSent - bytesTaken < WINDOW_BYTES;
+    return bytesSent - bytesTaken < WINDOW_BYTES && !resting.getAsBoolean();
   }
 
   private void startReading() {

@@ -204,8 +204,19 @@ final class Leader {
   }
 
   private Follower follower(String node) {
-    var feed = new Feed(source, node, () -> isSpare(node));
-    return new Follower(feed, new FollowerState(clock.nanos()));
+    var state = new FollowerState(clock.nanos());
+    return new Follower(new Feed(source, node, () -> isSpare(node), () -> rests(state)), state);
+  }
+
+  /**
+   * More frames would end a follower whose disk is nearly full, so it gets none while another does.
+   */
+  private boolean rests(FollowerState follower) {
+    CopyProcess self = follower.process();
+    return follower.isFull()
+        && self != null
+        && keepingUp(this::isMember).stream()
+            .anyMatch(other -> !isMember(self) || !stateOf(other).isFull());
   }
 
   /** Whether writes go on without a follower, which may then be rebuilt at a gentle pace. */

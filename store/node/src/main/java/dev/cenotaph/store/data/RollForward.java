@@ -4,6 +4,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.RecordCodec;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -19,6 +21,20 @@ import org.slf4j.LoggerFactory;
  */
 public final class RollForward {
   private RollForward() {}
+
+  /**
+   * The node's tombstones, if they include every erasure that the engine counts as swept. No sweep
+   * would follow the records of one that they lacked.
+   */
+  public static Tombstones tombstonesFor(JournaledEngine engine, Optional<Tombstones> ofNode)
+      throws IOException {
+    return ofNode
+        .filter(held -> held.position() >= ProgressMark.withoutAny(engine.progress()).last())
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "the node's copy of the fence log lacks erasures that those rows were swept of"));
+  }
 
   /** Goes on until the frames end or are damaged, and gives the offset that it has reached. */
   public static long apply(

@@ -2,12 +2,15 @@ package dev.cenotaph.store.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.data.Backup;
 import dev.cenotaph.store.data.Backups;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
+import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.ReplicationWire;
+import dev.cenotaph.store.data.RollForward;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.v1.BackupPiece;
@@ -51,36 +54,70 @@ record Donor(CopyContext context, StoreIncarnation store, ManagedChannel channel
                 : backups.all().stream().filter(each -> lineage.includes(each.marker())))
             .filter(each -> each.marker().offset() > data.offset())
             .max(Comparator.comparingLong(each -> each.marker().offset()));
-    OfferRequest offer =
-        OfferRequest.newBuilder()
-            .setReaches(
-                ReplicationWire.position(
-                    context.identity().shard(), betterBackup.map(Backup::marker).orElse(data)))
-            .addAllLineage(lineage.toMessages())
-            .build();
-    if (ReplicationGrpc.newBlockingStub(channel)
-        .withDeadlineAfter(OFFER_PATIENCE)
-        .offer(offer)
-        .getWanted()) {
+    if (isWanted(betterBackup.map(Backup::marker).orElse(data))) {
       donate(betterBackup.orElse(null));
     }
   }
 
-  /** The call begins before the backup, so that the primary hears if this node dies meanwhile. */
-  private void donate(@Nullable Backup offered) throws IOException {
+  /**
+   * The same, while what an earlier process had received waits at the gate for the authority. A
+   * snapshot takes those frames instead, less the records that the node's own fences cover.
+   */
+  void offerUnapplied(ReceivedLog received, LogMarker end) throws IOException {
+    if (!isWanted(end)) {
+      return;
+    }
+    BlockingClientCall<BackupPiece, DonateReply> call = begin();
+    try {
+      Path folder = context.data().prepare();
+      store.snapshot(folder, store.applied());
+      try (JournaledEngine engine = context.openEngine(folder)) {
+        received.rollForward(
+            engine, RollForward.tombstonesFor(engine, store.fencing().heldTombstones()));
+      }
+      send(folder, call);
+    } finally {
+      context.data().tidy();
+    }
+  }
+
+  private boolean isWanted(LogMarker reaches) {
+    OfferRequest offer =
+        OfferRequest.newBuilder()
+            .setReaches(ReplicationWire.position(context.identity().shard(), reaches))
+            .addAllLineage(context.data().lineage().toMessages())
+            .build();
+    return ReplicationGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(OFFER_PATIENCE)
+        .offer(offer)
+        .getWanted();
+  }
+
+  private BlockingClientCall<BackupPiece, DonateReply> begin() {
     BlockingClientCall<BackupPiece, DonateReply> call =
         ReplicationGrpc.newBlockingV2Stub(channel).donate();
     unchecked(
         () -> call.write(BackupPiece.newBuilder().setShard(context.identity().shard()).build()));
+    return call;
+  }
+
+  private static void send(Path folder, BlockingClientCall<BackupPiece, DonateReply> call)
+      throws IOException {
+    FolderTransfer.send(folder, piece -> unchecked(() -> call.write(piece)));
+    call.halfClose();
+    unchecked(call::read);
+  }
+
+  /** The call begins before the backup, so that the primary hears if this node dies meanwhile. */
+  private void donate(@Nullable Backup offered) throws IOException {
+    BlockingClientCall<BackupPiece, DonateReply> call = begin();
     Path folder = (offered == null ? backUp() : offered).folder();
     Backup backup = context.backups().pinFirst(each -> each.folder().equals(folder));
     if (backup == null) {
       throw new IOException("The backup has expired");
     }
     try {
-      FolderTransfer.send(backup.data(), piece -> unchecked(() -> call.write(piece)));
-      call.halfClose();
-      unchecked(call::read);
+      send(backup.data(), call);
     } finally {
       context.backups().unpin(backup);
     }

@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.rpc.Channels;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Peers;
+import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.replication.PrimaryLink;
 import dev.cenotaph.store.replication.ReplicationException;
@@ -200,6 +201,12 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
         // Some copies of a stopped shard are down, and the others must still hear the offer.
       }
     }
+  }
+
+  /** See {@link Donor#offerUnapplied}. */
+  void offerUnapplied(ReceivedLog received, LogMarker end) throws IOException {
+    channel.resetConnectBackoff();
+    blocking(() -> new Donor(context, store, channel).offerUnapplied(received, end));
   }
 
   /** Leaving the context ends whichever of the work's calls is still open. */

@@ -1,18 +1,27 @@
 package dev.cenotaph.store.replica;
 
+import com.google.common.base.Suppliers;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.ReceivedLog;
 import dev.cenotaph.store.data.StoreIncarnation;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.replication.Follower;
+import dev.cenotaph.store.replication.ReplicationException;
 import dev.cenotaph.store.replication.ServedMark;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
 
 /** A replica's open data together with its follower, on a real thread, files and connection. */
 final class ReplicaIncarnation implements Closeable {
+  private static final Duration AUTHORITY_IS_LATE = Duration.ofSeconds(2);
+  private static final Duration BETWEEN_OFFERS = Duration.ofMillis(200);
+
   private final ThreadLoop loop = new ThreadLoop("follower");
   private final ReceivedLog received;
   private final Redo redo;
@@ -42,6 +51,24 @@ final class ReplicaIncarnation implements Closeable {
     link.onTurn(follower::primaryChanged);
     redo = new Redo(loop, store, received, files, this::follow);
     redo.start();
+    var end = Suppliers.memoize(() -> Io.call(() -> ReceivedLog.endOf(context.data())));
+    loop.schedule(AUTHORITY_IS_LATE, () -> offerWhileRedoWaits(end));
+  }
+
+  /** The follower has not begun, and a repair of the primary would take this replica for silent. */
+  private void offerWhileRedoWaits(Supplier<LogMarker> end) {
+    if (received.isRedone() || store.fencing().incarnation() > 0) {
+      return;
+    }
+    try {
+      Io.checked(() -> link.offerUnapplied(received, end.get()));
+    } catch (ReplicationException away) {
+      // The primary is down too.
+    } catch (IOException e) {
+      LoggerFactory.getLogger(ReplicaIncarnation.class)
+          .warn("Cannot help a repair: {}", e.toString());
+    }
+    loop.schedule(BETWEEN_OFFERS, () -> offerWhileRedoWaits(end));
   }
 
   /** The authority takes a copy that has never started for empty, so it must stay so until then. */

@@ -101,12 +101,7 @@ final class Salvage {
   /** Applies the log's records after an offset, as far as they are sound. */
   static void rollForward(JournaledEngine engine, WriteLog log, long after, Fencing fences)
       throws IOException {
-    // No sweep would follow a record whose erasure the data counts as done.
-    Tombstones tombstones =
-        fences
-            .heldTombstones()
-            .filter(held -> held.position() >= engine.progress().last())
-            .orElseThrow(() -> new IOException("This node has yet to get its fences. Ask again"));
+    Tombstones tombstones = RollForward.tombstonesFor(engine, fences.heldTombstones());
     try (LogReader reader = log.readAfter(after)) {
       long end = RollForward.apply(engine, reader::read, log.valueFiles(), tombstones);
       if (end > engine.marker().offset()) {
