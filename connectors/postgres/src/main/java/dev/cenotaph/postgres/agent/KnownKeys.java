@@ -3,106 +3,167 @@ package dev.cenotaph.postgres.agent;
 import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.cenotaph.core.Disk;
-import dev.cenotaph.core.Io;
-import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.postgres.catalog.Sql;
-import dev.cenotaph.protocol.Json;
+import dev.cenotaph.postgres.model.Quote;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How far each sequence has got that gives out keys which other tables join, kept on the agent's
- * own disk. After a restore it would give those keys out again, and a late write under one, perhaps
- * an erased subject's, would become the next holder's. Any thread may call.
+ * How far each sequence has got that gives out subjects' ids, or keys which other tables join.
+ * After a restore or a promotion it would give those out again, and a late write or a waiting
+ * erasure would reach the next holder. Any thread may call.
  */
 final class KnownKeys {
-  private static final String FILE = "postgres-keys";
-  private static final String FORMAT = "postgres keys";
-
   /** More keys may have been given out since the last look. */
   private static final long LEAST_MARGIN = 1000;
 
   private static final int LOOKS_OF_MARGIN = 10;
 
+  /**
+   * A promotion begins a timeline, and loading a dump writes the secret's row anew. A restart does
+   * neither.
+   */
+  private static final String HISTORY =
+      "SELECT concat(left(pg_walfile_name(pg_current_wal_insert_lsn()), 8), '-', (SELECT xmin FROM cenotaph.secret LIMIT 1))";
+
   private static final String SEQUENCES =
       """
-      SELECT DISTINCT seqrelid::regclass::text, coalesce(pg_sequence_last_value(seqrelid), 0), seqmax
-      FROM cenotaph.attached, jsonb_array_elements(rule -> 'links') link, jsonb_each_text(nullif(link #> '{via,on}', 'null')) pair,
-        pg_attribute, pg_sequence
-      WHERE attrelid = CASE link ->> 'kind' WHEN 'PARENT' THEN to_regclass(link #>> '{via,table}') ELSE relation END
-        AND attname = CASE link ->> 'kind' WHEN 'PARENT' THEN pair.value ELSE pair.key END::name
+      SELECT DISTINCT seqrelid::regclass::text, coalesce(pg_sequence_last_value(seqrelid), 0), seqmax, seqincrement,
+        keyed.id, attrelid::regclass::text, attname
+      FROM cenotaph.attached a, jsonb_array_elements(a.rule -> 'links') link, LATERAL (
+          SELECT a.relation, link ->> 'subject'
+          UNION ALL SELECT CASE link ->> 'kind' WHEN 'PARENT' THEN to_regclass(link #>> '{via,table}') ELSE a.relation END,
+            CASE link ->> 'kind' WHEN 'PARENT' THEN pair.value ELSE pair.key END
+          FROM jsonb_each_text(nullif(link #> '{via,on}', 'null')) pair) key (relation, name),
+        cenotaph.attached keyed, pg_attribute, pg_sequence
+      WHERE keyed.relation = key.relation AND attrelid = key.relation AND attname = key.name::name
         AND seqrelid IN (
           SELECT objid FROM pg_depend WHERE (classid, refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'pg_class'::regclass, attrelid, attnum)
           UNION ALL SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
           WHERE (adrelid, adnum) = (attrelid, attnum))
         AND seqincrement > 0 AND NOT seqcycle AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'SELECT')""";
 
-  private record Sequence(String name, long last, long most) {}
+  private static final String HOLDS_INTEGERS =
+      "SELECT pg_typeof(coalesce((SELECT %s FROM %s LIMIT 0), NULL)) = ANY ('{int2, int4, int8}'::regtype[])";
+
+  private static final String SKIP =
+      """
+      INSERT INTO cenotaph.skipped_key SELECT ?, ?, int8range(highest, skipped, '(]')
+      FROM (SELECT max(%s) FROM %s) t (highest), CAST(? AS bigint) skipped WHERE coalesce(highest, 0) < ?""";
+
+  /** A sequence, and the column of an attached table that it fills. */
+  private record Sequence(
+      String name, long last, long most, long step, int tableId, String table, String column) {
+    /**
+     * A key that is safely past this one, for a sequence that has grown so much between two looks.
+     */
+    long beyond(long key, long growth) {
+      long margin =
+          Math.max(
+              LongMath.saturatedMultiply(LEAST_MARGIN, step),
+              LongMath.saturatedMultiply(growth, LOOKS_OF_MARGIN));
+      return key + Math.min(margin, LongMath.saturatedSubtract(most, key) / 100);
+    }
+  }
 
   /** The last key that was seen, and one that it had surely not passed by the next look. */
   record Reached(long seen, long bound) {}
 
-  record Saved(Map<String, Reached> sequences) {}
+  record Saved(@Nullable String history, Map<String, Reached> sequences) {}
 
-  private final Disk disk;
+  private final Memo<Saved> memo;
   private final RateLimiter looks = RateLimiter.create(1);
-  private Map<String, Reached> known = Map.of();
+  private Saved known;
 
   KnownKeys(Disk disk) throws IOException {
-    this.disk = disk;
-    Io.checked(this::load);
-  }
-
-  private void load() {
-    try (Disk.File file = disk.openExisting(FILE)) {
-      byte[] record = file == null ? null : RecordFile.readOne(file, FORMAT, 1);
-      if (record != null) {
-        known = Json.parse(record, Saved.class).sequences;
-      }
-    }
+    memo = new Memo<>(disk, "keys", Saved.class);
+    known = memo.read().orElse(new Saved(null, Map.of()));
   }
 
   /** Looks at most once a second, and returns whether it did. */
   synchronized boolean follow(Sql sql) throws SQLException, IOException {
-    if (!looks.tryAcquire()) {
+    // Only a lease shows that some agent has recalled the keys in this database.
+    if (!sql.holds("SELECT cenotaph.leased()") || !looks.tryAcquire()) {
       return false;
     }
-    Map<String, Reached> now = new TreeMap<>(known);
+    Map<String, Reached> now = new TreeMap<>(known.sequences);
     for (Sequence sequence : read(sql)) {
-      Reached was = known.get(sequence.name);
-      if (was == null || sequence.last > was.seen) {
-        long growth = was == null ? 0 : sequence.last - was.seen;
-        long margin = Math.max(LEAST_MARGIN, LongMath.saturatedMultiply(growth, LOOKS_OF_MARGIN));
-        now.put(
-            sequence.name,
-            new Reached(
-                sequence.last,
-                sequence.last + Math.min(margin, (sequence.most - sequence.last) / 100)));
+      Reached was = known.sequences.getOrDefault(sequence.name, new Reached(sequence.last, 0));
+      if (sequence.last >= was.seen) {
+        long bound = sequence.beyond(sequence.last, sequence.last - was.seen);
+        now.put(sequence.name, new Reached(sequence.last, Math.max(was.bound, bound)));
       }
     }
-    if (!now.equals(known)) {
-      byte[] contents = RecordFile.ofOne(FORMAT, 1, Json.MAPPER.writeValueAsBytes(new Saved(now)));
-      Io.checked(() -> disk.replace(FILE, contents));
-      known = now;
-    }
+    save(new Saved(sql.texts(HISTORY).get(0), now));
     return true;
   }
 
-  /** Before a database opens: advances each sequence that has gone back. */
-  synchronized void recall(Sql sql) throws SQLException {
+  private void save(Saved now) throws IOException {
+    if (!now.equals(known)) {
+      memo.write(now);
+      known = now;
+    }
+  }
+
+  /**
+   * Before a database opens: if it may have lost writes, skips the keys that those may have had.
+   */
+  synchronized void recall(Sql sql) throws SQLException, IOException {
+    String history = sql.texts(HISTORY).get(0);
+    if (sql.holds("SELECT cenotaph.leased()")) {
+      return;
+    }
+    boolean forked = known.history != null && !known.history.equals(history);
+    Map<String, Reached> now = new TreeMap<>(known.sequences);
     for (Sequence sequence : read(sql)) {
-      Reached was = known.get(sequence.name);
-      if (was != null && sequence.last < was.seen && !sql.holds("SELECT cenotaph.leased()")) {
-        sql.run("SELECT setval(?::regclass, ?)", sequence.name, was.bound);
+      Reached was = known.sequences.getOrDefault(sequence.name, new Reached(sequence.last, 0));
+      if (forked || sequence.last < was.seen) {
+        long skipped = skip(sql, sequence, was.bound);
+        // The jump is no growth to reckon a margin by.
+        now.put(sequence.name, new Reached(skipped, sequence.beyond(skipped, 0)));
       }
     }
+    save(new Saved(known.history, now));
+  }
+
+  /**
+   * Returns the last key that it has skipped. See skipped-keys.sql for those that apps have fetched
+   * meanwhile.
+   */
+  private static long skip(Sql sql, Sequence sequence, long bound) throws SQLException {
+    long last = sql.number("SELECT last_value FROM " + sequence.name);
+    long goal = Math.min(Math.max(bound, sequence.beyond(last, 0)), sequence.most - 1);
+    long skipped = last + Math.max(0, goal - last) / sequence.step * sequence.step;
+    if (skipped > last) {
+      sql.run("SELECT setval(?::regclass, ?)", sequence.name, skipped);
+      String column = Quote.name(sequence.column);
+      if (sql.holds(HOLDS_INTEGERS.formatted(column, sequence.table))) {
+        sql.run(
+            SKIP.formatted(column, sequence.table),
+            sequence.tableId,
+            sequence.column,
+            skipped,
+            sequence.last);
+      }
+    }
+    return skipped;
   }
 
   private static List<Sequence> read(Sql sql) throws SQLException {
     return sql.list(
-        SEQUENCES, row -> new Sequence(row.getString(1), row.getLong(2), row.getLong(3)));
+        SEQUENCES,
+        row ->
+            new Sequence(
+                row.getString(1),
+                row.getLong(2),
+                row.getLong(3),
+                row.getLong(4),
+                row.getInt(5),
+                row.getString(6),
+                row.getString(7)));
   }
 }

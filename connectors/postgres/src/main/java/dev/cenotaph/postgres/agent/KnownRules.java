@@ -1,13 +1,10 @@
 package dev.cenotaph.postgres.agent;
 
 import dev.cenotaph.core.Disk;
-import dev.cenotaph.core.Io;
-import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.postgres.catalog.Descriptions;
 import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -19,9 +16,6 @@ import java.util.List;
  * rows that must now go. Any thread may call.
  */
 final class KnownRules {
-  private static final String FILE = "postgres-rules";
-  private static final String FORMAT = "postgres rules";
-
   /**
    * A description's digest is of the file, which need not list the tables that their comments
    * declare.
@@ -34,29 +28,24 @@ final class KnownRules {
 
   record Attached(String digest, long atMs) {}
 
-  private final Disk disk;
+  private final Memo<Attached> memo;
   private final String ofTheFile;
-  private Attached newest = new Attached("", 0);
+  private Attached newest;
 
   /** A damaged file is written anew from the database. */
   KnownRules(Disk disk, PostgresConfig config) throws IOException {
-    this.disk = disk;
+    memo = memo(disk);
     ofTheFile = Descriptions.digest(config);
-    Io.checked(this::load);
+    newest = memo.read().orElse(new Attached("", 0));
   }
 
-  private void load() {
-    try (Disk.File file = disk.openExisting(FILE)) {
-      byte[] record = file == null ? null : RecordFile.readOne(file, FORMAT, 1);
-      if (record != null) {
-        newest = Json.parse(record, Attached.class);
-      }
-    }
+  private static Memo<Attached> memo(Disk disk) {
+    return new Memo<>(disk, "rules", Attached.class);
   }
 
   /** Whether this agent has ever seen the database attached. */
   static boolean existOn(Disk disk) {
-    return disk.exists(FILE);
+    return memo(disk).exists();
   }
 
   /** Remembers the database's rules if they are newer, and says whether they are the newest. */
@@ -74,8 +63,7 @@ final class KnownRules {
 
   private synchronized void remember(Attached found) throws IOException {
     if (found.atMs > newest.atMs) {
-      byte[] contents = RecordFile.ofOne(FORMAT, 1, Json.MAPPER.writeValueAsBytes(found));
-      Io.checked(() -> disk.replace(FILE, contents));
+      memo.write(found);
       newest = found;
     }
   }

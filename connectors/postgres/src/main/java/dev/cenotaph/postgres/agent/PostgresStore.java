@@ -62,13 +62,13 @@ public final class PostgresStore implements SharedStore {
   private PostgresStore(PostgresConfig file, String node, Disk disk, Closer parts)
       throws IOException {
     this.parts = parts;
-    primaries = parts.register(new Primaries(file));
+    primaries = parts.register(new Primaries(file, disk));
     PostgresConfig config = primaries.choose();
     keys = new KnownKeys(disk);
     record = parts.register(new ErasureRecord(disk));
     database = parts.register(new Database(config, node, record, keys));
+    database.control().stepwise(sql -> primaries.serve(sql, config.url()));
     database.control().patiently(UnloggedSequences::mend);
-    database.control().stepwise(primaries::serve);
     address = address(file);
     rules = new KnownRules(disk, config);
     database.control().stepwise(rules::follow);
@@ -215,6 +215,7 @@ public final class PostgresStore implements SharedStore {
   public String lastBeat() throws IOException {
     String read = "SELECT concat(pg_sequence_last_value('cenotaph.heartbeat'))";
     database.control().stepwise(rules::follow);
+    primaries.requireNewest();
     followErasures();
     followKeys();
     return database.control().stepwise(sql -> sql.texts(read)).get(0);

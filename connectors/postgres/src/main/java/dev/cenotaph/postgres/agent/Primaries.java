@@ -1,8 +1,9 @@
 package dev.cenotaph.postgres.agent;
 
-import com.google.common.base.Splitter;
+import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.Primary;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.protocol.v1.StoreFault;
@@ -10,11 +11,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -23,21 +21,11 @@ import java.util.stream.Stream;
  */
 final class Primaries implements Closeable {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(2);
-  private static final int PATIENCE_S = 5;
-  private static final Pattern HOSTS = Pattern.compile("(jdbc:postgresql://)([^/?]*)(.*)");
 
-  /** A promotion begins a higher timeline. */
-  private static final String LOOK =
-      """
-      SELECT system_identifier, pg_postmaster_start_time() - 'epoch', left(pg_walfile_name(pg_current_wal_insert_lsn()), 8)
-      FROM pg_control_system() WHERE NOT pg_is_in_recovery()""";
+  /** The primary that the agent served last. */
+  record Served(String address, long system, long timeline) {}
 
-  private record Primary(String url, long system, String started, long timeline) {
-    boolean rivals(Primary other) {
-      return system == other.system && !started.equals(other.started) && timeline >= other.timeline;
-    }
-  }
-
+  private final Memo<Served> memo;
   private final PostgresConfig config;
   private final List<String> hosts;
   private final ThreadLoop loop = new ThreadLoop("postgres-primaries");
@@ -45,79 +33,63 @@ final class Primaries implements Closeable {
   private volatile List<Primary> ours = List.of();
 
   /** It has asked every server once before it returns. */
-  Primaries(PostgresConfig config) {
+  Primaries(PostgresConfig config, Disk disk) {
     this.config = config;
-    Matcher url = HOSTS.matcher(config.url());
-    hosts =
-        url.matches()
-            ? Splitter.on(',')
-                .splitToStream(url.group(2))
-                .map(host -> url.group(1) + host + url.group(3))
-                .toList()
-            : List.of(config.url());
+    memo = new Memo<>(disk, "primary", Served.class);
+    hosts = Primary.hosts(config.url());
     if (hosts.size() > 1 || !config.standbys().isEmpty()) {
       lookAround();
     }
   }
 
   private void lookAround() {
-    seen =
-        Stream.concat(hosts.stream(), config.standbys().stream())
-            .map(
-                url ->
-                    CompletableFuture.supplyAsync(
-                        () -> ask(url), task -> new Thread(task, "postgres-primary").start()))
-            .toList()
-            .stream()
-            .flatMap(answer -> answer.join().stream())
-            .toList();
+    seen = Primary.among(Stream.concat(hosts.stream(), config.standbys().stream()).toList());
     loop.schedule(BETWEEN_LOOKS, this::lookAround);
-  }
-
-  private static List<Primary> ask(String url) {
-    try (Sql connection = Sql.connect(url, "primaries", PATIENCE_S)) {
-      return connection.stepwise(sql -> look(sql, url));
-    } catch (IOException downOrAStandby) {
-      return List.of();
-    }
-  }
-
-  private static List<Primary> look(Sql sql, String url) throws SQLException {
-    return sql.list(
-        LOOK,
-        row ->
-            new Primary(
-                url, row.getLong(1), row.getString(2), Long.parseLong(row.getString(3), 16)));
   }
 
   /** The file, with a URL that leads only to the newest of its primaries. */
   PostgresConfig choose() {
-    return seen.stream()
-        .filter(primary -> hosts.contains(primary.url))
-        .max(Comparator.comparingLong(Primary::timeline))
-        .map(
-            primary ->
-                new PostgresConfig(
-                    primary.url,
-                    config.tables(),
-                    config.impersonal(),
-                    config.accept(),
-                    config.purgeByRewriting(),
-                    config.standbys()))
-        .orElse(config);
+    return new PostgresConfig(
+        Primary.newestOf(config.url(), seen),
+        config.tables(),
+        config.impersonal(),
+        config.accept(),
+        config.purgeByRewriting(),
+        config.standbys());
   }
 
-  /** Notes which server the agent has reached. */
-  boolean serve(Sql sql) throws SQLException {
-    ours = hosts.size() > 1 || !config.standbys().isEmpty() ? look(sql, config.url()) : List.of();
+  /** Notes which server the agent has reached by this URL. Throws if that one has been deposed. */
+  boolean serve(Sql sql, String url) throws SQLException, IOException {
+    ours = hosts.size() > 1 || !config.standbys().isEmpty() ? Primary.behind(sql, url) : List.of();
+    if (!hosts.contains(url)) {
+      // Each connection could reach another server.
+      throw new IOException("No server of the url was a primary a moment ago");
+    }
+    for (Primary primary : ours) {
+      Optional<Served> newer = memo.read().filter(served -> deposed(served, primary));
+      if (newer.isPresent()) {
+        throw new IOException(
+            "%s was promoted in the place of %s, and does not answer as a primary. Start it, or take it out of the agent's \"url\""
+                .formatted(newer.get().address, primary.address()));
+      }
+      memo.write(new Served(primary.address(), primary.system(), primary.timeline()));
+    }
     return true;
+  }
+
+  /** A lower timeline at the same address is a restore. */
+  private boolean deposed(Served served, Primary primary) {
+    return served.system == primary.system()
+        && served.timeline > primary.timeline()
+        && !served.address.equals(primary.address())
+        && hosts.stream().map(Sql::address).anyMatch(served.address::equals);
   }
 
   /** Throws if the agent should start again on another server. */
   void requireNewest() throws IOException {
     for (Primary other : rivals()) {
-      if (hosts.contains(other.url) && other.timeline > ours.get(0).timeline) {
-        throw new IOException(Sql.address(other.url) + " is a newer primary");
+      if (hosts.contains(other.url()) && other.timeline() > ours.get(0).timeline()) {
+        throw new IOException(other.address() + " is a newer primary");
       }
     }
   }
@@ -126,7 +98,7 @@ final class Primaries implements Closeable {
     String problem =
         "is a primary too, and may be the one that apps use; stop one of the two, or correct the agent's \"url\" and \"standbys\"";
     return rivals().stream()
-        .map(other -> Sql.address(other.url))
+        .map(Primary::address)
         .distinct()
         .map(address -> Faults.of(StoreFault.Kind.COPY, address, problem, true))
         .toList();

@@ -27,11 +27,12 @@ public final class Sql implements Closeable {
 
   /**
    * With row security off, a query that it would filter is an error instead. Version 18.6 can crash
-   * while it prunes partitions for a look-up that an app's update has met. See journal/bugs/pg10-2.
+   * while it prunes partitions for a look-up that an app's update has met. No commit waits for a
+   * synchronous standby, since the agent makes up for whatever a promotion loses.
    */
   private static final String SETTINGS =
       """
-      SET row_security = off; SET synchronous_commit = on; SET jit = off;
+      SET row_security = off; SET synchronous_commit = local; SET jit = off;
       SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
       SET lock_timeout = '2s'; SET statement_timeout = 0; SET idle_session_timeout = 0;
       SET idle_in_transaction_session_timeout = '30s'; SET tcp_keepalives_idle = 10;
@@ -59,7 +60,7 @@ public final class Sql implements Closeable {
   /** {@code patienceS} is how long an answer may take, or 0 for any time. */
   public static Sql connect(PostgresConfig config, String purpose, int patienceS)
       throws IOException {
-    return connect(config.url(), purpose, patienceS);
+    return connect(Primary.newestOf(config.url()), purpose, patienceS);
   }
 
   /** A URL without its options, which may hold a password. */

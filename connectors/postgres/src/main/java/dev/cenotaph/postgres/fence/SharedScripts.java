@@ -29,6 +29,7 @@ public final class SharedScripts {
           "markers",
           "exports",
           "kept-rows",
+          "skipped-keys",
           "repair",
           "views",
           "drops",

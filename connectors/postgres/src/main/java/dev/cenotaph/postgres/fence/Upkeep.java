@@ -8,10 +8,12 @@ import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Reuse;
 import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.model.ValueType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Fills in table/upkeep.sql: the functions of a table that no plain write needs. */
 final class Upkeep {
@@ -75,6 +77,13 @@ final class Upkeep {
         "zzz_cen_columns",
         "AFTER UPDATE OF %s ON %s FOR EACH ROW WHEN (false) EXECUTE FUNCTION cenotaph_private.nothing()"
             .formatted(Quote.list(linking, Column::sql), Scripts.MEMBER));
+    List<Column> keys = integerKeys(schema, table);
+    if (!keys.isEmpty()) {
+      triggers.put(
+          "zzz_cen_skipped",
+          "AFTER INSERT ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION cenotaph_private.nothing()"
+              .formatted(Scripts.MEMBER, Quote.any(keys, key -> refuseSkipped(table, key))));
+    }
     if (Retention.of(schema).mayKeep(table)) {
       triggers.put(
           "zzz_cen_cascade",
@@ -84,6 +93,26 @@ final class Upkeep {
               .formatted(Scripts.MEMBER, table.object("stop_cascade")));
     }
     return triggers;
+  }
+
+  /** The subjects' ids and joined keys that a sequence could give out. */
+  private static List<Column> integerKeys(Schema schema, PersonalTable table) {
+    return Stream.concat(
+            table.owningLinks().stream()
+                .filter(link -> !(link instanceof Link.Parent))
+                .map(Link::columns),
+            schema.linksTo(table).stream()
+                .filter(Link.Parent.class::isInstance)
+                .map(Link.Join::targetColumns))
+        .flatMap(List::stream)
+        .filter(column -> ValueType.of(column).name().equals("bigint"))
+        .distinct()
+        .toList();
+  }
+
+  private static String refuseSkipped(PersonalTable table, Column key) {
+    return "cenotaph_private.refuse_skipped(%s, %s, %s, %s)"
+        .formatted(table.id, Quote.text(key.name()), key.in("NEW"), Owners.of(table, "NEW"));
   }
 
   /** A rule's statements cannot be told from the sweep's own, so then it watches those too. */

@@ -14,3 +14,6 @@ ALTER TABLE cenotaph.taken_in ADD from_dump boolean NOT NULL DEFAULT false;
 
 -- A time, in milliseconds, that the server's clock is known to have passed. See mind_clock in lease.sql.
 CREATE UNLOGGED SEQUENCE cenotaph.clock;
+
+-- See skipped-keys.sql.
+CREATE TABLE cenotaph.skipped_key (attached integer NOT NULL, column_name name NOT NULL, keys int8range NOT NULL);

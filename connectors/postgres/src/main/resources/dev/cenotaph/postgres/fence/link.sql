@@ -16,7 +16,7 @@ BEGIN
     EXECUTE format('ALTER ROLE %I PASSWORD %L', role_name, password);
     EXECUTE format('ALTER ROLE %I SET idle_session_timeout = 1000', role_name);
     EXECUTE format('ALTER ROLE %I SET statement_timeout = 5000', role_name);
-    EXECUTE format('ALTER ROLE %I SET synchronous_commit = on', role_name);
+    EXECUTE format('ALTER ROLE %I SET synchronous_commit = local', role_name);
     EXECUTE format('ALTER ROLE %I SET default_transaction_read_only = off', role_name);
     EXECUTE format('ALTER ROLE %I SET default_transaction_isolation = ''read committed''', role_name);
   EXCEPTION WHEN insufficient_privilege THEN
@@ -76,6 +76,9 @@ BEGIN
   WHEN 'swept key' THEN
     RETURN (SELECT owner FROM cenotaph.swept_key
       WHERE attached = (about ->> 0)::integer AND kind = about ->> 1 AND digest = decode(about ->> 2, 'hex'));
+  WHEN 'skipped key' THEN
+    RETURN EXISTS (SELECT FROM cenotaph.skipped_key
+      WHERE attached = (about ->> 0)::integer AND column_name = (about ->> 1)::name AND keys @> (about ->> 2)::bigint);
   WHEN 'fenced after' THEN
     -- The subjects are keys. The answer is null if they are too many to be worth listing.
     RETURN (SELECT CASE WHEN count(*) <= 100000 THEN coalesce(jsonb_object_agg(subject, true), '{}') END
