@@ -1340,6 +1340,7 @@ paths:
           in: query
           description: "The caller deletes no undated rows, or has found some and wants its refusal on record"
           schema: {type: string, enum: [spared, found]}
+        - {name: unanswered, in: query, description: "The caller refused these writes because no hub answered, and wants that on record", schema: {type: boolean}}
       requestBody:
         required: true
         content:
