@@ -9,6 +9,7 @@ import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.api.MemberRoutes;
 import dev.cenotaph.authority.archive.ArchivePoll;
 import dev.cenotaph.authority.archive.ArchiveRoute;
+import dev.cenotaph.authority.archive.ArchiveWitness;
 import dev.cenotaph.authority.archive.Archiver;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.AuditMachine;
@@ -59,6 +60,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Wires one authority node to its disk, threads and ports. */
@@ -117,6 +119,17 @@ public final class AuthorityServer implements AutoCloseable {
                     config.archive(), config, replication, authority.controls(), backups::writeTo));
     Supplier<CompletableFuture<Mark>> ownMark =
         archiver == null ? () -> archived : archiver::lastMark;
+    Function<String, CompletableFuture<Mark>> archivedBy =
+        name -> name.equals(members.self()) ? ownMark.get() : members.peer(name).archived();
+    if (archiver != null) {
+      logic
+          .witnesses()
+          .archiveTo(
+              new ArchiveWitness(
+                  archiver::flush,
+                  () -> members.known().names().stream().map(archivedBy).toList(),
+                  mark -> fences.read(view -> view.controls().applied(mark)).orElse(false)));
+    }
     Server rpc =
         Servers.start(
             config,
@@ -160,13 +173,7 @@ public final class AuthorityServer implements AutoCloseable {
     if (archiver != null) {
       archiver.start();
       changes.execute(
-          new ArchivePoll(
-                  changes,
-                  () -> members.known().names(),
-                  name ->
-                      name.equals(members.self()) ? ownMark.get() : members.peer(name).archived(),
-                  archived)
-              ::poll);
+          new ArchivePoll(changes, () -> members.known().names(), archivedBy, archived)::poll);
     } else {
       archived.complete(Mark.getDefaultInstance());
     }

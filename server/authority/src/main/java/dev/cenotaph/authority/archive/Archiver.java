@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.cenotaph.authority.archive.v1.Shipment;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
+import dev.cenotaph.authority.service.ArchiveLink;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.View;
@@ -41,6 +42,7 @@ public final class Archiver implements AutoCloseable {
   private static final String NAME = "archive";
   private static final String BACKUP_FAILED = "The last backup failed; the node's log says why";
   private static final int RETRY_BACKUP_S = 30;
+  private static final Duration FLUSH_WITHIN = Duration.ofSeconds(2);
   private static final Duration STOP_WITHIN = Duration.ofSeconds(4);
 
   /** Writes a backup of the node to a file. */
@@ -55,13 +57,13 @@ public final class Archiver implements AutoCloseable {
   private final Controls controls;
   private final Backups backups;
 
-  /** One thread ships while the other takes a backup. */
-  private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(
-          2, new ThreadFactoryBuilder().setNameFormat(NAME + "-%d").setDaemon(true).build());
+  private final ScheduledExecutorService shipping = thread(NAME);
+  private final ScheduledExecutorService backupThread = thread(NAME + "-backup");
+  private final Flushes flushes = new Flushes(shipping, this::tryStep, FLUSH_WITHIN);
 
   private @Nullable Shipper shipper;
   private volatile boolean backupFailed;
+  private volatile boolean failing;
   private volatile @Nullable Mark lastMark;
   private Future<?> backingUp = CompletableFuture.completedFuture(null);
   private volatile long currentAtNanos = System.nanoTime();
@@ -85,7 +87,19 @@ public final class Archiver implements AutoCloseable {
 
   /** For when the groups have started. */
   public void start() {
-    var unused = threads.scheduleWithFixedDelay(this::tryStep, 0, 1, SECONDS);
+    var unused = shipping.scheduleWithFixedDelay(this::tryStep, 0, 1, SECONDS);
+  }
+
+  private static ScheduledExecutorService thread(String name) {
+    return Executors.newSingleThreadScheduledExecutor(
+        new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build());
+  }
+
+  /** See {@link ArchiveLink#flush}. */
+  public CompletableFuture<?> flush() {
+    return failing || shipping.isShutdown()
+        ? CompletableFuture.completedFuture(null)
+        : flushes.request();
   }
 
   /** Fails until the archive has been read. A new archive has the empty mark. */
@@ -118,6 +132,7 @@ public final class Archiver implements AutoCloseable {
       if (replication.fence().caughtUp() && replication.audit().caughtUp()) {
         problem = step();
       }
+      failing = false;
     } catch (IOException | RuntimeException e) {
       Throwable cause = Throwables.getRootCause(e);
       String why = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
@@ -125,6 +140,7 @@ public final class Archiver implements AutoCloseable {
         LOG.error("The archive is falling behind. {}", why);
       }
       problem = why;
+      failing = true;
       closeShipper();
     }
   }
@@ -209,7 +225,7 @@ public final class Archiver implements AutoCloseable {
     }
     Path file = folder.backup(open.number());
     long delayS = backupFailed ? RETRY_BACKUP_S : 0;
-    backingUp = threads.schedule(() -> tryBackUp(file), delayS, SECONDS);
+    backingUp = backupThread.schedule(() -> tryBackUp(file), delayS, SECONDS);
   }
 
   private void tryBackUp(Path file) {
@@ -241,8 +257,9 @@ public final class Archiver implements AutoCloseable {
 
   @Override
   public void close() {
-    if (MoreExecutors.shutdownAndAwaitTermination(threads, STOP_WITHIN)) {
+    if (MoreExecutors.shutdownAndAwaitTermination(shipping, STOP_WITHIN)) {
       closeShipper();
     }
+    MoreExecutors.shutdownAndAwaitTermination(backupThread, STOP_WITHIN);
   }
 }

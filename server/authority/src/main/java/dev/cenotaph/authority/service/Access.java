@@ -87,6 +87,41 @@ final class Access {
     return witnesses.confirm(outcome.getMark());
   }
 
+  /**
+   * Fails, with the change in force, if it is one on which a caller will rely and old disks could
+   * lose it unnoticed.
+   */
+  CompletableFuture<Outcome> vouchFor(Change change, Outcome outcome) {
+    if (!isReliedOn(change, outcome)) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    return witnesses
+        .acknowledgeable(outcome.getMark())
+        .thenApply(
+            witnessed -> {
+              if (!witnessed) {
+                throw UnavailableException.unwitnessed("The change");
+              }
+              return outcome;
+            });
+  }
+
+  /**
+   * Holds and cancellations have the stricter {@link #confirm}. The rest must work while stores are
+   * down, since they are how an operator mends that.
+   */
+  private static boolean isReliedOn(Change change, Outcome outcome) {
+    Control control = change.getControl();
+    return outcome.getErased().getResultsList().stream().anyMatch(one -> one.getErasureId() > 0)
+        || change.hasReopen()
+        || change.hasDeclare()
+        || change.hasMove()
+        || change.hasSplit()
+        || control.hasLift()
+        || control.hasRevokeToken()
+        || (control.hasBrakes() && !control.getBrakes().hasCancelBatch());
+  }
+
   /** The position of the last fence that the outcome may tell of, or 0. */
   private static long shown(Change change, Outcome outcome) {
     Control control = change.getControl();

@@ -71,15 +71,18 @@ final class CallSender {
     } catch (RuntimeException gone) {
       return CompletableFuture.failedFuture(gone);
     }
+    Change sent = change.setSeenRevision(seen).build();
     return access
-        .acknowledge(change.setSeenRevision(seen).build())
+        .acknowledge(sent)
         .thenCompose(
             outcome -> {
               if (outcome.getRevoked()) {
                 throw new RevokedException();
               }
               if (!outcome.getOvertaken()) {
-                return CompletableFuture.completedFuture(outcome);
+                return caller.isRemote()
+                    ? access.vouchFor(sent, outcome)
+                    : CompletableFuture.completedFuture(outcome);
               }
               if (caller.seenRevision().isPresent()) {
                 // Such a caller keeps a sending open after another has been answered.

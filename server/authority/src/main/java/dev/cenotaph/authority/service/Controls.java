@@ -170,10 +170,7 @@ public final class Controls {
         .thenApply(
             witnessed -> {
               if (!witnessed) {
-                throw new UnavailableException(
-                    what
-                        + " is in force, but not confirmed. More than half of the store nodes are silent, so its loss with the"
-                        + " authority's disks could go unnoticed. Start them, and ask again. If they are running, see whether an alert asks for a recovery");
+                throw UnavailableException.unwitnessed(what);
               }
               return outcome;
             });

@@ -28,33 +28,35 @@ final class Electorate {
 
   private final Loop loop;
   private final Replica replica;
-  private final ToLongFunction<Set<String>> byHalf;
   private final ToLongFunction<String> holds;
   private final LongConsumer handOut;
   private @Nullable Candidates candidates;
   private boolean busy;
 
   /**
-   * @param byHalf gives the highest mark that half of some nodes hold
    * @param holds gives the number of the mark that one node holds
    * @param handOut hurries a mark to the nodes
    */
-  Electorate(
-      Loop loop,
-      Replica replica,
-      ToLongFunction<Set<String>> byHalf,
-      ToLongFunction<String> holds,
-      LongConsumer handOut) {
+  Electorate(Loop loop, Replica replica, ToLongFunction<String> holds, LongConsumer handOut) {
     this.holds = holds;
     this.loop = loop;
     this.replica = replica;
-    this.byHalf = byHalf;
     this.handOut = handOut;
   }
 
   /** The highest mark whose loss is sure to be noticed. */
   long confirmed(View view) {
-    return Math.min(byHalf.applyAsLong(view.startedNodes()), byHalf.applyAsLong(view.electors()));
+    return Math.min(
+        Quorums.byHalf(view.startedNodes(), holds), Quorums.byHalf(view.electors(), holds));
+  }
+
+  /** The same, but no one store holds it back, even the only one. */
+  long confirmedDespiteOneStore(View view) {
+    return Math.min(despiteOneStore(view.startedNodes()), despiteOneStore(view.electors()));
+  }
+
+  private long despiteOneStore(Set<String> nodes) {
+    return Math.max(Quorums.byHalf(nodes, holds), Quorums.byAllButOneStore(nodes, holds));
   }
 
   /** For when a node has shown its mark. */
@@ -83,7 +85,7 @@ final class Electorate {
     // An elector with no mark is taken to have lost it, so each must have had one.
     boolean marked =
         Sets.difference(started, electors).stream().allMatch(node -> holds.applyAsLong(node) > 0);
-    if (!marked || byHalf.applyAsLong(electors) < candidates.mark) {
+    if (!marked || Quorums.byHalf(electors, holds) < candidates.mark) {
       handOut.accept(candidates.mark);
       return;
     }

@@ -52,6 +52,11 @@ public record Requester(
     return new Requester(name, tokenSha256, key, seenRevision, checkWaiting, insists);
   }
 
+  /** Whether the answer leaves the authority. */
+  boolean isRemote() {
+    return !tokenSha256.isEmpty();
+  }
+
   private static String freshKey() {
     return UUID.randomUUID().toString();
   }

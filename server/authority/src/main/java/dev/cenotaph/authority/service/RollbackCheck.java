@@ -25,9 +25,9 @@ import java.util.function.Supplier;
  * <p>The process is <em>cleared</em> in one of four ways:
  *
  * <ul>
- *   <li>More than half of the store nodes, and of the {@link Electorate}, vouch for its history.
- *       One of them is in any half that has {@link Witnesses witnessed} a change. The archive must
- *       have no later mark, since the store nodes' disks may be old or lost too.
+ *   <li>A {@linkplain Quorums quorum} of the store nodes, and of the {@link Electorate}, vouch for
+ *       its history. One of them has {@link Witnesses witnessed} any change that was acknowledged.
+ *       The archive must have no later mark, since the store nodes' disks may be old or lost too.
  *   <li>So many other members are cleared that the rest make no majority, or one of them has been
  *       cleared since this process asked it. The start-up gate lets no member fall behind a running
  *       one. But a single running member may have been cut off while all the others were replaced.
@@ -44,8 +44,8 @@ final class RollbackCheck {
 
   private static final String WAITING =
       "The whole authority has started, and serves nothing until more than half of the store"
-          + " nodes have shown that its disks are not old. Start them, and mount any archive."
-          + " If you cannot, and you"
+          + " nodes, of at least two stores if there are two, have shown that its disks are not"
+          + " old. Start them, and mount any archive. If you cannot, and you"
           + " know that no disk was put back, run \"cenotaph hold confirm\"";
 
   private static final String WAITING_FOR_ARCHIVE =
@@ -223,11 +223,8 @@ final class RollbackCheck {
         silent.add(copy.node());
       }
     }
-    return mostVouch(started, silent) && (electors.isEmpty() || mostVouch(electors, silent));
-  }
-
-  private static boolean mostVouch(Set<String> nodes, Set<String> silent) {
-    return 2 * Sets.difference(nodes, silent).size() > nodes.size();
+    return Quorums.vouch(started, silent)
+        && (electors.isEmpty() || Quorums.vouch(electors, silent));
   }
 
   private boolean enoughAreCleared() {

@@ -19,9 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,9 +34,10 @@ import org.slf4j.LoggerFactory;
  * lacks proves that the authority's disks were put back, if it has the {@linkplain SealKey seal}.
  * One without may be made up. It only closes its own copy, which then vouches for nothing.
  *
- * <p>An erasure, or any other change by an operator, is acknowledged once half of the store nodes
- * have synced its mark. If fewer are up, those that are up will do, and the others get the mark
- * when they return. All other marks reach the nodes within a second.
+ * <p>An erasure, or any other change by an operator, waits until the archive has it and half of the
+ * store nodes have synced its mark. It does not wait for nodes that are down, which get the mark
+ * when they return, but may then be left {@linkplain #acknowledgeable unacknowledged}. All other
+ * marks reach the nodes within a second.
  */
 public final class Witnesses {
   private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
@@ -79,6 +81,7 @@ public final class Witnesses {
   private final Runnable hurrySoon;
   private final Map<String, Node> nodes = new TreeMap<>();
   private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
+  private volatile ArchiveLink archive = ArchiveLink.NONE;
   private @Nullable Access access;
   private long contactDueAt;
   private boolean pacing;
@@ -90,7 +93,7 @@ public final class Witnesses {
     this.check = check;
     this.clusterId = clusterId;
 
-    electorate = new Electorate(loop, replica, this::byHalf, this::holds, this::awaitOnLoop);
+    electorate = new Electorate(loop, replica, this::holds, this::awaitOnLoop);
     challenge = (Long.rotateLeft(loop.epochMillis(), 32) ^ loop.nanos()) | 1;
     hurrySoon = Replica.coalesced(loop, this::hurry);
     replica.watch(loop, this::hurry);
@@ -104,6 +107,11 @@ public final class Witnesses {
     access = ready;
     contactDueAt = loop.nanos() + (joined ? SILENCE : RollbackCheck.FIRST_CONTACT).toNanos();
     check.begin();
+  }
+
+  /** Names the archive, if the authority has one. */
+  public void archiveTo(ArchiveLink link) {
+    archive = link;
   }
 
   /** For when a recovery has admitted this process. Any thread may call. */
@@ -124,11 +132,13 @@ public final class Witnesses {
   }
 
   /**
-   * Completes once a mark is witnessed, or the nodes that lack it are given up. Any thread may
-   * call.
+   * Completes once a mark is witnessed and archived, or those that lack it are given up. Any thread
+   * may call.
    */
   CompletableFuture<Void> await(long mark) {
-    return CompletableFuture.supplyAsync(() -> awaitOnLoop(mark), loop).thenCompose(held -> held);
+    return CompletableFuture.supplyAsync(() -> awaitOnLoop(mark), loop)
+        .thenCompose(held -> held)
+        .runAfterBoth(archive.flush(), () -> {});
   }
 
   /**
@@ -136,18 +146,43 @@ public final class Witnesses {
    * sure to be noticed. Any thread may call.
    */
   CompletableFuture<Boolean> confirm(long mark) {
-    CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
-    loop.execute(() -> confirm(mark, loop.nanos() + CONFIRMATION.toNanos(), confirmed));
-    return confirmed;
+    return soon(() -> CompletableFuture.completedFuture(reaches(electorate::confirmed, mark)));
   }
 
-  private void confirm(long mark, long until, CompletableFuture<Boolean> confirmed) {
-    boolean held = replica.read(view -> electorate.confirmed(view) >= mark).orElse(false);
-    if (held || loop.nanos() - until >= 0) {
-      confirmed.complete(held);
-    } else {
-      loop.schedule(POLL.dividedBy(10), () -> confirm(mark, until, confirmed));
-    }
+  /**
+   * Like {@link #confirm}, but the nodes of all stores but one will do, and so will the archive.
+   * Any thread may call.
+   */
+  CompletableFuture<Boolean> acknowledgeable(long mark) {
+    return soon(
+        () ->
+            reaches(electorate::confirmedDespiteOneStore, mark)
+                ? CompletableFuture.completedFuture(true)
+                : archive.mostHold(mark));
+  }
+
+  private boolean reaches(Function<View, Long> confirmed, long mark) {
+    return replica.read(view -> confirmed.apply(view) >= mark).orElse(false);
+  }
+
+  private CompletableFuture<Boolean> soon(Supplier<CompletableFuture<Boolean>> test) {
+    CompletableFuture<Boolean> passed = new CompletableFuture<>();
+    loop.execute(() -> repeat(test, loop.nanos() + CONFIRMATION.toNanos(), passed));
+    return passed;
+  }
+
+  private void repeat(
+      Supplier<CompletableFuture<Boolean>> test, long until, CompletableFuture<Boolean> passed) {
+    var unused =
+        test.get()
+            .thenAccept(
+                held -> {
+                  if (held || loop.nanos() - until >= 0) {
+                    passed.complete(held);
+                  } else {
+                    loop.schedule(POLL.dividedBy(10), () -> repeat(test, until, passed));
+                  }
+                });
   }
 
   private CompletableFuture<AttestReply> judge(Attestation request) {
@@ -305,11 +340,6 @@ public final class Witnesses {
       }
     }
     return Math.max(byAllUp, electorate.confirmed(view));
-  }
-
-  private long byHalf(Set<String> names) {
-    long[] holds = names.stream().mapToLong(this::holds).sorted().toArray();
-    return holds.length == 0 ? Long.MAX_VALUE : holds[holds.length / 2];
   }
 
   private long holds(String name) {

@@ -108,6 +108,8 @@ final class ApiFixture implements AutoCloseable {
             new FixedMembers("authority-0", Map.of()),
             CompletableFuture.completedFuture(Mark.getDefaultInstance()),
             new AuthorityNode.Loops(loop, loop));
+    // The scripted stores keep no marks.
+    authority.witnesses().archiveTo(mark -> CompletableFuture.completedFuture(true));
     audit = new AuditLog(refusals, auditGroup, loop, authority::checkCurrent);
     AuthorityApi api = own(new AuthorityApi(node.config(), authority.operations(), audit));
     proof = own(new ProofApi("test", authority.operations(), audit));

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.archive.ArchiveWitness;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.TokenChange;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
+import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -22,7 +25,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -78,7 +83,7 @@ class WitnessesTest extends AuthorityFixture {
     assertThat(barrier("ledger-0")).isEmpty();
     assertThat(greet("ledger-1", NONE).getNewest()).isEqualTo(NONE);
 
-    cluster.vouch(mark, "ledger-1");
+    cluster.vouch(mark, "search-0");
     loop.pass(Duration.ofSeconds(3));
     calls.forEach(call -> assertThat(call).isCompleted());
     assertThat(barrier("ledger-0").orElseThrow().getStanding()).isEqualTo(Standing.CURRENT);
@@ -118,7 +123,84 @@ class WitnessesTest extends AuthorityFixture {
     cluster.vouch(old, "ledger-0", "ledger-1");
     loop.pass(Duration.ofSeconds(1));
 
-    KnownBug.expectedToFail("open-2", () -> assertThat(node(0).notServing()).isPresent());
+    assertThat(node(0).notServing()).isPresent();
+  }
+
+  @Test
+  void anErasureThatARestartCouldMissIsInForceButNotAcknowledged() {
+    letElectorsFallSilent();
+    Requester remote = remote();
+
+    CompletableFuture<?> first = erasureBy(remote);
+    greet("ledger-0", greet("ledger-0", NONE).getNewest());
+    loop.pass(Duration.ofSeconds(6));
+
+    assertThatThrownBy(() -> answer(first)).hasMessageContaining("in force, but not confirmed");
+    assertThat(answer(authority.subject("bo")).getErased()).isTrue();
+
+    CompletableFuture<?> again = erasureBy(remote);
+    assertThat(again).isNotDone();
+    attend();
+    loop.pass(Duration.ofMillis(200));
+    assertThat(again).isCompleted();
+  }
+
+  @Test
+  void anErasureIsAcknowledgedWhileTheStoreWithMostNodesIsDown() {
+    letElectorsFallSilent();
+    CompletableFuture<?> erasure = erasureBy(remote());
+    greet("search-0", greet("search-0", NONE).getNewest());
+    loop.pass(Duration.ofMillis(200));
+    assertThat(erasure).isCompleted();
+  }
+
+  @Test
+  void mostArchivesWitnessAnErasureWhileEveryStoreIsDown() {
+    letElectorsFallSilent();
+    CompletableFuture<?> erasure = erasureBy(remote());
+    Mark mark = authority.controls().peek(view -> view.controls().saved().getMark()).orElseThrow();
+
+    archivesHold(mark, NONE, MADE_UP);
+    assertThat(erasure).isNotDone();
+    archivesHold(mark, mark, NONE);
+    assertThat(erasure).isCompleted();
+  }
+
+  @Test
+  void anErasureThatEveryNodeHasWitnessedStillWaitsForTheArchive() {
+    CompletableFuture<Void> shipped = new CompletableFuture<>();
+    node(0).witnesses().archiveTo(new ArchiveWitness(() -> shipped, List::of, mark -> true));
+    CompletableFuture<?> erasure = erasure();
+    attend();
+    assertThat(erasure).isNotDone();
+
+    shipped.complete(null);
+
+    assertThat(settled(erasure)).isCompleted();
+  }
+
+  private void archivesHold(Mark... marks) {
+    var answers = Stream.of(marks).map(CompletableFuture::completedFuture).toList();
+    node(0)
+        .witnesses()
+        .archiveTo(
+            new ArchiveWitness(
+                ArchiveLink.NONE::flush, () -> answers, mark -> !mark.equals(MADE_UP)));
+    loop.pass(Duration.ofMillis(500));
+  }
+
+  private void letElectorsFallSilent() {
+    attend();
+    loop.pass(Duration.ofSeconds(5));
+  }
+
+  private CompletableFuture<?> erasureBy(Requester caller) {
+    return settled(authority.erase(List.of(change("bo", 0)), caller, RequestTerms.NONE));
+  }
+
+  private static Requester remote() {
+    return Requester.of(
+        Grant.of("ann", Role.OPERATOR, "ann's"), null, OptionalLong.empty(), () -> {});
   }
 
   @Test

@@ -1,0 +1,44 @@
+package dev.cenotaph.authority.service;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.collect.Sets;
+import dev.cenotaph.protocol.config.StoreSpec;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/**
+ * The sets of store nodes that may witness a change, and those that may vouch for a restart. Each
+ * of the first kind shares a node with each of the second, unless there is only one store.
+ */
+final class Quorums {
+  private Quorums() {}
+
+  /** The highest mark that half of the nodes hold. */
+  static long byHalf(Set<String> nodes, ToLongFunction<String> holds) {
+    long[] marks = nodes.stream().mapToLong(holds).sorted().toArray();
+    return marks.length == 0 ? Long.MAX_VALUE : marks[marks.length / 2];
+  }
+
+  /** The highest mark that every node holds, leaving out those of one store. */
+  static long byAllButOneStore(Set<String> nodes, ToLongFunction<String> holds) {
+    return nodes.stream()
+        .collect(toMap(StoreSpec::storeOfNode, holds::applyAsLong, Math::min))
+        .values()
+        .stream()
+        .sorted()
+        .skip(1)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether more than half of the nodes vouch, and not all for one of several stores. */
+  static boolean vouch(Set<String> nodes, Set<String> silent) {
+    Set<String> vouching = Sets.difference(nodes, silent);
+    return 2 * vouching.size() > nodes.size() && stores(vouching) >= Math.min(2, stores(nodes));
+  }
+
+  private static long stores(Set<String> nodes) {
+    return nodes.stream().map(StoreSpec::storeOfNode).distinct().count();
+  }
+}
