@@ -28,7 +28,7 @@ export function erasureActions(erasure, refresh) {
   }
   const dueDate = () => ({
     title: `Change the due date of ${subject}?`,
-    text: `It is now ${erasure.due_at.slice(0, 10)}. The audit trail keeps both dates and the reason for good.`,
+    text: `It is now ${erasure.due_at?.slice(0, 10) ?? "unknown"}. The audit trail keeps both dates and the reason for good.`,
     fields: [
       input("New due date (UTC)", "due", { type: "date", required: true }),
       input("Reason", "reason", { required: true, maxlength: 1000 }),

@@ -79,6 +79,7 @@ export function due(erasure) {
   if (erasure.late && !erasure.at_risk)
     return [relative(erasure.due_at), " ", badge("bad", "Finished late")];
   if (erasure.state === "cancelled") return null;
+  if (!erasure.due_at) return "Unknown";
   if (erasure.generation && erasure.pending_stores.length === 0)
     return `${erasure.due_at.slice(0, 10)}, met`;
   const overdue = Date.parse(erasure.due_at) < Date.now();

@@ -81,10 +81,11 @@ function recoveryNotice(signal, operator) {
     signal,
     pauseMs: 3000,
     load: () => get("/v1/holds/counts"),
-    show: ({ confirmed, rollback }) => {
-      element.hidden = confirmed;
-      if (rollback) {
-        update(element, notice("bad", `${rollback}.`));
+    show: ({ confirmed, rollback, stores_closed }) => {
+      const outage = rollback ?? stores_closed;
+      element.hidden = confirmed && !outage;
+      if (outage) {
+        update(element, notice("bad", `${outage}.`));
         return;
       }
       update(

@@ -99,7 +99,7 @@ function present(area, ...content) {
 
 const inWords = (ticket, due) => `Ticket: ${ticket || "none"}. Due: ${due || "in 30 days"}.`;
 const firstTerms = ({ ticket, due_at }) =>
-  `It was requested before, and keeps its first terms. ${inWords(ticket, due_at.slice(0, 10))}`;
+  `It was requested before, and keeps its first terms. ${inWords(ticket, due_at?.slice(0, 10) ?? "unknown")}`;
 
 /**
  * Resolves to the ticket and due date if the operator confirms, and otherwise to null. `explain`

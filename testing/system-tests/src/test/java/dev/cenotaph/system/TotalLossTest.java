@@ -24,7 +24,10 @@ class TotalLossTest extends RecoveryFixture {
   @Test
   void whatCameAfterEveryBackupComesBackFromTheArchive(@TempDir Path offSite) throws IOException {
     Path archive = offSite.resolve("archive");
-    command("archive", "set", archive.toString());
+    assertThat(Hosts.command(Map.of(), 2, dir, "archive", "set", archive.toString()))
+        .contains("does not exist");
+    command("archive", "set", Files.createDirectory(archive).toString());
+    Files.delete(archive);
     for (String node : AUTHORITY) {
       cluster.processes.stop(node);
       cluster.restart(node);
@@ -49,6 +52,11 @@ class TotalLossTest extends RecoveryFixture {
     assertThat(run(REFUSED, "recover", "authority-0", "--archive", offSite.toString()))
         .contains("holds no backup");
     assertThat(run(0, "recover", "authority-0")).contains("archive-of-authority-2");
+    // Cy stands for someone whose erasure no archive had.
+    assertThat(run(REFUSED, "erase", "cy")).contains("--holds-only");
+    run(0, "hold", "confirm", "--holds-only");
+    String repeated = cluster.erase("cy");
+    assertThat(cluster.look("/v1/health").body()).contains("stores_closed");
     run(0, "hold", "confirm");
     soon()
         .until(
@@ -58,7 +66,8 @@ class TotalLossTest extends RecoveryFixture {
                         .status()
                     == 200);
 
-    assertErased("ann");
+    assertErased("ann", "cy");
+    cluster.awaitComplete(repeated);
     cluster.awaitCount(LEDGER, "bo", 1);
     has(cluster.awaitComplete(erasure), "subject", "ann");
     has(cluster.audit("ann", "erasure_requested").get(0), "by", "operator");
@@ -74,7 +83,7 @@ class TotalLossTest extends RecoveryFixture {
         .isPositive();
 
     // The archive goes on after a recovery, and an authority that starts empty cannot replace it.
-    cluster.awaitComplete(cluster.erase("cy"));
+    cluster.awaitComplete(cluster.erase("ed"));
     command("policy", "set", "--grace-s", "3600");
     cluster.operate("POST", "/v1/erasures", Map.of("subject", "di")).expect(423);
     awaitArchived();
@@ -83,7 +92,7 @@ class TotalLossTest extends RecoveryFixture {
     awaitExposed();
     bringToGates();
     run(0, "recover", "authority-0");
-    assertThat(List.of("ann", "cy"))
+    assertThat(List.of("ann", "cy", "ed"))
         .allSatisfy(
             subject -> has(cluster.look("/v1/subjects/" + subject).json(), "generation", "2"));
     has(cluster.look("/v1/policy").json(), "grace_s", "3600");

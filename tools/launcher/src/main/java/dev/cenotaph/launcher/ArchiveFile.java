@@ -1,5 +1,7 @@
 package dev.cenotaph.launcher;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ArchiveSettings;
@@ -27,6 +29,13 @@ public record ArchiveFile(int format, @Nullable ArchiveSettings archive) {
   /** Saves the settings, and puts them in the configuration of the folder's authority nodes. */
   public static void write(Path dir, @Nullable ArchiveSettings archive) throws IOException {
     List<Path> configs = ClusterEdits.configsIn(dir);
+    // The folder that init wrote is for other hosts, whose mounts cannot be seen from here.
+    if (archive != null && !Files.isDirectory(dir.resolve("hosts"))) {
+      checkArgument(
+          Files.isDirectory(Path.of(archive.folder())),
+          "The folder %s does not exist; make it or mount it first",
+          archive.folder());
+    }
     Secrets.write(in(dir), new ArchiveFile(FORMAT, archive));
     ClusterEdits.editAuthority(configs, config -> config.withArchive(archive));
   }

@@ -216,6 +216,16 @@ public final class Deployment {
         .toList();
   }
 
+  /** Whether it is a new cluster. */
+  public boolean isNew() {
+    return before.nodes().isEmpty();
+  }
+
+  /** Whether a host keeps its stores' backups in a folder of their own, which may outlive it. */
+  public boolean keepsBackupsApart() {
+    return placement.hosts().stream().anyMatch(host -> host.backupDir() != null);
+  }
+
   /** Writes everything. Each node gets a new certificate, and its older ones stay valid. */
   public List<Bundle> write() throws IOException {
     Secrets.createFolder(dir.resolve("hosts"));

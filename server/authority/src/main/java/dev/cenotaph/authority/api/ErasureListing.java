@@ -182,7 +182,7 @@ final class ErasureListing {
   }
 
   private static Item item(Entry entry, Catalog catalog) {
-    long dueAtMs = RequestTerms.dueAtMs(entry.intent());
+    long dueAtMs = RequestTerms.knownDueAtMs(entry.intent());
     Erasure erasure = catalog.summary(entry);
     return new Item(
         catalog.ids().textAt(entry.id()),

@@ -173,7 +173,7 @@ record ErasureView(
         erasure.getRequestedBy(),
         Calls.time(erasure.getRequestedAtMs()),
         Strings.emptyToNull(intent.getTicket()),
-        Calls.time(RequestTerms.dueAtMs(intent)),
+        Calls.time(RequestTerms.knownDueAtMs(intent)),
         atRisk(erasure, intent),
         late(catalog, entry),
         intent.getRequest() == 0 ? null : HoldBook.requestId(intent.getRequest()),

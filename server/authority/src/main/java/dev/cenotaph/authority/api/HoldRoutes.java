@@ -53,7 +53,12 @@ final class HoldRoutes {
    *     of the whole authority until that or the store nodes vouch for it
    * @param rollback what to do if the authority is on old disks, which no confirmation mends
    */
-  record Counts(long holds, long heldRequests, boolean confirmed, @Nullable String rollback) {}
+  record Counts(
+      long holds,
+      long heldRequests,
+      boolean confirmed,
+      @Nullable String rollback,
+      @Nullable String storesClosed) {}
 
   HoldRoutes(Authority authority, Previews previews) {
     this.previews = previews;
@@ -142,8 +147,17 @@ final class HoldRoutes {
   }
 
   private void confirm(Context context) {
-    change(context, Control.newBuilder().setConfirmHolds(true));
+    Calls.allowParameters(context, "holds_only");
+    change(
+        context,
+        Control.newBuilder().setConfirmHolds(true).setHoldsOnly(flag(context, "holds_only")));
     counts(context);
+  }
+
+  private static boolean flag(Context context, String name) {
+    String value = Objects.requireNonNullElse(context.queryParam(name), "false");
+    checkArgument(value.matches("true|false"), "\"%s\" must be true or false", name);
+    return value.equals("true");
   }
 
   private void counts(Context context) {
@@ -155,7 +169,8 @@ final class HoldRoutes {
             now.active().size(),
             now.waiting().size(),
             !book.unconfirmed() && controls.cleared(),
-            book.rollback().orElse(null)));
+            book.rollback().orElse(null),
+            book.storesClosed().orElse(null)));
   }
 
   private void list(Context context) {
@@ -165,8 +180,7 @@ final class HoldRoutes {
     String subject = Calls.subjectFilter(context);
     long cursor = Calls.cursor(context, 1)[0];
     int limit = Calls.limit(context);
-    String unchecked = Objects.requireNonNullElse(context.queryParam("unchecked"), "false");
-    checkArgument(unchecked.matches("true|false"), "\"unchecked\" must be true or false");
+    boolean unchecked = flag(context, "unchecked");
     Function<View, Listing<HoldView>> reader =
         view -> {
           HoldBook book = view.controls().holds();
@@ -178,9 +192,7 @@ final class HoldRoutes {
           return page(view, left, limit);
         };
     Bodies.write(
-        context,
-        Calls.await(
-            unchecked.equals("true") ? controls.readUnchecked(reader) : controls.read(reader)));
+        context, Calls.await(unchecked ? controls.readUnchecked(reader) : controls.read(reader)));
   }
 
   private static Listing<HoldView> page(View view, Positions left, int limit) {

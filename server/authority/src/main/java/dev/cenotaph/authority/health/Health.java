@@ -32,7 +32,10 @@ record Health(
 
   /** What the replicated state has to say. It is quick to read, since it needs no table or log. */
   record Records(
-      List<NodeStates.Registered> nodes, ShardBook shards, Optional<String> whyNoErasures) {
+      List<NodeStates.Registered> nodes,
+      ShardBook shards,
+      Optional<String> whyNoErasures,
+      Optional<String> whyClosed) {
     static Records of(View view) {
       HoldBook holds = view.controls().holds();
       String recovered =
@@ -40,7 +43,8 @@ record Health(
       return new Records(
           NodeStates.registered(view),
           view.shards(),
-          holds.unconfirmed() ? Optional.of(holds.rollback().orElse(recovered)) : Optional.empty());
+          holds.unconfirmed() ? Optional.of(holds.rollback().orElse(recovered)) : Optional.empty(),
+          holds.storesClosed());
     }
   }
 
@@ -52,6 +56,7 @@ record Health(
     List<Trouble> troubles = new ArrayList<>();
     records.whyNoErasures.ifPresent(
         why -> troubles.add(Trouble.ofCluster("erasures_refused", why)));
+    records.whyClosed.ifPresent(why -> troubles.add(Trouble.ofCluster("stores_closed", why)));
     if (!hasMajority) {
       troubles.add(
           Trouble.ofCluster(

@@ -186,7 +186,8 @@ public final class AuthorityRecovery implements Closeable {
                     peers.notesOn(survey),
                     survivingTokens.notes(),
                     ofStores,
-                    rebuild.notes())));
+                    rebuild.notes())),
+            state.view().controls().holds().storesClosed().orElse(null));
     audit.record(report.toAction(by, order));
     if (order.keys != null) {
       AuditMerge.keys(audit.trail(), order.keys);

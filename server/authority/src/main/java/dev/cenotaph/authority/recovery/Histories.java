@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.recovery.Steps.Step;
 import dev.cenotaph.authority.replication.LogPosition;
@@ -18,9 +20,11 @@ import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -197,6 +201,26 @@ record Histories(
         || !image.isWhole()
         || marks.isEmpty()
         || !marks.stream().allMatch(image.view().controls()::applied);
+  }
+
+  /**
+   * Whether erasures may have been acknowledged that neither an image nor the stores have, because
+   * most store nodes are lost or have started on empty disks.
+   */
+  boolean mayLackErasures(Image image) {
+    View loaded = image.asLoaded();
+    Set<String> survivors = new HashSet<>();
+    Streams.forEachPair(
+        stores.stream(),
+        witnessed.stream(),
+        (store, mark) -> {
+          if (mark.getNumber() > 0 && (store.length() > 0 || loaded.position() == 0)) {
+            survivors.add(store.name());
+          }
+        });
+    return mayBeBehind(image)
+        && (survivors.isEmpty()
+            || Sets.difference(loaded.startedNodes(), survivors).size() > survivors.size());
   }
 
   /**

@@ -64,6 +64,7 @@ final class Rebuild {
 
     Histories histories = sources.histories();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
+    recover.setTotalLoss(histories.mayLackErasures(state));
     SurvivingOrders orders = new SurvivingOrders(state, sources.forks(), histories.stores(), notes);
     recover.addAllKnownDisks(orders.disks());
     if (recover.getBehind()) {
@@ -73,6 +74,7 @@ final class Rebuild {
     state.salvage(plan.salvage);
     Merge.dateFromRequests(state);
     orders.repeat();
+    state.view().controls().holds().storesClosed().ifPresent(why -> notes.add(why + "."));
     return longest;
   }
 

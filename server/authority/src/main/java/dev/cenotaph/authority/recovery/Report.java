@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param fencesKept the entries of the fence log whose records of intent survived
  * @param fencesRecovered the others, whose requesters are unknown
  * @param notes what the operator should check, a line each
+ * @param storesClosed what the operator must do before any store serves
  */
 public record Report(
     String stateFrom,
@@ -22,7 +23,8 @@ public record Report(
     long fencesKept,
     long fencesRecovered,
     @Nullable Long backupTakenAtMs,
-    List<String> notes) {
+    List<String> notes,
+    @Nullable String storesClosed) {
   private static final int NOTES_AUDITED = 100;
   private static final String GAP =
       "The audit log may have a gap before this recovery: it lacks any event that no surviving disk"

@@ -50,6 +50,7 @@ public final class HoldBook {
   private final Numbers numbers;
   private final long nextExpiryMs;
   private final boolean unconfirmed;
+  private final boolean storesClosed;
   private final String contradictedBy;
 
   HoldBook(
@@ -57,12 +58,14 @@ public final class HoldBook {
       Numbers numbers,
       long nextExpiryMs,
       boolean unconfirmed,
+      boolean storesClosed,
       String contradictedBy) {
     this.contradictedBy = contradictedBy;
     this.records = records;
     this.numbers = numbers;
     this.nextExpiryMs = nextExpiryMs;
     this.unconfirmed = unconfirmed;
+    this.storesClosed = storesClosed;
   }
 
   /** A waiting request's id, which cannot be taken for an erasure's. */
@@ -97,6 +100,18 @@ public final class HoldBook {
             "The authority is on old disks: "
                 + contradictedBy
                 + " has seen changes that it lacks, which may include erasures and legal holds. It serves nothing until you run \"cenotaph recover\"");
+  }
+
+  /** What to tell an operator, if no store may serve because a recovery may lack erasures. */
+  public Optional<String> storesClosed() {
+    return storesClosed
+        ? Optional.of(
+            "The authority was recovered from a total loss and may lack its last erasures, so no store serves. "
+                + (unconfirmed
+                    ? "Place the lost holds again, and run \"cenotaph hold confirm --holds-only\". "
+                    : "")
+                + "Repeat the lost erasures, and then run \"cenotaph hold confirm\"")
+        : Optional.empty();
   }
 
   public Optional<Hold> hold(long number) {
@@ -178,6 +193,7 @@ public final class HoldBook {
         .setSkippedHolds(numbers.skippedHolds.toMessage())
         .setSkippedRequests(numbers.skippedRequests.toMessage())
         .setUnconfirmed(unconfirmed)
+        .setStoresClosed(storesClosed)
         .setContradictedBy(contradictedBy)
         .build();
   }

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import dev.cenotaph.authority.state.ControlRecords;
 import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.Events;
+import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Event;
 import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -59,6 +61,7 @@ final class HoldLedger {
   private final NumberSet heldRequests = new NumberSet(PositionSet.getDefaultInstance());
 
   private boolean unconfirmed;
+  private boolean storesClosed;
   private String contradictedBy;
 
   HoldLedger(SavedHolds saved, RequestDesk.Host host, RequestLedger requests, BatchLedger batches) {
@@ -72,6 +75,7 @@ final class HoldLedger {
     active = new NumberSet(saved.getActive());
     skippedHolds = new NumberSet(saved.getSkippedHolds());
     unconfirmed = saved.getUnconfirmed();
+    storesClosed = saved.getStoresClosed();
     contradictedBy = saved.getContradictedBy();
     active.all().stream().mapToObj(records::hold).forEach(this::remember);
   }
@@ -91,6 +95,7 @@ final class HoldLedger {
             requests.skipped()),
         nextExpiryMs,
         unconfirmed,
+        storesClosed,
         contradictedBy);
   }
 
@@ -99,7 +104,7 @@ final class HoldLedger {
   }
 
   String whyUnconfirmed() {
-    return book().rollback().orElse(UNCONFIRMED);
+    return book().rollback().or(book()::storesClosed).orElse(UNCONFIRMED);
   }
 
   boolean isHeld(String subject) {
@@ -191,9 +196,11 @@ final class HoldLedger {
    * So nobody is erased until an operator has confirmed the holds, and no lost id is used again.
    *
    * @param number above any that the lost state can have given out
+   * @param totalLoss whether erasures may be lost too, so that no store may serve
    */
-  void recovered(long number) {
+  void recovered(long number, boolean totalLoss) {
     unconfirmed = true;
+    storesClosed |= totalLoss;
     contradictedBy = "";
     skippedHolds.addAll(Positions.range(holds + 1, number));
     holds = number;
@@ -220,14 +227,17 @@ final class HoldLedger {
   }
 
   /** Confirming them again changes nothing, unless it stands in for the store nodes' word. */
-  Outcome.Builder confirm(Intent intent, boolean unwitnessed) {
+  Outcome.Builder confirm(Control order, Intent intent) {
     if (!contradictedBy.isEmpty()) {
       return conflict(whyUnconfirmed());
     }
-    if (unconfirmed || unwitnessed) {
+    boolean opens = storesClosed && !order.getHoldsOnly();
+    if (unconfirmed || order.getUnwitnessed() || opens) {
       unconfirmed = false;
+      storesClosed &= !opens;
       events.add(
           Events.of("holds_confirmed", intent)
+              .putAllDetails(opens ? Map.of("stores_opened", "true") : Map.of())
               .putDetails("holds", Long.toString(active.all().size()))
               .putDetails("held_requests", Long.toString(requests.waiting().size())));
     }

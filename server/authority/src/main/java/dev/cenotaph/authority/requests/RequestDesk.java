@@ -121,7 +121,7 @@ public final class RequestDesk {
       case PLACE -> holds.place(control.getPlace(), control.getMaxHolds(), intent);
       case LIFT -> holds.lift(control.getLift(), intent, brakesAt(change.getClocks(), intent));
       case CANCEL -> cancel(control.getCancel(), intent, revision);
-      case CONFIRM_HOLDS -> holds.confirm(intent, control.getUnwitnessed());
+      case CONFIRM_HOLDS -> holds.confirm(control, intent);
       case EXPIRE -> {
         holds.expire(intent, brakesAt(change.getClocks(), intent));
         batches.advance(intent.getAtMs());
@@ -157,8 +157,8 @@ public final class RequestDesk {
   }
 
   /** {@code number} is above any that the lost state can have given out. */
-  public void recovered(long number) {
-    holds.recovered(number);
+  public void recovered(long number, boolean totalLoss) {
+    holds.recovered(number, totalLoss);
     requests.leapTo(number);
     batches.leapTo(number);
     policy.recovered(number);

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.requests;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.v1.Intent;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,6 +39,18 @@ public record RequestTerms(String ticket, long dueAtMs, String batchKey, int toF
 
   public static long dueAtMs(Intent intent) {
     return intent.getDueAtMs() != 0 ? intent.getDueAtMs() : intent.getAtMs() + DEFAULT_DUE_MS;
+  }
+
+  /** Whether a recovery found the fence alone, so that its time is only that of the recovery. */
+  public static boolean undated(Intent intent) {
+    return intent.getBy().equals(Act.UNKNOWN_AUTHOR) && intent.getRequestedAtMs() == 0;
+  }
+
+  /**
+   * Like {@link #dueAtMs(Intent)}, but 0 if a recovery has lost the date and nobody has set one.
+   */
+  public static long knownDueAtMs(Intent intent) {
+    return undated(intent) ? intent.getDueAtMs() : dueAtMs(intent);
   }
 
   /** Whether a request that is still open is overdue, or soon will be. */

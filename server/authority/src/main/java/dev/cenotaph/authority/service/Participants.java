@@ -23,6 +23,7 @@ import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,6 +51,14 @@ public final class Participants {
       return CompletableFuture.failedFuture(
           new ConflictException(
               "This authority serves cluster " + clusterId + ", not " + request.getClusterId()));
+    }
+    // Every node must start again after a recovery, so this keeps them all from serving.
+    Optional<String> closed =
+        replica
+            .read(view -> view.controls().holds().storesClosed())
+            .orElse(Optional.of("This authority node is not ready"));
+    if (closed.isPresent()) {
+      return CompletableFuture.failedFuture(new UnavailableException(closed.get()));
     }
     if (replica
         .read(view -> ForgottenMove.isShownBy(view, request.getNode(), request.getRemembered()))

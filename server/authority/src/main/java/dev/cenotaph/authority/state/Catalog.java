@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.state;
 
 import dev.cenotaph.authority.requests.DueDates;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.Completion.Duty;
 import dev.cenotaph.authority.state.ControlRecords.Index;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -230,7 +231,7 @@ public final class Catalog {
             .setSubject(entry.subject)
             .setGeneration(entry.generation)
             .setRequestedBy(entry.intent.getBy())
-            .setRequestedAtMs(requestedAtMs(entry))
+            .setRequestedAtMs(RequestTerms.undated(entry.intent) ? 0 : requestedAtMs(entry))
             .addAllPendingStores(duties.stream().filter(Duty::pending).map(Duty::name).toList())
             .addAllPendingNodes(pendingNodes(duties))
             .addAllWrittenOffDisks(

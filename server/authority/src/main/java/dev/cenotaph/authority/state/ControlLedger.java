@@ -261,7 +261,7 @@ final class ControlLedger {
     }
     unlistedDisks.addAll(recover.getStoresWithUnlistedDisksList());
     tokens.leap(revision);
-    requests.recovered(revision);
+    requests.recovered(revision, recover.getTotalLoss());
     view = null;
   }
 

@@ -67,7 +67,8 @@ class ClusterHealthTest {
 
   @Test
   void theLastHubsDeathIsAnOutage() {
-    Health.Records none = new Health.Records(List.of(), ShardBook.EMPTY, Optional.empty());
+    Health.Records none =
+        new Health.Records(List.of(), ShardBook.EMPTY, Optional.empty(), Optional.empty());
     NodeHealth dead = new NodeHealth("hub-0", Hubs.LABEL, "down", null, List.of());
     NodeHealth alive = new NodeHealth("hub-1", Hubs.LABEL, "serving", null, List.of());
     assertThat(Health.of(List.of(dead, alive), true, none).troubles()).noneMatch(Trouble::outage);
@@ -102,7 +103,7 @@ class ClusterHealthTest {
     return Health.of(
             nodes.stream().map(states::of).toList(),
             true,
-            new Health.Records(nodes, book, Optional.empty()))
+            new Health.Records(nodes, book, Optional.empty(), Optional.empty()))
         .troubles()
         .stream()
         .map(Trouble::text)

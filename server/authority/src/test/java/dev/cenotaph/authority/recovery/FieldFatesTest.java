@@ -39,7 +39,7 @@ class FieldFatesTest {
           new Fates(
               SavedHolds.getDescriptor(),
               "active waiting cancelled policy",
-              "holds requests unconfirmed contradicted_by skipped_holds skipped_requests indexed",
+              "holds requests unconfirmed stores_closed contradicted_by skipped_holds skipped_requests indexed",
               "batches"),
           new Fates(
               Registration.getDescriptor(),

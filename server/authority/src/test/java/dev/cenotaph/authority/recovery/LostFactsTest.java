@@ -2,9 +2,10 @@ package dev.cenotaph.authority.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.authority.state.Act;
+import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.View;
-import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Control;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a recovery gets wrong when no source has a fact. */
+/** What a recovery does when no source has a fact. */
 class LostFactsTest {
   private Timeline now;
   private Survivors found;
@@ -31,24 +32,41 @@ class LostFactsTest {
   }
 
   @Test
-  void aTotalLossWithNoArchiveRevivesNobody() {
-    View restored = found.recover().state().view();
+  void afterATotalLossTheStoresStayClosedUntilAnOperatorSaysThatErasuresAreRepeated() {
+    Image state = found.recover().state();
+    assertThat(state.view().controls().holds().storesClosed()).isPresent();
 
-    KnownBug.expectedToFail(
-        "open-3",
-        () ->
-            assertThat(
-                    restored.subject("ann").getErased()
-                        || restored.controls().holds().rollback().isPresent())
-                .isTrue());
+    confirm(state, true);
+    assertThat(state.view().controls().holds().unconfirmed()).isFalse();
+    assertThat(state.view().controls().holds().storesClosed()).isPresent();
+
+    confirm(state, false);
+    assertThat(state.view().controls().holds().storesClosed()).isEmpty();
   }
 
   @Test
-  void anErasureThatOnlyAStoreHadIsNotDatedLaterThanItWas() {
-    long requestedAtMs = now.view().history("ann").get(0).atMs();
-    Act restored = found.store("ledger-0", now).recover().state().view().history("ann").get(0);
+  void aSecondRecoveryDoesNotOpenThem() throws IOException {
+    found.disk("a", found.recover()).store("ledger-0", now);
+    assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+  }
 
-    KnownBug.expectedToFail(
-        "open-19", () -> assertThat(restored.atMs()).isLessThanOrEqualTo(requestedAtMs));
+  @Test
+  void storesThatKeptTheirFencesAreNotClosed() {
+    View restored = found.store("ledger-0", now).recover().state().view();
+    assertThat(restored.controls().holds().storesClosed()).isEmpty();
+  }
+
+  @Test
+  void anErasureThatOnlyAStoreHadIsGivenNoDates() {
+    View restored = found.store("ledger-0", now).recover().state().view();
+
+    assertThat(restored.erasure(1).orElseThrow().getRequestedAtMs()).isZero();
+    assertThat(RequestTerms.knownDueAtMs(restored.intents(0, 1).get(0))).isZero();
+  }
+
+  private static void confirm(Image state, boolean holdsOnly) {
+    state.apply(
+        Change.newBuilder()
+            .setControl(Control.newBuilder().setConfirmHolds(true).setHoldsOnly(holdsOnly)));
   }
 }

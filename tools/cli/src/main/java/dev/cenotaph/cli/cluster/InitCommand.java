@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Enums;
 import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.launcher.ArchiveFile;
 import dev.cenotaph.launcher.CaChange;
 import dev.cenotaph.launcher.Deployment;
 import dev.cenotaph.launcher.Deployment.Bundle;
+import dev.cenotaph.protocol.config.ArchiveSettings;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -24,7 +27,8 @@ import picocli.CommandLine.Option;
       "A file that lists the hosts' nodes must say \"copies\".",
       "Run it again on the same folder to add a store, a host or copies; the cluster keeps its id and keys."
     },
-    footer = "  cenotaph init --topology topology.json --dir production")
+    footer =
+        "  cenotaph init --topology topology.json --archive /mnt/offsite/archive --dir production")
 @SuppressWarnings("NullAway.Init") // picocli sets the field.
 public final class InitCommand extends ClusterCommand {
   @Option(
@@ -47,6 +51,18 @@ public final class InitCommand extends ClusterCommand {
       description =
           "Change the certificate authority while the cluster serves: trust, then switch, then finish. Copy the bundles to every host after each.")
   @Nullable String caStep;
+
+  @Option(
+      names = "--archive",
+      paramLabel = "FOLDER",
+      description = "The archive, at an absolute path that exists on every authority host.")
+  @Nullable String archiveFolder;
+
+  @Option(
+      names = "--no-archive",
+      description =
+          "Keep no archive. Losing every machine then undoes the erasures since your last backup.")
+  boolean noArchive;
 
   @ArgGroup(exclusive = false)
   @Nullable OwnCaOptions ownCa;
@@ -71,7 +87,12 @@ public final class InitCommand extends ClusterCommand {
   @Override
   protected void run() throws IOException {
     Deployment deployment = new Deployment(dir, topologyFile, newKeys, caChange());
-    for (Bundle bundle : deployment.write()) {
+    ArchiveSettings archive = chosenArchive(deployment);
+    List<Bundle> bundles = deployment.write();
+    if (archive != null || noArchive) {
+      ArchiveFile.write(dir, archive);
+    }
+    for (Bundle bundle : bundles) {
       print(
           bundle,
           "Copy %s/ to %s on %s, for %s."
@@ -97,6 +118,23 @@ public final class InitCommand extends ClusterCommand {
         .printf(
             "Then run \"cenotaph up --dir DIR\" on each host.%n"
                 + "Operators need cluster.json. Keep keys.json safe, and off the hosts.%n");
+  }
+
+  /**
+   * Rows that outlive their machines would bring erased subjects back, unless tombstones do too.
+   */
+  private @Nullable ArchiveSettings chosenArchive(Deployment deployment) {
+    if (archiveFolder != null) {
+      checkArgument(!noArchive, "Give --archive or --no-archive, not both");
+      return new ArchiveSettings(archiveFolder, ArchiveSettings.DAILY_S);
+    }
+    if (deployment.isNew() && !noArchive) {
+      String risk =
+          "With no archive, losing every machine undoes the erasures since the authority's last backup. Give --archive FOLDER or --no-archive";
+      checkArgument(!deployment.keepsBackupsApart(), "%s", risk);
+      remarks().println(risk + ".");
+    }
+    return null;
   }
 
   private CaChange caChange() {

@@ -68,8 +68,10 @@ public class RecoverCommand extends NodeCommand {
       cluster.awaitReady(node);
       print(
           report,
-          "Recovered. The other nodes, stores included, rejoin by themselves. Nobody is erased"
-              + " until you have checked the holds and run \"cenotaph hold confirm\".");
+          report.storesClosed() != null
+              ? "Recovered. " + report.storesClosed() + "."
+              : "Recovered. The other nodes, stores included, rejoin by themselves. Nobody is erased"
+                  + " until you have checked the holds and run \"cenotaph hold confirm\".");
     } catch (RecoveryRefusedException e) {
       throw new Failure(Failure.Kind.REFUSED, e.getMessage());
     }

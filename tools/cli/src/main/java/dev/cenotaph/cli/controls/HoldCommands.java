@@ -119,23 +119,39 @@ public final class HoldCommands {
       description = {
         "After a recovery of the authority, say that the holds are right. Nobody is erased until then.",
         "First place again each hold, and cancel again each waiting request, that the recovery lost. Check the brakes too, with \"policy show\". This is audited.",
+        "After a total loss, it also says that the lost erasures have been repeated, and lets the stores serve.",
         "After a start of the whole authority, it also stands in for store nodes that cannot vouch for its disks. If those disks were put back, erased subjects can then be served."
       },
       footer = "  cenotaph hold confirm --dir run")
   static final class Confirm extends ClusterCommand {
+    @Option(
+        names = "--holds-only",
+        description =
+            "After a total loss, keep the stores closed while you repeat the lost erasures.")
+    boolean holdsOnly;
+
     @Mixin Consent consent = new Consent();
 
     @Override
     protected void run() throws IOException {
       if (!consent.given()) {
+        boolean opens = !holdsOnly && httpApi().get("/v1/holds/counts").hasNonNull("stores_closed");
         confirm(
-            "Does \"cenotaph hold list --unchecked\" show every hold that should be in force, and was the authority recovered after any disks were put back?");
+            "Does \"cenotaph hold list --unchecked\" show every hold that should be in force, and "
+                + (opens
+                    ? "have you repeated every erasure that the recovery lacked (--holds-only lets you)? The stores will serve everyone else."
+                    : "was the authority recovered after any disks were put back?"));
       }
-      JsonNode confirmed = httpApi().post("/v1/holds/confirm", Map.of());
+      JsonNode confirmed =
+          httpApi().post("/v1/holds/confirm" + (holdsOnly ? "?holds_only=true" : ""), Map.of());
       print(
           confirmed,
-          "Confirmed. Holds in force: %s. Erasures are accepted."
-              .formatted(confirmed.path("holds").asText()));
+          "Confirmed. Holds in force: %s. Erasures are accepted.%s"
+              .formatted(
+                  confirmed.path("holds").asText(),
+                  confirmed.hasNonNull("stores_closed")
+                      ? " " + confirmed.get("stores_closed").asText() + "."
+                      : ""));
     }
   }
 

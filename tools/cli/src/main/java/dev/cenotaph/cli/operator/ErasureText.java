@@ -111,7 +111,7 @@ final class ErasureText {
     return "  Ticket: %s. Due: %s.%s"
         .formatted(
             erasure.path("ticket").asText("none"),
-            erasure.path("due_at").asText(),
+            erasure.path("due_at").asText("unknown"),
             erasure.path("late").asBoolean() ? " It finished LATE." : "");
   }
 
