@@ -214,6 +214,15 @@ final class Followers {
     return Scripts.template("settle", table)
         .with("settle", table.object("settle"))
         .with("settle_row", table.object("settle_row"))
+        .with("touch_pending", table.object("touch_pending"))
+        .with(
+            "touch",
+            Scripts.format(
+                "UPDATE ONLY %s t SET %2$s = t.%2$s WHERE %3$s"
+                    .formatted(
+                        Scripts.MEMBER,
+                        table.joins().get(0).stamp().sql(),
+                        Quote.any(table.joins(), link -> Owners.stamped(link, "t", "'?'")))))
         .with("settle_joined", Quote.join(table.joins(), "", Followers::settleJoined))
         .with("settled_stamps", Quote.join(table.joins(), ",\n      ", Followers::settledStamp))
         .sql();

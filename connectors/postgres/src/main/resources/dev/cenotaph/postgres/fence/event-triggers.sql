@@ -6,6 +6,60 @@ RETURN concat_ws(';', context, current_query(), (SELECT string_agg(prosrc, ';') 
   WHERE strpos(context, chr(10)) > 0 AND oid >= 16384 AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql')
     AND strpos(context, '"' || proname || '"') > 0));
 
+-- The server changes no table for which a trigger waits. So before such a statement, the triggers that wait to settle
+-- pending rows step aside, and a row here waits in their place. At the commit it queues them again.
+CREATE UNLOGGED TABLE IF NOT EXISTS cenotaph.postponed (attached integer NOT NULL, part oid NOT NULL);
+
+CREATE OR REPLACE FUNCTION cenotaph_private.postpone() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  triggers text := (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ') FROM pg_constraint
+    WHERE contype = 't' AND conname IN ('zzz_cen_settle', '!cenotaph_late_at_commit'));
+BEGIN
+  IF triggers IS NOT NULL THEN
+    PERFORM set_config('cenotaph.postponed', '{}', true);
+    EXECUTE format('SET CONSTRAINTS %1$s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', triggers);
+    PERFORM set_config('cenotaph.postponed', '', true), set_config('cenotaph.pending', '', true);
+  END IF;
+END $$;
+
+-- For those triggers: whether they are to step aside. The setting lists the tables that have been noted.
+CREATE OR REPLACE FUNCTION cenotaph_private.steps_aside(attached integer, part oid) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  noted oid[] := nullif(current_setting('cenotaph.postponed', true), '');
+BEGIN
+  IF part <> ALL (noted) THEN
+    INSERT INTO cenotaph.postponed VALUES (attached, part);
+    PERFORM set_config('cenotaph.postponed', (noted || part)::text, true);
+  END IF;
+  RETURN noted IS NOT NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION cenotaph_private.queue_again() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  any_pending boolean;
+BEGIN
+  PERFORM set_config('cenotaph.postponed', '', true);
+  DELETE FROM cenotaph.postponed WHERE ctid = NEW.ctid;
+  IF pg_relation_filenode(NEW.part) IS NOT NULL THEN
+    EXECUTE format('SELECT cenotaph_rules.touch_pending_%s($1)', NEW.attached) INTO any_pending USING NEW.part;
+  END IF;
+  IF any_pending AND NEW.part NOT IN (SELECT relation FROM cenotaph.member) THEN
+    RAISE 'cenotaph: % was detached with new rows that had yet to get their owners', NEW.part::regclass
+      USING ERRCODE = 'object_in_use', HINT = 'Commit those rows first, or run SET CONSTRAINTS ALL IMMEDIATE.';
+  END IF;
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'cenotaph.postponed'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER queue_again AFTER INSERT ON cenotaph.postponed DEFERRABLE INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION cenotaph_private.queue_again();
+    ALTER TABLE cenotaph.postponed ENABLE ALWAYS TRIGGER queue_again;
+  END IF;
+END $$;
+
 -- The fence has already turned row-level security on, so the team's own ALTER TABLE changes nothing
 -- in the catalogue. Only the statement's text shows what was meant.
 CREATE OR REPLACE FUNCTION cenotaph_private.follow_ddl() RETURNS event_trigger LANGUAGE plpgsql
@@ -31,6 +85,12 @@ BEGIN
         USING ERRCODE = 'dependent_objects_still_exist',
           HINT = 'Put the new value in the file, and run this statement with "cenotaph postgres attach --after".';
     END LOOP;
+    RETURN;
+  END IF;
+  IF TG_EVENT = 'ddl_command_start' AND current_setting('cenotaph.pending', true) = 'on' THEN
+    PERFORM cenotaph_private.postpone();
+  END IF;
+  IF TG_TAG = 'CREATE INDEX' THEN
     RETURN;
   END IF;
   GET DIAGNOSTICS statements = PG_CONTEXT;

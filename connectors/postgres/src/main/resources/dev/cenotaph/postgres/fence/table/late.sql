@@ -7,7 +7,9 @@ BEGIN
   IF cenotaph_private.replicating() THEN
     RETURN NULL;
   ELSIF TG_ARGV[0] = 'statement' THEN
-    PERFORM cenotaph_private.admit_declared();
+    PERFORM cenotaph_private.admit_declared(), set_config('cenotaph.pending', 'on', true);
+  ELSIF cenotaph_private.steps_aside(${id}, TG_RELID) THEN
+    RETURN NULL;
   END IF;
   ${checks}
   RETURN NULL;

@@ -20,8 +20,20 @@ END ${quote};
 CREATE OR REPLACE FUNCTION ${settle}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 BEGIN
-  IF NOT cenotaph_private.replicating() THEN
+  IF NOT (cenotaph_private.replicating() OR cenotaph_private.steps_aside(${id}, TG_RELID)) THEN
     PERFORM ${settle_row}(TG_RELID, NEW.ctid);
   END IF;
   RETURN NULL;
+END ${quote};
+
+-- Has the triggers of pending rows queued again. See cenotaph.postponed in event-triggers.sql.
+CREATE OR REPLACE FUNCTION ${touch_pending}(part regclass) RETURNS boolean LANGUAGE plpgsql AS ${quote}
+DECLARE
+  voice text[] := cenotaph_private.hush(part);
+  touched bigint;
+BEGIN
+  EXECUTE format(${touch}, part);
+  GET DIAGNOSTICS touched = ROW_COUNT;
+  PERFORM cenotaph_private.speak(voice);
+  RETURN touched > 0;
 END ${quote};
