@@ -46,10 +46,10 @@ public final class SurvivorService extends SurvivorGrpc.SurvivorImplBase {
 
   @Override
   public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
-    Callers.requireAuthority(config.cluster());
+    String caller = Callers.requireAuthority(config.cluster());
     require(replication.started(), Status.ABORTED, "It is loading its state");
     if (!replication.waiting()) {
-      replication.awaitRecovery();
+      replication.awaitRecovery(caller);
     }
     reply.onNext(
         SurveyReply.newBuilder()

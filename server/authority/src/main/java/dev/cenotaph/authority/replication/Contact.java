@@ -4,7 +4,10 @@ import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.protocol.members.Membership;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,6 +25,7 @@ final class Contact {
   private final LongSupplier nanos;
   private final Map<String, Long> answeredAt = new HashMap<>();
   private final Map<String, Long> complainingSince = new HashMap<>();
+  private final Set<String> uncleared = new HashSet<>();
   private long leaderAnsweredAt;
   private long ledAt;
 
@@ -42,11 +46,21 @@ final class Contact {
     if (answer.getLeads()) {
       leaderAnsweredAt = now;
     }
+    if (answer.getUncleared()) {
+      uncleared.add(member);
+    } else {
+      uncleared.remove(member);
+    }
     if (answer.getCannotReachCaller()) {
       complainingSince.putIfAbsent(member, now);
     } else {
       complainingSince.remove(member);
     }
+  }
+
+  /** Leaves out those who last said that they have no {@link Clearance}. */
+  synchronized List<String> maybeCleared(List<String> members) {
+    return members.stream().filter(member -> !uncleared.contains(member)).toList();
   }
 
   synchronized boolean reaches(String member) {

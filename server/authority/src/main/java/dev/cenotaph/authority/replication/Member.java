@@ -28,6 +28,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,11 @@ final class Member implements Group, AutoCloseable {
   private static final int REDIAL_S = 2;
   private static final int WARNING_S = 10;
 
+  /** While neither has changed, no majority can have gone on without a leader and been put back. */
+  private record Reign(long term, long startsSeen) {}
+
   private final MemberConfig memberConfig;
+  private final Clearance clearance;
   private final Machine machine;
   private final Peers peers;
   private final StartupGate gate;
@@ -48,7 +53,9 @@ final class Member implements Group, AutoCloseable {
   private final AppliedIndex applied = new AppliedIndex();
   private final CommandBudget appends = new CommandBudget();
   private final Submissions submissions = new Submissions(this::leader, this::commitAt);
-  private final ReadIndex readIndex = new ReadIndex(this::pollEveryMember);
+  private final ReadIndex readIndex = new ReadIndex(() -> pollEveryMember(any -> true));
+  private final ReadIndex clearedIndex =
+      new ReadIndex(() -> pollEveryMember(standing -> !standing.getUncleared()));
 
   /** Makes the calls into Ratis that can block. */
   private final ExecutorService appender;
@@ -59,11 +66,13 @@ final class Member implements Group, AutoCloseable {
   private volatile @Nullable RatisServer server;
   private volatile @Nullable StartupDriver startup;
   private volatile @Nullable Seating seating;
+  private volatile @Nullable Reign clearedReign;
   private volatile boolean caughtUp;
   private volatile boolean leaderSeen;
   private volatile boolean closing;
 
-  Member(MemberConfig memberConfig, Machine machine) {
+  Member(MemberConfig memberConfig, Machine machine, Clearance clearance) {
+    this.clearance = clearance;
     this.memberConfig = memberConfig;
     this.machine = machine;
     peers = new Peers(memberConfig);
@@ -82,6 +91,7 @@ final class Member implements Group, AutoCloseable {
     every(TICK_MS, () -> tick(started, polling));
     every(TICK_MS, () -> seats.handOverIfUnfit(contact.deaf(members())));
     every(Contact.BETWEEN_CALLS.toMillis(), this::callOthers);
+    every(Contact.BETWEEN_CALLS.toMillis(), clearance::refresh);
     every(SECONDS.toMillis(WARNING_S), this::warnIfOutOfTouch);
     every(SECONDS.toMillis(REDIAL_S), () -> redialIfLeaderless(started));
   }
@@ -93,7 +103,7 @@ final class Member implements Group, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> catchUp() {
-    return readIndex.find().thenCompose(applied::reach);
+    return (clearance.serves() ? clearedIndex : readIndex).find().thenCompose(applied::reach);
   }
 
   @Override
@@ -158,9 +168,26 @@ final class Member implements Group, AutoCloseable {
     requireNonNull(server).saveTo(raft.resolve(memberConfig.group()));
   }
 
-  CompletableFuture<ByteString> commitHere(ByteString command) {
-    return appends.spend(
-        command, () -> onAppender(running -> Io.call(() -> running.append(command))));
+  /** {@code cleared} says that the command comes from a node with a {@link Clearance}. */
+  CompletableFuture<ByteString> commitHere(ByteString command, boolean cleared) {
+    return appends.spend(command, () -> append(command, cleared));
+  }
+
+  private CompletableFuture<ByteString> append(ByteString command, boolean cleared) {
+    return onAppender(
+        running -> {
+          Reign reign = new Reign(running.term(), gate.generation());
+          if (!cleared || reign.equals(clearedReign)) {
+            return Io.call(() -> running.append(command));
+          }
+          return clearedIndex
+              .find()
+              .thenCompose(
+                  confirmed -> {
+                    clearedReign = reign;
+                    return append(command, true);
+                  });
+        });
   }
 
   /** Answers the poll of a member that is starting. */
@@ -180,8 +207,8 @@ final class Member implements Group, AutoCloseable {
         });
   }
 
-  void awaitRecovery() {
-    gate.awaitRecovery();
+  void awaitRecovery(String recovering) {
+    gate.awaitRecovery(recovering);
   }
 
   void parted(String member, PartRequest request) {
@@ -225,7 +252,8 @@ final class Member implements Group, AutoCloseable {
         .setTerm(term)
         .setLeads(leads && term == termBefore)
         .setBootId(bootId)
-        .setStartsSeen(gate.inquiry().generation())
+        .setStartsSeen(gate.generation())
+        .setUncleared(!clearance.cleared())
         .setPolled(polled)
         .setStands(running.stands())
         .setCaughtUp(caughtUp());
@@ -235,7 +263,7 @@ final class Member implements Group, AutoCloseable {
    * A node that is joining or leaving may lead, but supports nobody. Nor does one with a newer
    * list.
    */
-  private ReadIndex.Round pollEveryMember() {
+  private ReadIndex.Round pollEveryMember(Predicate<Standing> maySupport) {
     Membership list = members();
     List<String> counted = list.names();
     List<CompletableFuture<Standing>> answers = new ArrayList<>();
@@ -247,7 +275,7 @@ final class Member implements Group, AutoCloseable {
       answers.add(
           answer.thenApply(
               heard ->
-                  counted.contains(node) && !heard.hasMembers()
+                  counted.contains(node) && !heard.hasMembers() && maySupport.test(heard)
                       ? heard
                       : heard.toBuilder().clearPolled().build()));
     }
@@ -260,8 +288,8 @@ final class Member implements Group, AutoCloseable {
 
   private CompletableFuture<ByteString> commitAt(String leader, ByteString command) {
     return leader.equals(memberConfig.config().name())
-        ? commitHere(command)
-        : peers.commit(leader, command);
+        ? commitHere(command, clearance.cleared())
+        : peers.commit(leader, command, clearance.cleared());
   }
 
   private void tick(RatisServer running, StartupDriver startup) throws IOException {
@@ -275,7 +303,9 @@ final class Member implements Group, AutoCloseable {
     running.syncTerm();
     peers.redial();
     startup.step(contact.deaf(members()));
-    contact.observe(running.leads(), running.hearsLeader());
+    if (!outnumbered()) {
+      contact.observe(running.leads(), running.hearsLeader());
+    }
     submissions.retry();
     readIndex.retry();
     applied.forgetExpired();
@@ -289,8 +319,18 @@ final class Member implements Group, AutoCloseable {
       var unused =
           peers
               .poll(other, members(), PollRequest.newBuilder().setBrief(true))
-              .thenAccept(answer -> contact.answered(other, answer));
+              .thenAccept(
+                  answer -> {
+                    contact.answered(other, answer);
+                    if (answer.getCaughtUp()) {
+                      gate.sawCaughtUp(other, answer.getBootId());
+                    }
+                  });
     }
+  }
+
+  private boolean outnumbered() {
+    return clearance.serves() && !members().isMajority(contact.maybeCleared(members().names()));
   }
 
   private void warnIfOutOfTouch() {
@@ -298,6 +338,10 @@ final class Member implements Group, AutoCloseable {
       LOG.warn(
           "Most members cannot call this node, so it does not lead the {} group. Check its firewall",
           memberConfig.group());
+    } else if (outnumbered() && !led()) {
+      LOG.warn(
+          "Too many members have restarted, and cannot yet tell that their disks are not old. This"
+              + " node serves nothing until they do. Ask one of them why it waits");
     } else if (caughtUp() && !led()) {
       LOG.warn(
           "This node is in touch with no leader of the {} group. Start {}, and open their gRPC and"

@@ -47,7 +47,7 @@ final class MembersService extends MembersGrpc.MembersImplBase {
     requireMember();
     send(
         group(request.getGroup())
-            .commitHere(request.getCommand())
+            .commitHere(request.getCommand(), request.getCleared())
             .thenApply(answer -> CommitReply.newBuilder().setAnswer(answer).build()),
         reply);
   }

@@ -68,8 +68,9 @@ final class Peers implements AutoCloseable {
     return poll(member, new Membership(known.list()), PollRequest.newBuilder());
   }
 
-  CompletableFuture<ByteString> commit(String leader, ByteString command) {
-    CommitRequest request = CommitRequest.newBuilder().setGroup(group).setCommand(command).build();
+  CompletableFuture<ByteString> commit(String leader, ByteString command, boolean cleared) {
+    CommitRequest request =
+        CommitRequest.newBuilder().setGroup(group).setCommand(command).setCleared(cleared).build();
     return call(leader, MembersGrpc.getCommitMethod(), request).thenApply(CommitReply::getAnswer);
   }
 

@@ -15,12 +15,14 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 
 /** An authority node's membership of the fence group and the audit group. */
 public final class Replication implements AutoCloseable {
   public static final String FENCE = "fence";
   public static final String AUDIT = "audit";
 
+  private final Clearance clearance = new Clearance();
   private final Member fence;
   private final Member audit;
   private final MembersService service;
@@ -32,8 +34,10 @@ public final class Replication implements AutoCloseable {
 
   Replication(
       NodeConfig config, Grants grants, Machine fence, Machine audit, SnapshotInterval snapshots) {
-    this.fence = new Member(new MemberConfig(config, grants, FENCE, 0, snapshots), fence);
-    this.audit = new Member(new MemberConfig(config, grants, AUDIT, 1, snapshots), audit);
+    this.fence =
+        new Member(new MemberConfig(config, grants, FENCE, 0, snapshots), fence, clearance);
+    this.audit =
+        new Member(new MemberConfig(config, grants, AUDIT, 1, snapshots), audit, clearance);
     service =
         new MembersService(
             () -> members().othersThan(config.name()),
@@ -66,6 +70,16 @@ public final class Replication implements AutoCloseable {
   /** What the node's gRPC server must offer to the other members. */
   public BindableService service() {
     return service;
+  }
+
+  /**
+   * To be called before the start. See {@link Clearance}.
+   *
+   * @param cleared whether this process has found that the disks are not old. It must not block
+   * @param objects whether the node refuses to serve
+   */
+  public void heed(BooleanSupplier cleared, BooleanSupplier objects) {
+    clearance.follow(cleared, objects);
   }
 
   /** Loads the machines and opens the Raft ports. It does not wait for a leader. */
@@ -125,10 +139,13 @@ public final class Replication implements AutoCloseable {
     return !fence.polled() && !audit.polled();
   }
 
-  /** Makes this node wait after its next start, even if it stops cleanly. */
-  public void awaitRecovery() {
-    fence.awaitRecovery();
-    audit.awaitRecovery();
+  /**
+   * Makes this node wait after its next start, even if it stops cleanly. That ends if the
+   * recovering member returns with no recovery, or is removed.
+   */
+  public void awaitRecovery(String recovering) {
+    fence.awaitRecovery(recovering);
+    audit.awaitRecovery(recovering);
   }
 
   /** Gives both gates a recovery's snapshot as their floor. Only once started. */

@@ -81,6 +81,11 @@ public final class StartupGate {
   private final String self;
   private final Supplier<Membership> known;
   private final Map<String, Long> bootIds = new HashMap<>();
+  private final Map<String, Long> startedIn = new HashMap<>();
+
+  /** The members on which a recovery has begun, each with the generation of that time. */
+  private final Map<String, Long> recovering = new HashMap<>();
+
   private final Map<String, Long> spentTerms = new HashMap<>();
   private final Map<String, Parting> unclaimedPartings = new HashMap<>();
   private final Map<String, Parting> claimedPartings = new HashMap<>();
@@ -88,8 +93,8 @@ public final class StartupGate {
   private final Set<Long> bootsBeyond = new HashSet<>();
   private OptionalLong spentTerm = OptionalLong.empty();
   private Membership members;
-  private boolean recoveryAwaited;
   private long generation;
+  private long membersChangedIn;
   private long votingTerm;
   private @Nullable Floor floor;
   private boolean open;
@@ -103,14 +108,21 @@ public final class StartupGate {
     members = known.get();
   }
 
-  /** A parting speaks only for the members that it was left among. */
+  /**
+   * A parting speaks only for the members that it was left among, since a boot could pass among
+   * others without its heirs' knowing. A list that was missed may have had other members.
+   */
   private Membership members() {
     Membership now = known.get();
     if (now.version() != members.version()) {
-      members = now;
       generation++;
-      unclaimedPartings.clear();
-      claimedPartings.clear();
+      if (now.version() != members.version() + 1 || !now.names().equals(members.names())) {
+        membersChangedIn = generation;
+        unclaimedPartings.clear();
+        claimedPartings.clear();
+      }
+      members = now;
+      recovering.keySet().removeIf(now::removed);
       spentTerm = OptionalLong.empty();
       bootsBeyond.clear();
     }
@@ -206,18 +218,43 @@ public final class StartupGate {
 
   /** Whether this member's own term and log are all that it has ever promised. */
   public synchronized boolean mayPart() {
-    return open && !recoveryAwaited;
+    members();
+    return open && recovering.isEmpty();
   }
 
   /** A recovery needs this member to wait at its next start, which a parting would prevent. */
-  public synchronized void awaitRecovery() {
-    recoveryAwaited = true;
+  public synchronized void awaitRecovery(String member) {
+    recovering.put(member, generation);
   }
 
-  /** Keeps a member's parting, unless a member has started since it learned of the generation. */
-  public synchronized void parted(String member, long knownGeneration, Parting parting) {
+  /** A member that has started and caught up beside this one has given up any earlier recovery. */
+  public synchronized void sawCaughtUp(String member, long bootId) {
+    Long begun = recovering.get(member);
+    if (begun != null
+        && startedSince(member, begun)
+        && Long.valueOf(bootId).equals(bootIds.get(member))) {
+      recovering.remove(member);
+    }
+  }
+
+  private boolean startedSince(String member, long knownGeneration) {
+    return startedIn.getOrDefault(member, 0L) > knownGeneration;
+  }
+
+  /** It rises whenever another member starts, or the list changes. */
+  public synchronized long generation() {
     members();
-    if (mayPart() && knownGeneration == generation) {
+    return generation;
+  }
+
+  /**
+   * Keeps a member's parting, unless that member has started again, or the members have changed,
+   * since it learned of the generation.
+   */
+  public synchronized void parted(String member, long knownGeneration, Parting parting) {
+    if (mayPart()
+        && knownGeneration >= membersChangedIn
+        && !startedSince(member, knownGeneration)) {
       unclaimedPartings.put(member, parting);
     }
   }
@@ -295,7 +332,7 @@ public final class StartupGate {
   public synchronized @Nullable Parting sawStart(String member, long bootId) {
     members();
     if (!Long.valueOf(bootId).equals(bootIds.put(member, bootId))) {
-      generation++;
+      startedIn.put(member, ++generation);
       spentTerms.clear();
       claimedPartings.compute(member, (name, spent) -> unclaimedPartings.remove(name));
     }

@@ -131,7 +131,7 @@ final class Cluster implements AutoCloseable {
 
   /** Stops a member so that it leaves no parting. */
   void crash(int member) {
-    replication(member).awaitRecovery();
+    replication(member).awaitRecovery(config(member).name());
     stop(member);
   }
 

@@ -138,10 +138,6 @@ class SeatingTest {
         case ANNOUNCED -> {
           cluster.announce(list(0, 1, 2).setJoining(node(3)).build());
           cluster.start(3);
-          // A stop during the newcomer's first poll is a known issue, which StartupGateTest shows.
-          Cluster.await(
-              "the newcomer's poll",
-              () -> ((Member) cluster.fence(3)).polled() && ((Member) cluster.audit(3)).polled());
         }
         case SEATED -> seat(0, list(0, 1, 2).setJoining(node(3)));
         case JOINED -> cluster.announce(list(0, 1, 2, 3).build());

@@ -8,7 +8,6 @@ import dev.cenotaph.authority.replication.StartupGate.Inquiry;
 import dev.cenotaph.authority.replication.StartupGate.Parting;
 import dev.cenotaph.authority.replication.StartupGate.Poll;
 import dev.cenotaph.authority.replication.StartupGate.Report;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.members.KnownMembers;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.AuthorityMember;
@@ -20,6 +19,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StartupGateTest {
   private static final LogPosition OLD = new LogPosition(2, 90);
@@ -92,7 +93,7 @@ class StartupGateTest {
   void oneThatARecoveryFoundRunningNeitherLeavesNorTakesAParting() {
     StartupGate running = opened(among("b", "c"));
 
-    running.awaitRecovery();
+    running.awaitRecovery("c");
     running.parted("b", running.inquiry().generation(), PARTING);
 
     assertThat(running.mayPart()).isFalse();
@@ -247,7 +248,7 @@ class StartupGateTest {
     StartupGate heir = opened(new StartupGate("a", () -> new Membership(known.list())));
     heir.parted("b", heir.inquiry().generation(), PARTING);
 
-    known.learn(list(2, "b", "c").setJoining(node("d")).build());
+    known.learn(list(2, "b", "c", "d").build());
 
     assertThat(heir.sawStart("b", 1)).isNull();
   }
@@ -260,8 +261,40 @@ class StartupGateTest {
 
     heir.parted("b", generation, PARTING);
 
-    Parting claimed = heir.sawStart("b", 1);
-    KnownBug.expectedToFail("seats-2", () -> assertThat(claimed).isEqualTo(PARTING));
+    assertThat(heir.sawStart("b", 1)).isEqualTo(PARTING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, false"})
+  void aPartingOutlivesTheAnnouncementOfAJoinerUnlessAListWasMissed(int version, boolean kept) {
+    KnownMembers known = new KnownMembers();
+    known.learn(list(1, "b", "c").build());
+    StartupGate heir = opened(new StartupGate("a", () -> new Membership(known.list())));
+    long generation = heir.generation();
+    heir.parted("b", generation, PARTING);
+
+    known.learn(list(version, "b", "c").setJoining(node("d")).build());
+    heir.parted("c", generation, PARTING);
+
+    assertThat(heir.sawStart("b", 1)).isEqualTo(kept ? PARTING : null);
+    assertThat(heir.sawStart("c", 2)).isEqualTo(kept ? PARTING : null);
+  }
+
+  @Test
+  void aRecoveryIsAwaitedOnlyUntilItsMemberHasReturnedWithoutOne() {
+    StartupGate running = opened(among("b", "c"));
+    running.sawStart("c", 1);
+    running.awaitRecovery("c");
+
+    running.sawCaughtUp("c", 1);
+    running.sawStart("b", 2);
+    running.sawCaughtUp("b", 2);
+    running.sawStart("c", 3);
+    running.sawCaughtUp("c", 1);
+    assertThat(running.mayPart()).isFalse();
+
+    running.sawCaughtUp("c", 3);
+    assertThat(running.mayPart()).isTrue();
   }
 
   private static Optional<Floor> pollTwice(
