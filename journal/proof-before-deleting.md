@@ -8,7 +8,7 @@ Testers lost rows in ten ways that had one cause. A copy, a backup or a part of 
 |---|---|---|
 | An older backup, or a part of the log | A newer backup, taken just after all the rows were read and found sound | `CopyContext.backUp` |
 | A copy that has moved away | Another copy serves, its lineage contains all that this one knows to be confirmed, and it has just taken such a backup | `Succession` |
-| A copy that is written off | Such a backup on the primary. Without one, the rows are set aside and the copy is wiped. | `WritableCopy.wipe` |
+| A copy that is written off | Such a backup on the primary, and rows in every shard that was split from it. Without one, the rows are set aside and the copy is wiped. | `WritableCopy.wipe` |
 
 The nodes prove this to each other, and the authority's ruling is only the first condition. So the rule holds when the authority has been restored to an older state, and needs no feature level.
 A peer of 0.4.0 answers with its lineage and takes no backup. It refuses a node that has left the shard, so that node's deletion waits for the peer's upgrade.

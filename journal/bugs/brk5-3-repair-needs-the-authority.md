@@ -21,14 +21,13 @@ goes by it if the authority is silent.
 No fix is possible for a node that has not heard from the authority since the loss. To that node, a cluster that gained a replica while it was down
 looks the same as one that did not, and the repair must wait in the first and not in the second. A shard with three copies needs the authority to record its loss.
 
-Still open: a replica that crashed under writes, and started while the authority was down. What it had received must pass its gate before it can be offered, and the gate
-waits for the authority. The repair names it as silent. The tester's script has that case, and still fails. A fix would have the replica send its raw frames,
-and the primary finish the repair later by itself. It was not built, because the repaired node cannot serve until the authority is back anyway.
+A replica that crashed under writes, and started while the authority was down, counted as silent. What it had received had to pass its gate before it was offered, and the gate
+waits for the authority. After two seconds it now offers a snapshot that takes those frames, less the records that its own fences cover. The repaired node sweeps any later erasure.
 
 ## Test
 
 `RepairWithoutAuthorityTest`. The tester's script, changed to start the replica before the authority goes down, failed before the fix. It now keeps all 30 rows.
-`ReplicaTest.andDoesSoWhileTheAuthorityIsDown`, `RepairWithoutAuthorityTest.itWorksThoughTheAuthorityHasNotAnsweredSince` and, for three copies,
+`ReplicaTest.andDoesSoWhileTheAuthorityIsDown` has the crashed replica. `RepairWithoutAuthorityTest.itWorksThoughTheAuthorityHasNotAnsweredSince` and, for three copies,
 `StoppedShardTest.aRepairWorksWhileTheAuthorityIsDown` are expected to fail.
 
 ## Cost

@@ -16,19 +16,20 @@ Each write of a line waited for the one before it, and so paid a round trip and 
 ## Fix
 
 The writes that wait in a line go together, up to 512 in one batch, which a node admits or turns away as a whole. They are sent
-again only if none behind the first failure was stored. A batch can still be split when the client resends it after a takeover. If
-its first part is then turned away and its second stored, the job fails and is handed out again, rather than finish with its rows
-out of order.
+again only if none behind the first failure was stored.
 
 ## Test
 
 `WorkersTest.theWritesThatWaitInALineShareBatchesAndKeepTheirOrder` and `aWriteIsNotRetriedBehindALaterOneThatWasStored`.
 
-## Cost
-
-In that rare case an append log has a row twice, as after any failed job. `WorkersTest.aJobOutlastsATakeoverThatSplitsItsBatch`
-shows the failed job, and is expected to fail.
-
 ## What failed
 
 The first fix wrote "Not measured" under its cost. The cost was a new bug.
+
+## A batch that a takeover split
+
+The client resent sixteen writes as a probe, and then the rest. If the probe was turned away and the rest stored, the job failed and ran again, so an append log could have a row twice.
+A resend now keeps a job's batch in one message, so a probe can have up to 512 more writes.
+
+That alone did not pass the test. A stream can break when only the batch's first writes have been answered. Those ended at the next `Overloaded`, while the others were in doubt and were sent again.
+A write now stays with the later ones of its batch for as long as they are in doubt. The test is `WorkersTest.aJobOutlastsATakeoverThatSplitsItsBatch`.

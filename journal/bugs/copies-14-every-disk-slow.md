@@ -21,8 +21,9 @@
 
 ## Tests
 
-`SlowDisksTest` runs 30 seeds, three of which used to fail. `TakeoverTest.aClaimantIsNotInterruptedWhileItWaitsForItsDisk` covers the second cause alone.
-Its mutant is `winner-falls-silent`. The third cause has no mutant, because only one seed in thirty shows it.
+`SlowDisksTest` runs 40 seeds. Release 0.4.0 had cut them to 30, which dropped two that used to fail. `TakeoverTest.aClaimantIsNotInterruptedWhileItWaitsForItsDisk` covers the second cause alone.
+Its mutant is `winner-falls-silent`. The third cause's is `one-long-sync-moves-the-shard`, which `DiskPaceTest` catches. Only one seed in thirty shows it.
+A scripted simulation was tried first, and moved the shard in four seeds of eight with the safeguard in place. The reason was not traced; the simulation's waits nest, which may distort a follower's times.
 
 ## Cost
 

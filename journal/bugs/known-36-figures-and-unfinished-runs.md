@@ -35,3 +35,6 @@ written. The whole soak was not tried again.
 ## Still open
 
 A takeover needs two commits of the authority, whose leader keeps its place on a slow disk. So a hand-over from the disk that the authority is led from is still slow.
+
+`SlowLeaderTest` shows that the leader stays, and is expected to fail. A leader that steps down was considered and not built. A quiet authority commits about once a second, so it could not tell a slow disk
+from one slow sync before the shard's primary has given way, after 1.2 s. It would need a probe of its own.

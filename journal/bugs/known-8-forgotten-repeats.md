@@ -56,3 +56,14 @@ All but one were rejected on paper.
 ## Later
 
 0.4.0 turns away a sender that cannot restart, and `Stragglers` is gone. The senders of `noHistoryWithLateOriginalsStoresAWriteTwice` now restart. See [the oldest client](../oldest-client.md).
+
+## Dated keys
+
+A request of the Python or TypeScript library could still be stored twice, if a proxy delayed it or its timeout was over two minutes. A key may now begin with its date, as the libraries' do.
+A shard that does not know such a key refuses it if it has dropped any key that young. The refusal gives the node's time, so a library whose clock is behind makes a new key and goes on.
+The date is part of the key's text, so no hash changed and older nodes ignore it. The saved table gains one flag.
+
+Refusing every key older than two minutes was rejected, because a quiet shard remembers its keys for much longer, and a write that outlasts a long outage would have failed.
+
+A key with no date is still new once it is forgotten, for the reason above. A clock that is ahead delays the refusal by as much.
+The tests are `RepeatsTest.aDatedKeyThatMayBeForgottenIsNotStoredAgainEvenAfterARestart` and a case in `client-cases.json`. `RepeatsTest.norIsAKeyWithNoDate` is expected to fail.

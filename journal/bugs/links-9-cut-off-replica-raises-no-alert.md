@@ -1,18 +1,19 @@
 # links-9: a replica that is cut off from an only copy raises no alert
 
-## Who found it
-
-An independent tester of cut links and full disks. This bug is open.
-
-## What was seen
-
-After 60 s the replica served an old value and was ready, with no alert. Only `cenotaph_replica_following` fell to 0.
+An independent tester of cut links and full disks found it. After 60 s the replica served an old value and was ready, with no alert.
 
 ## Cause
 
-`Replica.obstacle` counts silence only if the primary has three copies, since an only copy may simply be down. The authority could tell the two apart.
+`Replica.obstacle` counted silence only if the primary had three copies, since an only copy may simply be down.
+
+## Fix
+
+A replica that is not following asks the authority's members each second whether its primary serves (`PrimaryLookout`). If so, ten seconds of silence raise `not_following`, as with three copies.
+
+## Cost
+
+Such a replica is no longer ready. A member of 0.4.0 gives no answer, and so no alert.
 
 ## Test
 
-`ReplicaTest.itSaysSoWhenItIsCutOffFromAnOnlyCopyThatServes` is expected to fail. Its scripted map only names the primary, so a fix
-that has the authority say more must add that to the map.
+`ReplicaTest.itSaysSoWhenItIsCutOffFromAnOnlyCopyThatServes`, which gained a scripted authority.

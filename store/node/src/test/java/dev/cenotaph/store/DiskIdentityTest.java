@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -191,6 +192,16 @@ class DiskIdentityTest {
 
     until(() -> !node.alerts().isEmpty());
     assertThat(node.alerts()).contains("WRITES_LOST", "The authority knows", "offset 6");
+  }
+
+  @Test
+  void soDoesAnAuthorityThatHasRestartedMeanwhile() throws Exception {
+    putEverythingBackByOneWrite();
+    node.record.committed = List.of();
+
+    node.serve(NO_TRIMMING);
+
+    KnownBug.expectedToFail("open-4", () -> assertThat(node.alerts()).contains("WRITES_LOST"));
   }
 
   @Test

@@ -12,7 +12,7 @@ class SlowDisksTest {
   @Test
   void aShardTakesAtMostOneEpochIfEveryDiskIsSlow() {
 
-    assertThat(LongStream.rangeClosed(1, 30).filter(seed -> epochsTaken(seed) > 1)).isEmpty();
+    assertThat(LongStream.rangeClosed(1, 40).filter(seed -> epochsTaken(seed) > 1)).isEmpty();
   }
 
   private static long epochsTaken(long seed) {

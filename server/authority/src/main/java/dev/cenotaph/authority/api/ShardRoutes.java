@@ -100,6 +100,10 @@ final class ShardRoutes {
         store,
         kept == spec.shards() ? "at least" : "exactly",
         kept);
+    if (old.roster() != null && old.copies() == 1) {
+      throw new Problem(
+          409, store + " cannot be raised, since nodes have been added to it or drained");
+    }
     // The nodes that it has keep their addresses and tokens, whatever the request says of them.
     List<NodeSpec> added = join.nodes().subList(kept, spec.nodeCount());
     List<Token> tokens = join.tokens().subList(kept, spec.nodeCount());

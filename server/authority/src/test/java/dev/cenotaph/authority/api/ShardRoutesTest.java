@@ -3,7 +3,9 @@ package dev.cenotaph.authority.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.authority.service.Requester;
 import dev.cenotaph.authority.state.View;
+import dev.cenotaph.authority.state.v1.MoveOrder;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -11,6 +13,7 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreJoin;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.v1.NodeAddress;
 import dev.cenotaph.protocol.v1.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +62,18 @@ class ShardRoutesTest extends ApiTest {
     assertThat(raise(twoShards, "token").status()).isEqualTo(400);
 
     assertThat(api.get("/v1/shards?store=ledger").json().findValues("node")).hasSize(1);
+  }
+
+  @Test
+  void aStoreWhoseNodesHaveChangedIsNotRaised() throws Exception {
+    MoveOrder.Builder order = MoveOrder.newBuilder().setStore("ledger");
+    order
+        .getAddNodeBuilder()
+        .setAddress(NodeAddress.newBuilder().setName("ledger-1").setRpc("127.0.0.1:1"))
+        .setToken(Grant.of("ledger-1", Role.NODE, "its own").toMessage());
+    api.authority.operations().controls().move(order.build(), Requester.named("ann")).join();
+
+    assertThat(raise(RAISED, "token").text()).contains("409", "added to it or drained");
   }
 
   @Test

@@ -33,20 +33,6 @@ final class Fitness {
   /** Longer than the gap between an idle node's barriers, so a follower's word is worth having. */
   private static final long WITH_AUTHORITY_NANOS = Duration.ofMillis(700).toNanos();
 
-  /** Of the last 40 ticks. That takes syncs of over 120 ms, or one that hangs for 1.2 s. */
-  private static final int SLOW_TICKS = 24;
-
-  private static final long LAST_TICKS = (1L << 40) - 1;
-
-  /** A follower's syncs must be this many times as quick, or the copies may share a slow disk. */
-  private static final int QUICKER = 8;
-
-  /** And so for this many ticks in a row, since one long wait may be chance. */
-  private static final int OUTPACED_TICKS = 60;
-
-  /** Syncs this quick are always enough, being half of what counts as slow. */
-  private static final long QUICK_NANOS = Duration.ofMillis(60).toNanos();
-
   /** Most quarantines are over sooner than a takeover would be worth. */
   private static final int QUARANTINED_TICKS = 40;
 
@@ -59,9 +45,7 @@ final class Fitness {
   private final String node;
   private final CopyHost host;
   private final Loop clock;
-  private long slowTicks;
-  private int waitingTicks;
-  private int outpacedTicks;
+  private final DiskPace pace = new DiskPace();
   private int cutOffTicks;
   private int stuckTicks;
   private int quarantinedTicks;
@@ -80,8 +64,6 @@ final class Fitness {
   /** To be called at each tick. */
   @Nullable HandOver judge(ShardState state) {
     boolean slow = leader.writer().isWriting() && log.durableOffset() == durableOffset;
-    slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & LAST_TICKS;
-    waitingTicks = slow ? waitingTicks + 1 : 0;
     durableOffset = log.durableOffset();
     boolean late = authority.authoritySilence().compareTo(BARRIER_IS_LATE) > 0;
     cutOffTicks = late ? cutOffTicks + 1 : 0;
@@ -93,7 +75,7 @@ final class Fitness {
     stuckTicks = host.isStuck() ? stuckTicks + 1 : 0;
     quarantinedTicks = host.isQuarantined() ? quarantinedTicks + 1 : 0;
 
-    HandOver toQuicker = toQuickerDisk(state);
+    HandOver toQuicker = toQuickerDisk(state, slow);
     if (toQuicker != null) {
       return toQuicker;
     }
@@ -130,26 +112,18 @@ final class Fitness {
                 && wanted.test(Objects.requireNonNull(follower.process()).getNode()));
   }
 
-  private @Nullable HandOver toQuickerDisk(ShardState state) {
-    if (Long.bitCount(slowTicks) < SLOW_TICKS) {
-      outpacedTicks = 0;
+  private @Nullable HandOver toQuickerDisk(ShardState state, boolean slow) {
+    long mostNanos =
+        pace.tick(
+            slow,
+            nanos -> leader.successor(state, to -> to.syncNanos(clock.nanos()) < nanos) != null);
+    if (mostNanos == 0) {
       return null;
     }
-    long quickerNanos = Math.max(QUICK_NANOS, ownSyncNanos() / QUICKER);
-    boolean outpaced =
-        leader.successor(state, to -> to.syncNanos(clock.nanos()) < quickerNanos) != null;
-    outpacedTicks = outpaced ? outpacedTicks + 1 : 0;
-    long mostNanos = outpacedTicks >= OUTPACED_TICKS ? quickerNanos : QUICK_NANOS;
     return handOver(
         state,
         "its disk is slow",
         to -> to.syncNanos(clock.nanos()) < mostNanos && leader.isInFront(to));
-  }
-
-  /** The mean of the recent waits for this copy's disk, or the present one if that is longer. */
-  private long ownSyncNanos() {
-    int waits = Long.bitCount(slowTicks & ~(slowTicks << 1));
-    return CopyRole.TICK.toNanos() * Math.max(waitingTicks, Long.bitCount(slowTicks) / waits);
   }
 
   private @Nullable HandOver handOver(
