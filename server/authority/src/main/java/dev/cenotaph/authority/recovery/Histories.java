@@ -46,14 +46,27 @@ record Histories(
 
   /**
    * The disks whose last commands a leader that is lost may have replaced. Of a majority, one would
-   * show that leader's term.
+   * show that leader's term, unless the stores have seen commands that all of them have lost.
    */
   List<Image> unvouched() {
     Map<Long, Long> disks =
         images.stream().filter(Histories::isUsedDisk).collect(groupingBy(Image::era, counting()));
     return standing().stream()
-        .filter(image -> isUsedDisk(image) && disks.getOrDefault(image.era(), 0L) <= members / 2)
+        .filter(
+            image ->
+                isUsedDisk(image)
+                    && (disks.getOrDefault(image.era(), 0L) <= members / 2
+                        || wentBack(image.era())))
         .toList();
+  }
+
+  private boolean wentBack(long era) {
+    return witnessed.stream()
+        .anyMatch(
+            mark ->
+                images.stream()
+                    .filter(image -> isUsedDisk(image) && image.era() == era)
+                    .noneMatch(disk -> disk.view().controls().remembers(mark)));
   }
 
   private static boolean isUsedDisk(Image image) {

@@ -55,6 +55,16 @@ class DoubtsTest {
   }
 
   @Test
+  void disksThatWerePutBackDoNotVouchForIt() throws IOException {
+    Timeline snapshot = now.copy();
+    Timeline leader = now.deposed().erase("ann");
+    found.store("ledger-0", now.hold("ann"));
+
+    assertThatThrownBy(found.disk("a", leader).disk("b", snapshot).disk("c", snapshot)::recover)
+        .hasMessageContaining("a has ghost's erasure of ann");
+  }
+
+  @Test
   void allElseInItsTailIsKept() throws IOException {
     Timeline leader = now.deposed().erase("bo").erase("ann").hold("di").erase("cy");
 
