@@ -1,5 +1,6 @@
 package dev.cenotaph.participant;
 
+import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.time.Duration;
@@ -27,6 +28,9 @@ public interface ShardChannel {
 
   /** How long a barrier has been waiting for a majority of the authority; zero if none is. */
   Duration authoritySilence();
+
+  /** Notes which log the copy has, if any, for a recovery that finds it in no in-sync set. */
+  default void remember(CopyProcess self) {}
 
   /**
    * Completes once the node's fences include every erasure that this copy has ever purged. It needs

@@ -37,7 +37,7 @@ final class ShardMemory {
     if (!older.isEmpty() && older.get(0).getVersion() >= state.getVersion()) {
       return;
     }
-    KnownStates.Builder kept = KnownStates.newBuilder().addStates(state);
+    KnownStates.Builder kept = known().toBuilder().clearStates().addStates(state);
     Set<String> listed = new HashSet<>(listedIn(state));
     for (ShardState earlier : older) {
       if (listed.addAll(listedIn(earlier))) {
@@ -46,6 +46,12 @@ final class ShardMemory {
     }
     states.set(
         kept.build(), state.getCopiesCount() > 1 || state.getMoved() || state.getModulus() != 0);
+  }
+
+  void is(CopyProcess own) {
+    if (!known().hasOwn() || known().getOwn().getLogId() != own.getLogId()) {
+      states.set(known().toBuilder().setOwn(own).build(), true);
+    }
   }
 
   private static List<String> listedIn(ShardState state) {

@@ -4,6 +4,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.barrier.Barrier;
 import dev.cenotaph.participant.calls.AuthorityCalls;
+import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.KnownStates;
 import dev.cenotaph.protocol.v1.ShardChange;
@@ -70,6 +71,11 @@ final class ShardView implements ShardChannel {
     Proposal proposal = new Proposal(change, new CompletableFuture<>());
     loop.execute(() -> propose(proposal));
     return proposal.outcome;
+  }
+
+  @Override
+  public void remember(CopyProcess own) {
+    loop.execute(() -> memory.is(own));
   }
 
   @Override

@@ -7,8 +7,10 @@ import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.FenceCopyReply;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.ShardState;
+import dev.cenotaph.protocol.v1.SplitPhase;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -61,7 +63,10 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
             .setVersion(number)
             .setEpoch(number)
             .setAnyPair(!raising);
-    order.forEach(node -> state.addInSync(ids(node, newestFirst)));
+    order.forEach(
+        node ->
+            state.addInSync(
+                ids(node, newestFirst).orElseGet(() -> newcomer(node, held, newestFirst))));
     return state.build();
   }
 
@@ -87,10 +92,31 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
   }
 
   /** An earlier recovery may have listed the node with no ids, which must not hide older ones. */
-  private static CopyProcess ids(String node, List<CopyProcess> newestFirst) {
+  private static Optional<CopyProcess> ids(String node, List<CopyProcess> newestFirst) {
     return newestFirst.stream()
         .filter(member -> member.getNode().equals(node) && member.getLogId() != 0)
-        .findFirst()
-        .orElse(CopyProcess.newBuilder().setNode(node).build());
+        .findFirst();
+  }
+
+  /**
+   * A copy that no known set names goes by its own record. If that has a log, an election needs the
+   * same log. If it has none, the process that showed the record must have none either. An only
+   * copy's move and a new child have rules of their own, which need no ids.
+   */
+  private CopyProcess newcomer(String node, ShardState held, List<CopyProcess> listed) {
+    CopyProcess.Builder member = CopyProcess.newBuilder().setNode(node);
+    // One that an earlier recovery listed with no ids may have made its record after losing a log.
+    if (listed.stream().noneMatch(other -> other.getNode().equals(node))
+        && held.getCopiesCount() > 2
+        && held.getSplit() != SplitPhase.CUTTING) {
+      for (FenceCopyReply answer : running) {
+        if (answer.getKnown().hasOwn()
+            && CopyId.of(answer.getFrom()).equals(new CopyId(node, held.getShard()))) {
+          long logId = answer.getKnown().getOwn().getLogId();
+          member.setLogId(logId).setBootId(logId == 0 ? answer.getBootId() : 0);
+        }
+      }
+    }
+    return member.build();
   }
 }

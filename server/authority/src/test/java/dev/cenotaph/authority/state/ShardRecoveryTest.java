@@ -134,6 +134,24 @@ class ShardRecoveryTest {
   }
 
   @Test
+  void restartedCopiesThatHadYetToJoinGoByTheirOwnRecords() {
+    Recover.Builder recover =
+        Recover.newBuilder().setRevision(LEAP).addKnownShards(known(5, process("bank-0", 1)));
+    for (CopyProcess own : List.of(process("bank-1", 7), process("bank-2", 0))) {
+      var answer = recover.addRunningBuilder().setBootId(9);
+      answer.getFromBuilder().setNode(own.getNode()).setShard(0);
+      answer.getKnownBuilder().setOwn(own);
+    }
+    apply(Change.newBuilder().setRecover(recover));
+
+    assertThat(book().state("bank", 0).getInSyncList())
+        .containsExactly(
+            process("bank-0", 1),
+            CopyProcess.newBuilder().setNode("bank-1").setLogId(7).build(),
+            CopyProcess.newBuilder().setNode("bank-2").setBootId(9).build());
+  }
+
+  @Test
   void aSoleCopyCarriesOn() {
     ShardState before = book().state("notes", 0);
 

@@ -73,6 +73,7 @@ final class CopyRole implements Election.Owner {
     peers = context.peers();
     loop = context.loops().control();
     authority = context.authority();
+    authority.remember(peers.self());
     host = context.target().host();
     marks = context.marks();
     state = first;
