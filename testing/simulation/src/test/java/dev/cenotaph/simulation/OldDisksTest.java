@@ -118,6 +118,28 @@ class OldDisksTest {
     }
   }
 
+  /** The dead half may have witnessed what the disks lack, so someone must speak for it. */
+  @Test
+  void currentDisksEraseAgainWithHalfOfTheStoresDownOnceOneReturnsOrAnOperatorVouches() {
+    for (long seed = 1; seed <= SEEDS / 5; seed++) {
+      Simulation run = settled(seed);
+      List<StoreHost> stores = run.cluster().stores();
+      stores.subList(0, (stores.size() + 1) / 2).forEach(node -> node.crash(DOWN_FOR_GOOD));
+      control(run, Control.newBuilder().setPlace(Hold.newBuilder().setSubject("ann")));
+      run.cluster().authorities().hosts().forEach(host -> host.crash(Duration.ofMillis(100)));
+      assertThat(erased(run, "bo")).as("seed %d", seed).isEmpty();
+
+      if (seed % 2 == 0) {
+        stores.get(0).start();
+      } else {
+        control(run, Control.newBuilder().setConfirmHolds(true));
+      }
+
+      assertThat(erased(run, "bo")).as("seed %d", seed).isPresent();
+      assertThat(run.cluster().authorities().hosts()).noneMatch(OldDisksTest::alarmed);
+    }
+  }
+
   @Test
   void membersThatRestartInTurnNeedNoStore() {
     Simulation run = settled(1);

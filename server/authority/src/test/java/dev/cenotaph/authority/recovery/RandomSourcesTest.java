@@ -84,6 +84,9 @@ class RandomSourcesTest {
                 names.contains(Images.BACKUP) ? List.of(Images.BACKUP) : List.of(),
                 null,
                 Set.copyOf(SUBJECTS));
+        assertThat(doubted)
+            .containsExactlyInAnyOrderElementsOf(
+                SUBJECTS.stream().filter(this::storeReopenedWhomTheBackupErased).toList());
         doubted.clear();
       }
       if (earlier != null && trunkErasedWhomItSpared(earlier.state().view())) {
@@ -100,9 +103,11 @@ class RandomSourcesTest {
       }
       Result result = recover(found, names, earlier, spare);
 
-      if (earlier == null) {
-        assertThat(doubted).as("no doubt without a cause").allMatch(this::historiesDisagreeOn);
-      }
+      boolean second = earlier != null;
+      assertThat(doubted)
+          .as("no doubt without a cause")
+          .allMatch(
+              one -> historiesDisagreeOn(one) || (second && reopenedAfterTheFirstsSources(one)));
       checkFences(result.state().view(), spare);
       checkHolds(result.state().view(), earlier == null);
       assertThat(events(result.audit().trail())).doesNotHaveDuplicates().containsAll(events);
@@ -214,6 +219,29 @@ class RandomSourcesTest {
     return !fork.history(subject).equals(trunk.view().history(subject));
   }
 
+  private boolean storeReopenedWhomTheBackupErased(String subject) {
+    return backup().anyMatch(backup -> reopenedBetween(backup, store, subject));
+  }
+
+  private boolean reopenedAfterTheFirstsSources(String subject) {
+    Timeline longer =
+        backup()
+            .filter(one -> one.view().position() > store.view().position())
+            .findAny()
+            .orElse(store);
+    return reopenedBetween(longer, trunk, subject);
+  }
+
+  private static boolean reopenedBetween(Timeline early, Timeline late, String subject) {
+    return early.view().subject(subject).getErased()
+        && !late.view().subject(subject).getErased()
+        && generation(late.view(), subject) > generation(early.view(), subject);
+  }
+
+  private Stream<Timeline> backup() {
+    return Stream.ofNullable(sources.get(Images.BACKUP));
+  }
+
   private void checkFences(View result, Set<String> spare) {
     List<Act> trunkActs = trunk.view().acts(0, 999);
     assertThat(result.acts(0, trunkActs.size())).isEqualTo(trunkActs);
@@ -274,16 +302,31 @@ class RandomSourcesTest {
         .flatMap(tip -> requests(tip.view()))
         .filter(request -> request.getCancelledAtMs() != 0)
         .forEach(
-            cancelled ->
-                assertThat(requests(result).filter(r -> r.getAtMs() == cancelled.getAtMs()))
-                    .isNotEmpty()
-                    .allMatch(
-                        same ->
-                            same.getCancelledAtMs() != 0
-                                || same.getErasureId() != 0
-                                || reasons(result, same.getSubject())
-                                    .toString()
-                                    .contains("A recovery")));
+            cancelled -> {
+              List<HeldRequest> same = copiesOf(cancelled, result).toList();
+              assertThat(same).isNotEmpty();
+              if (!contested(cancelled, firstRecovery)) {
+                assertThat(same).singleElement().matches(one -> one.getCancelledAtMs() != 0);
+              } else if (same.stream()
+                  .anyMatch(one -> one.getCancelledAtMs() == 0 && one.getErasureId() == 0)) {
+                assertThat(reasons(result, cancelled.getSubject()))
+                    .anyMatch(reason -> reason.startsWith("A recovery"));
+              }
+            });
+  }
+
+  /** Whether another history has carried the request out, or knows of other repeats of it. */
+  private boolean contested(HeldRequest cancelled, boolean firstRecovery) {
+    return Stream.concat(tips(), backup().filter(source -> !firstRecovery))
+        .flatMap(history -> copiesOf(cancelled, history.view()))
+        .anyMatch(
+            other ->
+                other.getErasureId() != 0
+                    || other.getRepeatedAtMs() != cancelled.getRepeatedAtMs());
+  }
+
+  private static Stream<HeldRequest> copiesOf(HeldRequest request, View view) {
+    return requests(view).filter(other -> other.getAtMs() == request.getAtMs());
   }
 
   /** The two histories that every other source is part of, but for what was discarded. */
