@@ -103,6 +103,7 @@ public final class AuthorityServer implements AutoCloseable {
             members,
             archived,
             new AuthorityNode.Loops(changes, own(new ThreadLoop("reads"))));
+    logic.witnesses().listKeys(refusals::newestPublicKeys);
     Authority authority = logic.operations();
     AuditLog audit =
         new AuditLog(

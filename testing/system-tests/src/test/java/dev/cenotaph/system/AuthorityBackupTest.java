@@ -171,6 +171,8 @@ class AuthorityBackupTest extends RecoveryFixture {
 
     // Random bytes survive compression. PKCS #8 puts 04 22 04 20 before an Ed25519 key.
     assertThat(files.toString(ISO_8859_1)).contains("\3\41\0").doesNotContain("\4\42\4\40");
+    assertThat(files.toString(ISO_8859_1))
+        .doesNotContain(cluster.layout.config("authority-1").sealKey());
   }
 
   @Test
@@ -179,7 +181,8 @@ class AuthorityBackupTest extends RecoveryFixture {
     cluster.awaitComplete(id);
     String replaced = cluster.look("/v1/erasures/" + id + "/certificate").text("key_id");
     String backup = backup();
-    cluster.operate("POST", "/v1/public-key/rotate", Map.of()).expect(200);
+    String rotated =
+        cluster.operate("POST", "/v1/public-key/rotate", Map.of()).expect(200).text("key_id");
     Path config = cluster.layout.folder("authority-0").config();
     byte[] withoutNotes = Files.readAllBytes(config);
     Hosts.command(Map.of(), 0, dir, "store", "add", "notes", "--kind", "key-value");
@@ -191,6 +194,10 @@ class AuthorityBackupTest extends RecoveryFixture {
         .contains("notes-0 is registered but not configured");
     run(0, "restore", "authority-0", "--from", backup, "--lost", "notes-0");
 
+    assertThat(KeyRing.fromPem(cluster.look("/v1/public-key").body()).encoded())
+        .as("A key that only the store nodes had")
+        .map(KeyRing::idOf)
+        .contains(rotated);
     soon().until(() -> cluster.erasure(id).get("pending_stores").toString(), "[\"notes\"]"::equals);
     cluster.look("/v1/erasures/" + id + "/certificate").expect(409);
     assertThat(mode(Path.of(backup))).isEqualTo("rw-------");

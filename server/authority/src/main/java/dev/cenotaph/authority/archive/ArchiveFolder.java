@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.archive;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -112,6 +114,11 @@ public record ArchiveFolder(Path path) {
         backup,
         shipment -> {
           Stretch stretch = group.apply(shipment);
+          long reached = Objects.requireNonNull(end.get()).index();
+          checkState(
+              !stretch.hasAfterIndex() || stretch.getAfterIndex() <= reached,
+              "a file of commands is cut short after entry %s; move this folder out of the archive, or if it is the only one, its newest file",
+              reached);
           for (LoggedCommand command : stretch.getCommandsList()) {
             if (command.getIndex() > loaded.index()) {
               reader.accept(command.getCommand(), command.getIndex());

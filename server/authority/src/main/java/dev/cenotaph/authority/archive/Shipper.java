@@ -7,6 +7,7 @@ import dev.cenotaph.authority.archive.v1.Stretch;
 import dev.cenotaph.authority.audit.AuditCommands;
 import dev.cenotaph.authority.replication.CommittedLog;
 import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
@@ -109,7 +110,7 @@ final class Shipper implements AutoCloseable {
   }
 
   private void shipOnce(long fencesThrough, long auditThrough) throws IOException {
-    Optional<Stretch> ofFences = next(fences, last.getFence(), fencesThrough, command -> command);
+    Optional<Stretch> ofFences = next(fences, last.getFence(), fencesThrough, SealKey::maskedIn);
     Optional<Stretch> ofAudit =
         next(audit, last.getAudit(), auditThrough, AuditCommands::withoutPrivateKey);
     if (ofFences.isEmpty() || ofAudit.isEmpty()) {
@@ -159,11 +160,16 @@ final class Shipper implements AutoCloseable {
                         .setIndex(index)
                         .setCommand(edit.apply(command))
                         .build()))
-        .map(end -> endingAt(end).addAllCommands(commands).build());
+        .map(
+            end ->
+                endingAt(end).setAfterIndex(before.getEndIndex()).addAllCommands(commands).build());
   }
 
   private static Stretch.Builder endingAt(LogPosition end) {
-    return Stretch.newBuilder().setEndTerm(end.term()).setEndIndex(end.index());
+    return Stretch.newBuilder()
+        .setEndTerm(end.term())
+        .setEndIndex(end.index())
+        .setAfterIndex(end.index());
   }
 
   @Override

@@ -1,12 +1,14 @@
 package dev.cenotaph.authority.audit;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.replication.Machine;
 import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.storage.RocksTable;
 import dev.cenotaph.core.Io;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The audit group's machine: an {@link AuditState} in RocksDB, with snapshots. */
 public final class AuditMachine implements Machine, AuditReader, AutoCloseable {
+  private static final int NEWEST_KEYS = 6;
+
   private final Path folder;
 
   /**
@@ -22,6 +26,7 @@ public final class AuditMachine implements Machine, AuditReader, AutoCloseable {
   private final ReadWriteLock replacing = new ReentrantReadWriteLock();
 
   private @Nullable Open open;
+  private volatile List<ByteString> publicKeys = List.of();
 
   private record Open(RocksTable table, AuditState state) {}
 
@@ -35,6 +40,9 @@ public final class AuditMachine implements Machine, AuditReader, AutoCloseable {
     return using(
         now -> {
           now.state().apply(command);
+          if (now.state().notes().keyCount() != publicKeys.size()) {
+            readKeys(now);
+          }
           return ByteString.EMPTY;
         });
   }
@@ -86,12 +94,23 @@ public final class AuditMachine implements Machine, AuditReader, AutoCloseable {
     }
   }
 
+  /** The public halves of the last few signing keys, oldest first. It does not block. */
+  public List<ByteString> newestPublicKeys() {
+    List<ByteString> all = publicKeys;
+    return all.subList(Math.max(0, all.size() - NEWEST_KEYS), all.size());
+  }
+
+  private void readKeys(Open now) {
+    publicKeys = now.state().notes().keys().stream().map(SigningKey::getPublicKey).toList();
+  }
+
   private void replace(Io.Call<RocksTable> opener) throws IOException {
     replacing.writeLock().lock();
     try {
       close();
       RocksTable table = opener.call();
       open = new Open(table, new AuditState(table));
+      readKeys(open);
     } finally {
       replacing.writeLock().unlock();
     }

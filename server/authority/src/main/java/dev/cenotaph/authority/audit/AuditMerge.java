@@ -67,6 +67,11 @@ public record AuditMerge(AuditState into, AuditState from) {
     }
   }
 
+  /** The same from the public keys that a store node has kept. */
+  public static void keys(AuditState into, List<ByteString> keys) {
+    keys.forEach(key -> addKey(into, SigningKey.newBuilder().setPublicKey(key).build()));
+  }
+
   private static void addKey(AuditState into, SigningKey key) {
     List<SigningKey> known = into.notes().keys();
     if (known.stream().noneMatch(own -> own.getPublicKey().equals(key.getPublicKey()))) {

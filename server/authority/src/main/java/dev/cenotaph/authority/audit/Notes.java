@@ -65,6 +65,10 @@ public final class Notes {
     return List.copyOf(keys.after(0, Integer.MAX_VALUE).values());
   }
 
+  long keyCount() {
+    return keys.count();
+  }
+
   public SignedRecords signed() {
     return signed;
   }

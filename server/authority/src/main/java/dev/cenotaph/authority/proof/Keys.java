@@ -101,6 +101,8 @@ record Keys(AuditLog audit) {
   String rotate(Controls controls, Requester caller) {
     int known = Math.toIntExact(Calls.await(controls.rotateAfter(all().size(), caller)));
     propose(known, caller.name());
+    // The store nodes get the new key with the mark of the next command.
+    Calls.await(controls.rotateAfter(known, Requester.named(caller.name())));
     return Notes.idOf(stored().get(known));
   }
 

@@ -142,15 +142,18 @@ public final class AuthorityRecovery implements Closeable {
         survey.lists(),
         stores,
         ImmutableList.copyOf(Iterables.concat(images.all(), survey.stores())));
+    List<String> ofTokens = survivingTokens.settle(order.ruling);
     String by = survivingTokens.operator(order.token);
     long number = nextEra(images.all(), survey.stores(), shards);
 
     Image state = sources.base();
     List<MemberList> lists = new ArrayList<>(survey.lists());
     lists.add(SavedMembers.load(config));
+    List<MemberList> recorded =
+        Lists.transform(sources.standing(), image -> image.view().controls().saved().getMembers());
     MemberChange.Builder seats =
         MemberChange.newBuilder()
-            .setRecovered(SurvivingMembers.after(config, lists, order.lost, number));
+            .setRecovered(SurvivingMembers.after(config, lists, recorded, order.lost, number));
     List<FenceCopyReply> answers = Lists.transform(survey.stores(), StoreCopy::status);
     state.raiseLevelTo(level(sources.standing(), answers));
     var forgotten = new ForgottenLayout(state, layout, new SurvivingBackups(answers), by);
@@ -182,16 +185,15 @@ public final class AuthorityRecovery implements Closeable {
             backupTakenAtMs,
             ImmutableList.copyOf(
                 Iterables.concat(
-                    archived,
-                    peers.notesOn(survey),
-                    survivingTokens.notes(),
-                    ofStores,
-                    rebuild.notes())),
+                    archived, peers.notesOn(survey), ofTokens, ofStores, rebuild.notes())),
             state.view().controls().holds().storesClosed().orElse(null));
     audit.record(report.toAction(by, order));
     if (order.keys != null) {
       AuditMerge.keys(audit.trail(), order.keys);
     }
+    marks.stream()
+        .filter(SealKey.configured(config)::listedKeys)
+        .forEach(mark -> AuditMerge.keys(audit.trail(), mark.getSigningKeysList()));
     audit.replaceKey(by);
     prepared = new Prepared(survey, state, audit, new LogPosition(number, number));
     return report;

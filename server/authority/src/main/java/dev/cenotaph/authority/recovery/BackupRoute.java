@@ -8,6 +8,7 @@ import dev.cenotaph.authority.replication.Group;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
+import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.storage.Folders;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.PrivateFiles;
@@ -72,6 +73,7 @@ public final class BackupRoute implements Consumer<Routes> {
       Path raft = snapshots.resolve("raft");
       replication.saveTo(raft);
       leaveOutPrivateKey(raft, snapshots);
+      FenceMachine.maskSealKey(raft.resolve(Replication.FENCE));
       BackupZip.pack(raft, manifest, new BufferedOutputStream(PrivateFiles.newOutputStream(draft)));
       DurableFiles.sync(draft);
       DurableFiles.rename(draft, file);

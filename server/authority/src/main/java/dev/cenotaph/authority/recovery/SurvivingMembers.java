@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.recovery;
 
+import com.google.common.collect.Lists;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.members.Membership;
@@ -8,6 +9,7 @@ import dev.cenotaph.protocol.v1.MemberList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -20,8 +22,16 @@ final class SurvivingMembers {
 
   /**
    * Refuses a configuration that is behind the newest list known, whose members may still serve.
+   *
+   * @param known the lists of the running nodes, and of this one's file
+   * @param recorded those of the disks, the backup and the archive, whose removals stand
    */
-  static MemberList after(NodeConfig config, List<MemberList> known, Set<String> lost, long era) {
+  static MemberList after(
+      NodeConfig config,
+      List<MemberList> known,
+      List<MemberList> recorded,
+      Set<String> lost,
+      long era) {
     Membership newest =
         new Membership(Collections.max(known, Comparator.comparingLong(MemberList::getVersion)));
     Membership configured = Membership.configured(config.cluster());
@@ -38,8 +48,17 @@ final class SurvivingMembers {
         }
       }
     }
+    Set<String> removed =
+        new HashSet<>(Lists.transform(next.getRemovedList(), AuthorityMember::getName));
+    recorded.stream()
+        .max(Comparator.comparingLong(MemberList::getVersion))
+        .filter(list -> list.getVersion() > newest.version())
+        .stream()
+        .flatMap(list -> list.getRemovedList().stream())
+        .filter(node -> removed.add(node.getName()))
+        .forEach(next::addRemoved);
     for (AuthorityMember.Builder node : next.getMembersBuilderList()) {
-      if (newest.removed(node.getName())) {
+      if (removed.contains(node.getName())) {
         problems.add(
             node.getName()
                 + " was removed, but is still in this node's node.json; copy the current bundle here, or delete it there");

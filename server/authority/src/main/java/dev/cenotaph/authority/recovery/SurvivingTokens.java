@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingInt;
 import static java.util.function.BinaryOperator.maxBy;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -59,11 +61,11 @@ final class SurvivingTokens {
     heard.addAll(SavedTokens.load(config).tokenList().getTokensList());
     revoked = new HashSet<>();
     heard.stream().filter(t -> t.getRevokedIn() != 0).forEach(t -> revoked.add(t.getSha256()));
+    // A backup's key is a stand-in, which anyone who has the backup knows.
     List<SealKey> keys =
-        Stream.concat(
-                Stream.of(SealKey.configured(config)),
-                images.stream().map(image -> image.view().controls().sealKey()))
-            .toList();
+        SealKey.configured(config).exists()
+            ? List.of(SealKey.configured(config))
+            : images.stream().map(image -> image.view().controls().sealKey()).toList();
     for (StoreCopy store : stores) {
       for (Token token : store.status().getTokenList().getTokensList()) {
         if (keys.stream().anyMatch(key -> key.revoked(token))) {
@@ -76,18 +78,40 @@ final class SurvivingTokens {
     stores.forEach(store -> heard.addAll(store.status().getTokenList().getTokensList()));
   }
 
-  /** A line for each token that works again, though a store node says that it was revoked. */
-  List<String> notes() {
-    return Stream.concat(configured.stream(), issued.stream())
-        .filter(
-            token ->
-                unsealed.containsKey(token.getSha256()) && !revoked.contains(token.getSha256()))
-        .map(
-            token ->
-                "%s says that the token %s was revoked, but cannot prove it. THE TOKEN WORKS: revoke it if that is true."
-                    .formatted(unsealed.get(token.getSha256()), token.getName()))
-        .distinct()
-        .toList();
+  /**
+   * Settles each revocation that a store node reports and cannot prove, and gives a note on each.
+   * To ignore it may revive a token, and to believe it would let a store revoke anyone's.
+   */
+  List<String> settle(Ruling ruling) {
+    List<String> notes = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    Set<String> strangers = new TreeSet<>(ruling.keptTokens());
+    for (Token token : Iterables.concat(configured, issued)) {
+      String node = unsealed.remove(token.getSha256());
+      if (node == null || revoked.contains(token.getSha256())) {
+        continue;
+      }
+      String doubt =
+          "%s says that the token %s was revoked, but cannot prove it"
+              .formatted(node, token.getName());
+      strangers.remove(token.getName());
+      if (ruling.keptTokens().contains(token.getName())) {
+        notes.add(doubt + ". It works, on the operator's word.");
+      } else if (ruling.revokeOthers()) {
+        revoked.add(token.getSha256());
+        notes.add(doubt + ". It is revoked, on the operator's word.");
+      } else {
+        problems.add(doubt);
+      }
+    }
+    if (!problems.isEmpty()) {
+      problems.add(
+          "name each token that must work with --keep-token, and revoke the others with --revoke-doubtful");
+    }
+    strangers.forEach(
+        name -> problems.add(name + " is named with --keep-token, but is not in doubt"));
+    RecoveryRefusedException.throwIfAny(problems);
+    return notes;
   }
 
   /** The nodes of the stores that joined the running cluster, each of which brought a token. */

@@ -137,11 +137,21 @@ final class Access {
   /** A store node's own changes need none, since that node would show their loss. */
   private static boolean needsWitnesses(Change change, Outcome outcome) {
     return switch (change.getKindCase()) {
-      case ERASE, REOPEN, CONTROL, REGISTER, ADD_COPIES, RETIRE, PURGE, MOVE, SPLIT, DECLARE ->
+      case ERASE,
+          REOPEN,
+          CONTROL,
+          REGISTER,
+          ADD_COPIES,
+          RETIRE,
+          PURGE,
+          MOVE,
+          SPLIT,
+          DECLARE,
+          ROTATE_AFTER ->
           !outcome.getOvertaken() && !outcome.hasConflict();
       case START, RECEIPT, CHANGE_SHARD, REPORT_PLACE -> false;
       // These decide nothing.
-      case RECHECK, ROTATE_AFTER, KIND_NOT_SET -> false;
+      case RECHECK, KIND_NOT_SET -> false;
       // These are never proposed.
       case RECOVERED, RECOVER, SALVAGE, RELOCATE, FINDING -> false;
     };

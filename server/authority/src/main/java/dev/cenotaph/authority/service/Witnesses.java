@@ -3,6 +3,7 @@ package dev.cenotaph.authority.service;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.state.CopyId;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.View;
@@ -82,6 +83,7 @@ public final class Witnesses {
   private final Map<String, Node> nodes = new TreeMap<>();
   private final NavigableMap<Long, CompletableFuture<Void>> awaited = new TreeMap<>();
   private volatile ArchiveLink archive = ArchiveLink.NONE;
+  private volatile Supplier<List<ByteString>> signingKeys = List::of;
   private @Nullable Access access;
   private long contactDueAt;
   private boolean pacing;
@@ -112,6 +114,11 @@ public final class Witnesses {
   /** Names the archive, if the authority has one. */
   public void archiveTo(ArchiveLink link) {
     archive = link;
+  }
+
+  /** Has each mark carry these public keys. The supplier must not block. */
+  public void listKeys(Supplier<List<ByteString>> keys) {
+    signingKeys = keys;
   }
 
   /** For when a recovery has admitted this process. Any thread may call. */
@@ -277,7 +284,12 @@ public final class Witnesses {
     return replica
         .read(view -> view)
         .filter(view -> check.objection(view).isEmpty())
-        .map(view -> view.controls().sealKey().sealed(view.controls().saved().getMark()));
+        .map(
+            view -> {
+              SealKey key = view.controls().sealKey();
+              return key.listingKeys(
+                  key.sealed(view.controls().saved().getMark()), signingKeys.get());
+            });
   }
 
   private CompletableFuture<Void> awaitOnLoop(long mark) {

@@ -58,7 +58,8 @@ public final class ControlView {
 
   /** Whether this history, in any era, has the very command that made a mark. */
   public boolean applied(Mark mark) {
-    return mark.toBuilder().clearSeal().build().equals(saved.getMark())
+    return (mark.getNumber() == saved.getMark().getNumber()
+            && mark.getId() == saved.getMark().getId())
         || (mark.getNumber() <= saved.getMark().getNumber() && records.has(mark));
   }
 

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -9,6 +10,7 @@ import dev.cenotaph.authority.state.v1.Summary;
 import dev.cenotaph.authority.storage.Folders;
 import dev.cenotaph.authority.storage.RocksTable;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.FolderDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +66,17 @@ public final class FenceMachine implements Machine, StateSource, AutoCloseable {
     now.table.snapshot(snapshot.resolve(TABLE));
     Files.writeString(snapshot.resolve(OPEN_FILE), openFile);
     Files.write(snapshot.resolve(SUMMARY), now.state.summary().toByteArray());
+  }
+
+  /** Takes the seal key out of the one snapshot under a folder, which is to leave the node. */
+  public static void maskSealKey(Path saved) throws IOException {
+    Path file =
+        FileTrees.walk(saved).stream()
+            .filter(path -> path.endsWith(SUMMARY))
+            .collect(onlyElement());
+    Summary.Builder summary = Summary.parseFrom(Files.readAllBytes(file)).toBuilder();
+    summary.getControlsBuilder().setSealKey(SealKey.standIn(summary.getControls().getSealKey()));
+    Files.write(file, summary.build().toByteArray());
   }
 
   @Override

@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.archive.v1.Shipment;
 import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.replication.CommittedLog;
 import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.state.SealKey;
+import dev.cenotaph.authority.state.v1.Change;
+import dev.cenotaph.authority.state.v1.Command;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.v1.LogHead;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +72,30 @@ class ShipperTest {
     assertThat(shipper.last().getUnbrokenFrom()).isEqualTo(2);
     assertThat(replay(1, -1)).containsExactly("a");
     assertThat(replay(2, 2)).containsExactly("d");
+  }
+
+  @Test
+  void aFileThatIsCutShortIsNotContinuedByTheNext() throws IOException {
+    ship("a");
+    byte[] early = Files.readAllBytes(dir.resolve("1.commands"));
+    ship("b");
+    shipper.beginNextFile();
+    ship("c");
+    Files.write(dir.resolve("1.commands"), early);
+
+    assertThatThrownBy(() -> replay(1, -1)).hasMessageContaining("cut short after entry 0");
+  }
+
+  @Test
+  void theSealKeyIsNotShipped() throws IOException {
+    SealKey key = new SealKey(ByteString.copyFromUtf8("the secret"));
+    fences.commands.add(
+        Command.newBuilder().addChanges(key.adoption().setBy("olga")).build().toByteString());
+    ship();
+
+    assertThat(Files.readString(dir.resolve("1.commands"), ISO_8859_1))
+        .contains("olga")
+        .doesNotContain("the secret");
   }
 
   @Test
@@ -143,7 +172,11 @@ class ShipperTest {
 
   private void ship(String... commands) throws IOException {
     for (String command : commands) {
-      fences.commands.add(ByteString.copyFromUtf8(command));
+      fences.commands.add(
+          Command.newBuilder()
+              .addChanges(Change.newBuilder().setBy(command))
+              .build()
+              .toByteString());
     }
     shipper.ship(LogHead.newBuilder().setPosition(fences.commands.size()).build(), -1);
   }
@@ -154,7 +187,8 @@ class ShipperTest {
         backup,
         new LogPosition(1, loadedIndex),
         Shipment::getFence,
-        (command, index) -> commands.add(command.toStringUtf8()));
+        (command, index) ->
+            commands.add(Io.call(() -> Command.parseFrom(command)).getChanges(0).getBy()));
     return commands;
   }
 

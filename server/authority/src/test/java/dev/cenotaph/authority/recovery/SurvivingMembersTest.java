@@ -38,6 +38,18 @@ class SurvivingMembersTest {
   }
 
   @Test
+  void aRemovalThatOnlyTheArchiveHasStands() {
+    List<MemberList> none = List.of(MemberList.getDefaultInstance());
+    List<MemberList> archived = List.of(list(9, 0, 2, 3).addRemoved(FIRST.getMembers(1)).build());
+
+    assertThatThrownBy(() -> SurvivingMembers.after(config(0, 1, 2), none, archived, Set.of(), ERA))
+        .hasMessageContaining("authority-1 was removed");
+    assertThat(
+            SurvivingMembers.after(config(0, 2, 3), none, archived, Set.of(), ERA).getRemovedList())
+        .containsExactly(FIRST.getMembers(1));
+  }
+
+  @Test
   void aChangeThatWasUnderWayEnds() {
     MemberList joining = list(2, 0, 1, 2).setJoining(list(0, 3).getMembers(0)).build();
 
@@ -48,7 +60,7 @@ class SurvivingMembersTest {
   }
 
   private static Membership recover(NodeConfig config, Set<String> lost, MemberList... known) {
-    return new Membership(SurvivingMembers.after(config, List.of(known), lost, ERA));
+    return new Membership(SurvivingMembers.after(config, List.of(known), List.of(), lost, ERA));
   }
 
   private static MemberList.Builder list(long version, int... nodes) {

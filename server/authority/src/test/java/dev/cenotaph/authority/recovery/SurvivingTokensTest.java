@@ -8,7 +8,6 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Enrolment;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.authority.state.v1.TokenChange;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
@@ -186,31 +185,45 @@ class SurvivingTokensTest {
   }
 
   @Test
-  void aRevocationWithNoSealIsOnlyReported() throws IOException {
-    create("dpo");
-    Token madeUp = operator("dpo").toBuilder().setRevokedIn(9).build();
-    StoreCopy silent =
-        new StoreCopy("notes-0", new Uncalled(), FenceCopyReply.getDefaultInstance());
+  void aRevocationWithNoSealStopsTheRecoveryUntilTheOperatorRules() throws IOException {
+    create("leaver");
+    found.backup(history);
 
-    SurvivingTokens tokens =
-        new SurvivingTokens(
-            config, found.backup(history).images, List.of(storeWith(madeUp).get(0), silent));
-    assertThat(tokens.operator("dpo's")).isEqualTo("dpo");
-    assertThat(tokens.notes()).singleElement().asString().contains("ledger-0", "dpo");
+    assertThatThrownBy(() -> withUnsealedRevocation().settle(Ruling.NONE))
+        .hasMessageContainingAll("ledger-0", "leaver", "--keep-token", "--revoke-doubtful");
+    assertThatThrownBy(() -> withUnsealedRevocation().settle(revokingAllBut("laever")))
+        .hasMessageContaining("laever is named with --keep-token");
   }
 
   @Test
-  void aTokenWhoseRevocationSurvivesWithNoSealDoesNotWork() throws IOException {
-    create("leaver");
-    Token revoked = operator("leaver").toBuilder().setRevokedIn(9).build();
-    StoreCopy silent =
-        new StoreCopy("notes-0", new Uncalled(), FenceCopyReply.getDefaultInstance());
+  void thatTokenThenWorksOnlyIfItIsKept() throws IOException {
+    List.of("dpo", "leaver").forEach(this::create);
+    Image state = found.backup(history).images.get(0);
+    SurvivingTokens kept = withUnsealedRevocation();
+    SurvivingTokens revoked = withUnsealedRevocation();
 
-    SurvivingTokens tokens =
-        new SurvivingTokens(
-            config, found.backup(history).images, List.of(storeWith(revoked).get(0), silent));
-    KnownBug.expectedToFail(
-        "known-25", () -> assertThatThrownBy(() -> tokens.operator("leaver's")));
+    assertThat(kept.settle(revokingAllBut("leaver")))
+        .singleElement()
+        .asString()
+        .contains("ledger-0", "leaver");
+    assertThat(kept.operator("leaver's")).isEqualTo("leaver");
+
+    revoked.settle(revokingAllBut());
+    revoked.mergeInto(state);
+    assertThatThrownBy(() -> revoked.operator("leaver's")).hasMessageContaining("operator's token");
+    assertThat(state.view().controls().saved().getTokenList().getTokensList())
+        .filteredOn(token -> token.getRevokedIn() != 0)
+        .map(Token::getName)
+        .containsExactly("leaver");
+  }
+
+  private SurvivingTokens withUnsealedRevocation() {
+    Token revoked = operator("leaver").toBuilder().setRevokedIn(9).build();
+    return new SurvivingTokens(config, found.images, storeWith(revoked));
+  }
+
+  private static Ruling revokingAllBut(String... kept) {
+    return new Ruling(Set.of(), false, Set.of(kept), true);
   }
 
   private void create(String name) {

@@ -53,7 +53,8 @@ public class RecoverCommand extends NodeCommand {
             options.overruled,
             options.unread,
             options.keys == null ? null : KeyRing.fromPem(Files.readString(options.keys)),
-            new Ruling(options.spared, options.eraseDoubtful));
+            new Ruling(
+                options.spared, options.eraseDoubtful, options.keptTokens, options.revokeDoubtful));
     try (AuthorityRecovery recovery = new AuthorityRecovery(config, order)) {
       Report report = recovery.prepare();
       remarks().println(report.summary());

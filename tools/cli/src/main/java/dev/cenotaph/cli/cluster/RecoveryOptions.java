@@ -65,6 +65,18 @@ final class RecoveryOptions {
       description = "Erase each other subject whose erasure is in doubt. This is audited.")
   boolean eraseDoubtful;
 
+  @Option(
+      names = "--keep-token",
+      paramLabel = "NAME",
+      description =
+          "A token whose revocation the command has listed as in doubt, and that must work. This is audited.")
+  SortedSet<String> keptTokens = new TreeSet<>();
+
+  @Option(
+      names = "--revoke-doubtful",
+      description = "Revoke each other token whose revocation is in doubt. This is audited.")
+  boolean revokeDoubtful;
+
   @Option(names = "--yes", description = "Do not ask before the authority's state is replaced.")
   boolean yes;
 
