@@ -28,7 +28,7 @@ None of these was measured against another. The choice rests on how much new cod
 
 **Stores' backups are taken off site, not copied there.** A copy in the archive would hold erased rows that no certificate lists, no scrub reaches and no expiry deletes. A mirror that follows all three would be a second catalogue. `backup_dir` could already be another mount, so only a schedule was missing: a store that wrote under 256 MiB was never backed up at all.
 
-**No erasure waits.** Acknowledging only after the archive has synced would close the last second, but would make a network share part of every erasure.
+**An erasure waits only for a working archive.** At first none waited, which [lost the last second](bugs/open-3-total-loss-undoes-erasures.md). Always waiting would let a network share stop erasures.
 
 ## Not done
 

@@ -27,8 +27,8 @@ Earlier fixes had refused one more kind of call each time. The cause was that th
 The sum of the two quorums must exceed the number of nodes, so one of them has to be the larger. It used to be the witnesses. Now that every erasure waits for them,
 they are the smaller, so that one dead node of two delays no erasure. The price moves to a restart of the whole authority, which is rare.
 
-If fewer than half are up, an erasure waits only for those that are. The model shows that it can then be forgotten (`FEWER_ARE_UP`). Refusing it would let dead stores stop
-erasures, so this is a [stated limit](../docs/faults.md#the-authority).
+If fewer than half are up, an erasure waits only for those that are. The model shows that it can then be forgotten (`FEWER_ARE_UP`). It is therefore acknowledged only under
+[a second pair of quorums](bugs/open-2-few-witnesses.md), which the model does not have.
 
 ## Where the gate is
 

@@ -57,4 +57,11 @@ That left clusters from before 0.3.0 open, and it had seemed that a key added at
 The upgrade adds `seal_key`, and a node without one does not start. The state takes that key and seals its revocations anew. A revocation with no seal is named in a recovery's notes, and the token works until it is revoked again.
 Disks from before the upgrade raise no alarm, though they serve nobody.
 
-`WitnessesTest.marksUnderAnotherKeyVouchForNothing`, `emptyDisksServeNobodyWhileANodeShowsAMarkWithNoSeal` and `aNewKeyReplacesTheStatesAndSealsItsRevocations` check it, with `SurvivingTokensTest.aRevocationWithNoSealIsOnlyReported`.
+`WitnessesTest.marksUnderAnotherKeyVouchForNothing`, `emptyDisksServeNobodyWhileANodeShowsAMarkWithNoSeal` and `aNewKeyReplacesTheStatesAndSealsItsRevocations` check it.
+
+## The third fix
+
+A true revocation that had lost its seal was still undone. Two tests set that case up, and one demanded that the token work while the other demanded that it not. The recovery cannot tell a lying node from a true one, so neither could be right.
+It now refuses until the operator rules, with `--keep-token` or `--revoke-doubtful`, as it does for an erasure in doubt. The cost is a second run of the command.
+
+`SurvivingTokensTest.aRevocationWithNoSealStopsTheRecoveryUntilTheOperatorRules` and `thatTokenThenWorksOnlyIfItIsKept` replace both tests.

@@ -1,25 +1,35 @@
-# A recovery can make a late erasure look punctual
+# A recovery made up dates, lost signing keys and stopped a sound shard
 
 ## Found by
 
-The manual's own caveats.
+The manual's own caveats, and a run of recoveries during moves.
 
 ## How it showed
 
-An erasure that only store nodes had is dated from the recovery.
+- An erasure that only store nodes had was dated from the recovery, so a late one looked punctual.
+- A signing key that was newer than the backup was missing from the new key file, so `verify` called true certificates false.
+- If a store's nodes restarted during a move or a raise while the authority was lost, the shard stopped, though it had lost nothing.
 
 ## Cause
 
-A store's copy of the fence log has no times.
+A store's fence log has no times. Only the authority's disks had the public keys. And no saved state had the log id of a copy that had yet to join, so an election could not tell it from one that had lost its log.
 
 ## Fix
 
-**It is open.** The date should be shown as unknown, which changes the API and certificates, and was not built.
+- `requested_at` and `due_at` are null if no source has them.
+- Each mark carries the six newest public keys under a seal, and a recovery lists them. A rotation waits for the store nodes to have its key.
+- A copy saves its own log id in its spool, or that it has none, and a recovery goes by that if no in-sync set names the copy.
+
+A key, revocation or written-off disk of which no copy survives cannot be known. Certificates then name the store in `stores_with_unlisted_disks`. Revocations are in [known-25](known-25-a-store-that-lies.md).
 
 ## Cost
 
-None.
+A certificate's `requested_at` can be null. A mark grows by up to 310 bytes. A document whose record was lost is `UNCONFIRMED`, though its key is listed. A copy that had no log yet, and restarts again between the recovery and the election, still stops its shard.
+
+## What failed
+
+Dating such an erasure from the last thing known was rejected. A certificate would state a false date, and kept rows would be deleted early.
 
 ## Test
 
-`LostFactsTest.anErasureThatOnlyAStoreHadIsNotDatedLaterThanItWas`, which is expected to fail.
+`LostFactsTest.anErasureThatOnlyAStoreHadIsGivenNoDates`, `AuthorityBackupTest.aBackupRevivesNoKeyAndForgetsNoStore` and `ShardRecoveryTest.restartedCopiesThatHadYetToJoinGoByTheirOwnRecords`.

@@ -109,7 +109,7 @@ public final class AuthorityServer implements AutoCloseable {
         new AuditLog(
             refusals, replication.audit(), own(new ThreadLoop("audit-reads")), logic::checkCurrent);
 
-    LevelsService levels = new LevelsService(replica, known);
+    LevelsService levels = new LevelsService(replica, known, logic.witnesses()::cleared);
     AuthorityApi api = own(new AuthorityApi(config, authority, audit));
     BackupRoute backups = new BackupRoute(config, replication, audit);
     Archiver archiver =

@@ -53,7 +53,11 @@ final class LevelFollower {
       return;
     }
     MeetRequest request =
-        MeetRequest.newBuilder().setProcess(config.name()).setRelease(Levels.THIS_RELEASE).build();
+        MeetRequest.newBuilder()
+            .setProcess(config.name())
+            .setRelease(Levels.THIS_RELEASE)
+            .setKnownLevel(known.get())
+            .build();
     UnaryCalls.call(channel, LevelsGrpc.getMeetMethod(), request, INTERVAL)
         .whenCompleteAsync(
             (reply, failure) -> {

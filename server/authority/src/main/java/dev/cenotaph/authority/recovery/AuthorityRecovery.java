@@ -13,6 +13,7 @@ import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
 import dev.cenotaph.authority.state.ForgottenMove;
+import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.MemberChange;
@@ -115,13 +116,15 @@ public final class AuthorityRecovery implements Closeable {
         config.archive() == null
             ? List.of()
             : images.addArchive(config.archive().of(config.cluster()));
-    List<Mark> marks = Lists.transform(survey.stores(), store -> store.status().getMark());
+    List<FenceCopyReply> answers = Lists.transform(survey.stores(), StoreCopy::status);
+    List<Mark> marks = Lists.transform(answers, FenceCopyReply::getMark);
     List<StoreCopy> mirrors =
         survey.stores().stream().filter(copy -> !order.overruled.contains(copy.name())).toList();
     int members = config.cluster().authority().size();
     Sources sources =
         new Sources(
-            new Histories(images.all(), survey.stores(), marks, members),
+            new Histories(
+                withoutFalseLevels(images.all(), answers), survey.stores(), marks, members),
             mirrors,
             order.overruled,
             images::addEmpty);
@@ -154,7 +157,6 @@ public final class AuthorityRecovery implements Closeable {
     MemberChange.Builder seats =
         MemberChange.newBuilder()
             .setRecovered(SurvivingMembers.after(config, lists, recorded, order.lost, number));
-    List<FenceCopyReply> answers = Lists.transform(survey.stores(), StoreCopy::status);
     state.raiseLevelTo(level(sources.standing(), answers));
     var forgotten = new ForgottenLayout(state, layout, new SurvivingBackups(answers), by);
     forgotten.repeat(stores);
@@ -288,10 +290,35 @@ public final class AuthorityRecovery implements Closeable {
     return IntStream.concat(
             images.stream()
                 .mapToInt(image -> image.asLoaded().controls().saved().getLevel().getLevel()),
-            answers.stream().mapToInt(FenceCopyReply::getLevel))
+            answers.stream().mapToInt(AuthorityRecovery::levelOf))
         .filter(level -> level <= Levels.NEWEST)
         .max()
         .orElse(0);
+  }
+
+  /** A node of 0.4.0 does not say. */
+  private static int levelOf(FenceCopyReply answer) {
+    return Math.max(answer.getLevel(), answer.getMark().getNumber() == 0 ? 0 : Levels.OLDEST);
+  }
+
+  /**
+   * Leaves out the disks of an authority that was started empty and served nobody, if they have so
+   * come by a higher level than the cluster's.
+   */
+  static List<Image> withoutFalseLevels(List<Image> images, List<FenceCopyReply> answers) {
+    List<Image> used =
+        images.stream()
+            .filter(
+                image ->
+                    image.isBackup()
+                        || image.era() > 0
+                        || image.length() > 0
+                        || !image.view().startedNodes().isEmpty())
+            .toList();
+    int level = level(used, answers);
+    return images.stream()
+        .filter(image -> level == 0 || level(List.of(image), answers) <= level)
+        .toList();
   }
 
   private Recover.Builder era(RecoveryPeers.Survey survey) {

@@ -250,7 +250,7 @@ final class Image implements Chain, Closeable {
 
   /** A command's format raises the feature level, and never lowers it. */
   void raiseLevelTo(int level) {
-    if (level > view().controls().level()) {
+    if (level > view().controls().saved().getLevel().getLevel()) {
       fences.apply(
           0, Command.newBuilder().setFormat(level).setAtMs(nowMs()).build().toByteString());
     }

@@ -92,17 +92,24 @@ final class Access {
    * lose it unnoticed.
    */
   CompletableFuture<Outcome> vouchFor(Change change, Outcome outcome) {
-    if (!isReliedOn(change, outcome)) {
-      return CompletableFuture.completedFuture(outcome);
-    }
+    return isReliedOn(change, outcome)
+        ? vouchFor(outcome.getMark()).thenApply(witnessed -> outcome)
+        : CompletableFuture.completedFuture(outcome);
+  }
+
+  /** Waits and fails as the command with this mark would, if a caller relied on it. */
+  CompletableFuture<Void> onceWitnessed(long mark) {
+    return witnesses.await(mark).thenCompose(held -> vouchFor(mark));
+  }
+
+  private CompletableFuture<Void> vouchFor(long mark) {
     return witnesses
-        .acknowledgeable(outcome.getMark())
-        .thenApply(
+        .acknowledgeable(mark)
+        .thenAccept(
             witnessed -> {
               if (!witnessed) {
                 throw UnavailableException.unwitnessed("The change");
               }
-              return outcome;
             });
   }
 

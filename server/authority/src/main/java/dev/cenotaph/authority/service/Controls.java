@@ -238,6 +238,12 @@ public final class Controls {
     return read(View::position).thenCompose(now -> remember("pin", now, anyone, Optional.empty()));
   }
 
+  /** Completes once all that this node has applied may be called acknowledged, or fails. */
+  public CompletableFuture<Void> onceWitnessed() {
+    return read(view -> view.controls().saved().getMark().getNumber())
+        .thenCompose(access::onceWitnessed);
+  }
+
   public CompletableFuture<Void> delivered(Deliveries more) {
     return access
         .commit(of(Control.newBuilder().setDelivered(more)).build())

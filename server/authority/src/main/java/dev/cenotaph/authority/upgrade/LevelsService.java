@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.CacheBuilder;
 import dev.cenotaph.authority.service.Replica;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.members.KnownMembers;
 import dev.cenotaph.protocol.rpc.Callers;
@@ -16,6 +18,7 @@ import dev.cenotaph.protocol.v1.NodeRelease;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells each process the feature level and the members, and remembers which release the running
@@ -27,12 +30,15 @@ public final class LevelsService extends LevelsGrpc.LevelsImplBase {
 
   private final Replica replica;
   private final KnownMembers members;
+  private final BooleanSupplier cleared;
 
   /** A node's token can add two names at most. */
   private final Map<String, NodeRelease> running =
       CacheBuilder.newBuilder().expireAfterWrite(GONE_AFTER).<String, NodeRelease>build().asMap();
 
-  public LevelsService(Replica replica, KnownMembers members) {
+  /** {@code cleared} says whether the authority knows that its disks are not old. */
+  public LevelsService(Replica replica, KnownMembers members, BooleanSupplier cleared) {
+    this.cleared = cleared;
     this.members = members;
     this.replica = replica;
   }
@@ -47,7 +53,7 @@ public final class LevelsService extends LevelsGrpc.LevelsImplBase {
         node);
     checkArgument(Levels.wellFormed(request.getRelease()), "The release is malformed");
     running.put(process, request.getRelease());
-    int level = replica.read(view -> view.controls().saved().getLevel().getLevel()).orElse(0);
+    int level = replica.read(view -> levelFor(request, view)).orElse(0);
     reply.onNext(
         MeetReply.newBuilder()
             .setLevel(level)
@@ -55,6 +61,19 @@ public final class LevelsService extends LevelsGrpc.LevelsImplBase {
             .setRelease(Levels.THIS_RELEASE)
             .build());
     reply.onCompleted();
+  }
+
+  /**
+   * An authority that is started on emptied disks takes the newest level, which may not be the
+   * cluster's. So until it is cleared, it tells only store nodes that are as new as itself.
+   */
+  private int levelFor(MeetRequest caller, View view) {
+    int level = view.controls().saved().getLevel().getLevel();
+    boolean newStoreNode =
+        caller.getKnownLevel() == 0
+            && Levels.supports(caller.getRelease(), level)
+            && !StoreSpec.storeOfNode(caller.getProcess()).equals("authority");
+    return newStoreNode || cleared.getAsBoolean() || !view.startedNodes().isEmpty() ? level : 0;
   }
 
   /** The release of each process that has called lately, by its name. */
