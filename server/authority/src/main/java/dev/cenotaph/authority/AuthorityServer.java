@@ -104,6 +104,7 @@ public final class AuthorityServer implements AutoCloseable {
             archived,
             new AuthorityNode.Loops(changes, own(new ThreadLoop("reads"))));
     logic.witnesses().listKeys(refusals::newestPublicKeys);
+    replication.heed(logic.witnesses()::cleared, () -> logic.notServing().isPresent());
     Authority authority = logic.operations();
     AuditLog audit =
         new AuditLog(

@@ -49,7 +49,7 @@ public final class AuthorityNode {
     Bootstrap bootstrap =
         new Bootstrap(loops.changes, replica, links, proposer, cluster, configuredKey);
     presence = new Presence(loops.changes);
-    check = new RollbackCheck(loops.changes, replica, links, archived);
+    check = new RollbackCheck(loops.changes, cluster, replica, links, archived);
     barriers = new Barriers(loops.changes, replica, check, leases, presence, disclosure::refresh);
     witnesses = new Witnesses(loops.changes, replica, check, presence, cluster.id());
     access =

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.Mark;
 import java.time.Duration;
@@ -57,6 +58,7 @@ final class RollbackCheck {
   private static final int OVERHEAD_BYTES = 1024;
 
   private final Loop loop;
+  private final ClusterMap cluster;
   private final Replica replica;
   private final MemberLinks links;
   private final CompletableFuture<Mark> archived;
@@ -79,13 +81,21 @@ final class RollbackCheck {
   private boolean contactDue;
   private volatile boolean cleared;
 
-  RollbackCheck(Loop loop, Replica replica, MemberLinks links, CompletableFuture<Mark> archived) {
+  RollbackCheck(
+      Loop loop,
+      ClusterMap cluster,
+      Replica replica,
+      MemberLinks links,
+      CompletableFuture<Mark> archived) {
     this.archived = archived;
     this.loop = loop;
+    this.cluster = cluster;
     this.replica = replica;
     this.links = links;
     countSoon = Replica.coalesced(loop, this::count);
-    settled = new Watermark(loop, WAITING);
+    settled =
+        new Watermark(
+            loop, Watermark.PATIENCE, () -> replica.read(this::whyWaiting).orElse(WAITING));
   }
 
   /** For when the node has caught up. */
@@ -124,7 +134,16 @@ final class RollbackCheck {
     Optional<String> rollback = view.controls().holds().rollback();
     return cleared
         ? rollback
-        : rollback.or(() -> Optional.of(archiveAgrees(view) ? WAITING : WAITING_FOR_ARCHIVE));
+        : rollback.or(
+            () -> Optional.of(archiveAgrees(view) ? whyWaiting(view) : WAITING_FOR_ARCHIVE));
+  }
+
+  private String whyWaiting(View view) {
+    return foundingNeedsOperator(view) ? Founding.WAITING : WAITING;
+  }
+
+  private boolean foundingNeedsOperator(View view) {
+    return view.startedNodes().isEmpty() && Founding.needsOperator(cluster, loop.epochMillis());
   }
 
   /** Proposes a change at once, or once it is safe to. Any thread may call. */
@@ -202,7 +221,7 @@ final class RollbackCheck {
   }
 
   private boolean vouchedFor(View view) {
-    if (!archiveAgrees(view)) {
+    if (!archiveAgrees(view) || foundingNeedsOperator(view)) {
       return false;
     }
     Set<String> started = view.startedNodes();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * loop may do more.
  */
 final class Watermark {
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private final Loop loop;
   private final Duration patience;
