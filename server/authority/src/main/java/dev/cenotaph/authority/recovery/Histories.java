@@ -1,8 +1,6 @@
 package dev.cenotaph.authority.recovery;
 
 import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -46,27 +44,25 @@ record Histories(
 
   /**
    * The disks whose last commands a leader that is lost may have replaced. Of a majority, one would
-   * show that leader's term, unless the stores have seen commands that all of them have lost.
+   * show that leader's term.
    */
   List<Image> unvouched() {
-    Map<Long, Long> disks =
-        images.stream().filter(Histories::isUsedDisk).collect(groupingBy(Image::era, counting()));
     return standing().stream()
-        .filter(
-            image ->
-                isUsedDisk(image)
-                    && (disks.getOrDefault(image.era(), 0L) <= members / 2
-                        || wentBack(image.era())))
+        .filter(image -> isUsedDisk(image) && vouchers(image) <= members / 2)
         .toList();
   }
 
-  private boolean wentBack(long era) {
-    return witnessed.stream()
-        .anyMatch(
-            mark ->
-                images.stream()
-                    .filter(image -> isUsedDisk(image) && image.era() == era)
-                    .noneMatch(disk -> disk.view().controls().remembers(mark)));
+  /** Disks that went back vouch only for what they hold. */
+  private long vouchers(Image image) {
+    List<View> disks =
+        images.stream()
+            .filter(disk -> isUsedDisk(disk) && disk.era() == image.era())
+            .map(Image::view)
+            .toList();
+    boolean wentBack =
+        witnessed.stream()
+            .anyMatch(mark -> disks.stream().noneMatch(disk -> disk.controls().remembers(mark)));
+    return disks.stream().filter(disk -> !wentBack || continues(disk, image.view())).count();
   }
 
   private static boolean isUsedDisk(Image image) {

@@ -74,7 +74,6 @@ final class Rebuild {
     state.salvage(plan.salvage);
     Merge.dateFromRequests(state);
     orders.repeat();
-    state.view().controls().holds().storesClosed().ifPresent(why -> notes.add(why + "."));
     return longest;
   }
 

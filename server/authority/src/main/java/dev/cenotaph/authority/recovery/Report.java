@@ -6,6 +6,7 @@ import dev.cenotaph.authority.audit.Action;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,9 @@ public record Report(
         fencesRecovered,
         GAP,
         CONTROLS,
-        notes.stream().map("%n  %s"::formatted).collect(joining()));
+        Stream.concat(notes.stream(), Stream.ofNullable(storesClosed).map(why -> why + "."))
+            .map("%n  %s"::formatted)
+            .collect(joining()));
   }
 
   Action toAction(String by, AuthorityRecovery.Order order) {
