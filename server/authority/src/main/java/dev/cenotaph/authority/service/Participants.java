@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.levels.LevelledFields;
 import dev.cenotaph.protocol.v1.BackupRecord;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Observation;
@@ -22,6 +23,7 @@ import dev.cenotaph.protocol.v1.ShardChangeRequest;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
+import dev.cenotaph.protocol.v1.SweepReport;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -85,8 +87,20 @@ public final class Participants {
     Positions.from(receipt.getVerified());
     receipt.getObservationsList().forEach(Participants::check);
     return access
-        .commit(Change.newBuilder().setReceipt(receipt).build())
+        .commit(Change.newBuilder().setReceipt(withReportsAtLevel(receipt)).build())
         .thenCompose(outcome -> withErasureTimes(outcome.getConfirmed(), receipt));
+  }
+
+  /** A confirmation must not be refused for a detail that the cluster's level cannot store. */
+  private Receipt withReportsAtLevel(Receipt receipt) {
+    Receipt.Builder fitted = receipt.toBuilder();
+    for (int i = 0; i < receipt.getReportsCount(); i++) {
+      if (LevelledFields.levelNeeded(receipt.getReports(i)) > 0) {
+        int level = replica.read(view -> view.controls().level()).orElse(0);
+        fitted.setReports(i, LevelledFields.asAt(level, receipt.getReports(i), SweepReport.class));
+      }
+    }
+    return fitted.build();
   }
 
   /** A store may keep rows for a time from their erasure, and may have lost its record of that. */
