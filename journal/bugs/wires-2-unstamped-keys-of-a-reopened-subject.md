@@ -1,21 +1,16 @@
-# wires-2: the patrol deletes a reopened subject's new Redis keys that another client wrote
+# wires-2: the patrol deleted a reopened subject's new Redis keys that another client wrote
 
-## Who found it
-
-An independent tester of the libraries and the Redis connector. This bug is open.
-
-## What was seen
+Found by an independent tester of the libraries and the Redis connector.
 
 Ann was erased, reopened and held. A plain client set `user:ann:cart`. Her export lacked it, the patrol deleted it, and her old erasure gained a lapse.
 
-## Cause
+**Cause.** A key with no stamp counted as generation 1.
 
-A key with no stamp counts as generation 1.
+**Fix.** The data dates such keys. A tombstone leaves a mark beside the fences, and a whole sweep removes it. With no mark, a reopened subject's unstamped keys have the present generation.
+A snapshot that has the erased keys also has the mark, or lacks the tombstone, so a restore is still swept. Tombstones that 0.4.0 installed count as marked until the saved progress covers them.
 
-## What failed
+**Cost.** Two more round trips for each sweep. A stale key that another client writes after the sweep stays if the subject is reopened before the patrol finds it. Redis keeps no time of writing, so nothing tells it from a new one.
 
-Counting it as the current generation was considered and not built. A restored or stale key of the erased generation would then stay for good. Such keys need an operator's answer of old or new, as a service's rows do.
+**What failed.** Always counting such keys as current would have kept restored ones for good.
 
-## Test
-
-`FenceTest.aKeyThatAnotherClientWroteAfterAReopeningIsNotTakenForAnErasedOne` is expected to fail.
+**Tests.** `FenceTest.aKeyThatAnotherClientWroteAfterAReopeningIsNotTakenForAnErasedOne`, and the two after it.

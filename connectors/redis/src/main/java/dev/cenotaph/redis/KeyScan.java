@@ -89,7 +89,7 @@ final class KeyScan implements Verifier, RowScan {
         subjects.add(subject);
       }
     }
-    long[] generations = server.generations(names);
+    long[] generations = server.generations(names, subjects);
     List<Row> rows = new ArrayList<>();
     for (int i = 0; i < generations.length; i++) {
       if (generations[i] > 0) {

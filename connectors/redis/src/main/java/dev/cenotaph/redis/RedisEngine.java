@@ -19,9 +19,12 @@ import java.util.function.Supplier;
 
 /** The server judges and stores a write in one step, so a sweep has no writers to wait for. */
 public final class RedisEngine implements MirroredEngine, RemoteEngine {
+  private static final String UNMARKED_THROUGH = "unmarked_through";
+
   private final Server server;
   private final Sweeper sweeper;
   private volatile Positions progress = Positions.NONE;
+  private volatile String unmarkedThrough = "";
 
   RedisEngine(Server server, KeyPattern pattern) {
     this.server = server;
@@ -32,6 +35,8 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
   public void shutOutEarlierWriters() throws IOException {
     server.takeOver();
     progress = server.positions("progress");
+    unmarkedThrough = server.step("read", UNMARKED_THROUGH).get(0);
+    trustMarks();
   }
 
   @Override
@@ -47,6 +52,16 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
   public void commit(Positions saved) throws IOException {
     server.save("progress", saved);
     progress = saved;
+    trustMarks();
+  }
+
+  /** Tombstones that were installed with no mark need none once they have all been swept. */
+  private void trustMarks() throws IOException {
+    if (!unmarkedThrough.isEmpty()
+        && progress.containsAll(Positions.range(1, Long.parseLong(unmarkedThrough)))) {
+      server.step("unmark", UNMARKED_THROUGH, unmarkedThrough);
+      unmarkedThrough = "";
+    }
   }
 
   @Override

@@ -154,7 +154,7 @@ public final class RedisStore implements SharedStore, BarrierRequests {
 
   /** A value of more than {@code room} bytes stays on the server, and the row has only its size. */
   private Optional<Row> row(String subject, String name, long room) throws IOException {
-    List<String> found = server.step("value", List.of(name), List.of(Long.toString(room)));
+    List<String> found = server.step("value", List.of(name), List.of(Long.toString(room), subject));
     return found.isEmpty()
         ? Optional.empty()
         : Optional.of(

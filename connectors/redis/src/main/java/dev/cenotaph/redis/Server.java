@@ -135,10 +135,10 @@ final class Server implements Closeable {
   }
 
   /** Each key's generation, or 0 if it has gone. */
-  long[] generations(List<String> names) throws IOException {
+  long[] generations(List<String> names, List<String> subjects) throws IOException {
     return names.isEmpty()
         ? new long[0]
-        : step("generations", names, List.of()).stream()
+        : step("generations", names, subjects).stream()
             .mapToLong(found -> found.isEmpty() ? 0 : Long.parseLong(found))
             .toArray();
   }

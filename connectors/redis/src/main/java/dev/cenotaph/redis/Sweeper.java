@@ -17,6 +17,9 @@ final class Sweeper {
   /** A key to remove, if its generation is within its target. */
   record Doomed(String name, Target target) {}
 
+  /** With a subject, the field that says that its tombstone has had no whole sweep in this data. */
+  private static final String UNSWEPT = "u:";
+
   private final Server server;
   private final KeyPattern pattern;
 
@@ -37,6 +40,8 @@ final class Sweeper {
         .forEach(i -> wanted.put(targets.get(i).subject(), i));
     String first = targets.get(0).subject();
     String glob = wanted.size() == 1 ? pattern.covering(first) : pattern.everyone();
+    List<String> subjects = List.copyOf(wanted.keySet());
+    List<String> marks = server.step("read", List.of(), Lists.transform(subjects, UNSWEPT::concat));
     int steps = 0;
     long[] removed = new long[targets.size()];
     // Only a pass from the start can show that nothing is left.
@@ -60,6 +65,13 @@ final class Sweeper {
       cursor = page.next();
       ends -= page.last() ? 1 : 0;
     }
+    List<String> swept = new ArrayList<>();
+    for (int i = 0; i < subjects.size(); i++) {
+      if (wanted.containsKey(subjects.get(i))) {
+        swept.addAll(List.of(UNSWEPT + subjects.get(i), marks.get(i)));
+      }
+    }
+    server.step("unmark", List.of(), swept);
     return removed;
   }
 

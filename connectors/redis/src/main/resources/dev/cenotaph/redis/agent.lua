@@ -10,6 +10,24 @@ local function changed()
   seal(FENCES_SEAL, redis.call('HINCRBY', FENCES, 'serial', 1))
 end
 
+-- A tombstone leaves a field 'u:SUBJECT' until a sweep has been through this very data. A snapshot
+-- that has the subject's erased keys therefore has that field, or lacks the tombstone. Release 0.4.0
+-- left no such field, so none counts as absent until the progress covers 'unmarked_through'.
+local function swept(subject)
+  local mark, unmarked = unpack(redis.call('HMGET', FENCES, 'u:' .. subject, 'unmarked_through'))
+  return not mark and not unmarked
+end
+
+-- What the library did not write is a reopened subject's own if the earlier keys have been swept.
+local function generation_of(key, subject)
+  local stamped = stamp(key)
+  if stamped then
+    return stamped
+  end
+  local current = fence(subject)
+  return current and current % 2 == 1 and swept(subject) and current or '1'
+end
+
 local function was_replica()
   return not string.find(redis.call('INFO', 'replication'), 'second_repl_offset:-1', 1, true)
 end
@@ -73,6 +91,10 @@ function steps.claim()
   redis.call('HSET', FENCES, 'version', VERSION, 'pattern', pattern, 'node', node,
     'cluster', cluster, 'owner', owner, 'run', run_id(), 'lineage', lineage)
   redis.call('HSETNX', FENCES, 'position', 0)
+  local position, marked = unpack(redis.call('HMGET', FENCES, 'position', 'marked_through'))
+  if position ~= (marked or '0') then
+    redis.call('HSET', FENCES, 'unmarked_through', position, 'marked_through', position)
+  end
   -- Later refusals get a new boot id.
   redis.call('HDEL', REFUSALS, 'run', 'earlier_boot', 'earlier_last')
   changed()
@@ -118,8 +140,22 @@ end
 -- Pairs of subject and generation.
 function steps.fence()
   for i = 1, #args, 2 do
-    if tonumber(fence(args[i]) or 1) < tonumber(args[i + 1]) then
+    local before, after = tonumber(fence(args[i]) or 1), tonumber(args[i + 1])
+    if before < after then
+      if after % 2 == 0 or before + 1 < after then
+        redis.call('HSET', FENCES, 'u:' .. args[i], args[i + 1])
+      end
       redis.call('HSET', FENCES, 'f:' .. args[i], args[i + 1])
+    end
+  end
+  changed()
+end
+
+-- Pairs of a mark's field and what it held when the sweep began.
+function steps.unmark()
+  for i = 1, #args, 2 do
+    if redis.call('HGET', FENCES, args[i]) == args[i + 1] then
+      redis.call('HDEL', FENCES, args[i])
     end
   end
   changed()
@@ -127,7 +163,7 @@ end
 
 function steps.reached()
   if tonumber(redis.call('HGET', FENCES, 'position')) < tonumber(args[1]) then
-    redis.call('HSET', FENCES, 'position', args[1], 'hash', args[2])
+    redis.call('HSET', FENCES, 'position', args[1], 'hash', args[2], 'marked_through', args[1])
     changed()
   end
 end
@@ -145,11 +181,12 @@ function steps.scan()
   return page[2]
 end
 
--- Empty for a key that has gone. What the library did not write counts as generation 1.
+-- It is given each key's subject. Empty for a key that has gone.
 function steps.generations()
   local found = {}
   for i = OWN_KEYS + 1, #KEYS do
-    found[i - OWN_KEYS] = stamp(KEYS[i]) or redis.call('EXISTS', KEYS[i]) == 1 and '1' or ''
+    found[i - OWN_KEYS] = redis.call('EXISTS', KEYS[i]) == 1
+      and generation_of(KEYS[i], args[i - OWN_KEYS]) or ''
   end
   return found
 end
@@ -157,16 +194,16 @@ end
 -- The generation, the size, and the value if it fits the room that is given.
 function steps.value()
   local key, room = KEYS[OWN_KEYS + 1], tonumber(args[1])
-  local kind = redis.call('TYPE', key).ok
+  local kind, generation = redis.call('TYPE', key).ok, generation_of(key, args[2])
   if stamp(key) then
     local size = redis.call('HSTRLEN', key, VALUE)
-    return {stamp(key), digits(size), size <= room and redis.call('HGET', key, VALUE)}
+    return {generation, digits(size), size <= room and redis.call('HGET', key, VALUE)}
   elseif kind == 'string' then
     local size = redis.call('STRLEN', key)
-    return {'1', digits(size), size <= room and redis.call('GET', key)}
+    return {generation, digits(size), size <= room and redis.call('GET', key)}
   elseif kind ~= 'none' then
     local dump = redis.call('DUMP', key)
-    return {'1', digits(#dump), #dump <= room and dump}
+    return {generation, digits(#dump), #dump <= room and dump}
   end
 end
 
@@ -176,7 +213,7 @@ function steps.remove()
   local removed = {}
   for i = 1, #KEYS - OWN_KEYS do
     local key, current = KEYS[i + OWN_KEYS], tonumber(fence(args[2 * i - 1]) or 0)
-    local generation = tonumber(stamp(key) or 1)
+    local generation = tonumber(generation_of(key, args[2 * i - 1]))
     local dead = generation <= tonumber(args[2 * i]) and (current % 2 == 0 or generation < current)
     removed[i] = digits(dead and redis.call('UNLINK', key) or 0)
   end

@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Reason;
@@ -35,8 +34,39 @@ class FenceTest extends CacheFixture {
 
     store.engine().sweep(List.of(new Target("ann", 1)), 100);
 
-    KnownBug.expectedToFail(
-        "wires-2", () -> assertThat(pool.get("user:ann:cart")).isEqualTo("new"));
+    assertThat(pool.get("user:ann:cart")).isEqualTo("new");
+    assertThat(store.get("ann", "cart").orElseThrow().getGeneration()).isEqualTo(3);
+    assertThat(store.verifier().count(List.of(new Target("ann", 1)))).containsExactly(0);
+    fence("ann", 4);
+    assertThat(sweep("ann")).isEqualTo(1);
+  }
+
+  /** As after a restore from before the erasure, which brings both fences before any sweep. */
+  @Test
+  void anotherClientsKeysAreOldUntilAWholeSweepHasBeenThroughTheData() throws Exception {
+    List<Target> old = List.of(new Target("ann", 1));
+    pool.set("user:ann:cart", "old");
+    pool.set("user:ann:name", "old");
+    fence("ann", 2);
+    fence("ann", 3);
+
+    assertThat(store.engine().sweep(old, 1)).containsExactly(1);
+    assertThat(store.verifier().count(old)).containsExactly(2);
+    assertThat(store.engine().sweep(old, 100)).containsExactly(2);
+  }
+
+  @Test
+  void aTombstoneOfAnEarlierReleaseCountsAsSweptOnlyByTheProgress() throws Exception {
+    pool.set("user:ann:cart", "old");
+    fence("ann", 2);
+    pool.hdel(Script.FENCES, "u:ann", "marked_through");
+    store.engine().shutOutEarlierWriters();
+    fence("ann", 3);
+    assertThat(sweep("ann")).isEqualTo(2);
+
+    store.engine().commit(Positions.of(1));
+    pool.set("user:ann:cart", "new");
+    assertThat(sweep("ann")).isZero();
   }
 
   @Test
