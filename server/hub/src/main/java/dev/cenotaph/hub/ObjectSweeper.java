@@ -11,6 +11,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
 import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.HostedStore;
@@ -28,7 +29,19 @@ import java.util.Map;
  * once, and none is shut out. Objects are restored one by one, so no progress that lay among them
  * could vouch for the rest. Only the authority keeps it, and the patrol finds what comes back.
  */
-record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
+final class ObjectSweeper implements StoreWork, RowScan {
+  private final Sweeper.Setting setting;
+  private final Turns turns = new Turns();
+
+  ObjectSweeper(Sweeper.Setting setting) {
+    this.setting = setting;
+  }
+
+  @Override
+  public void announceWith(Guest.Announcer announcer) {
+    turns.askWith(announcer);
+  }
+
   @Override
   public boolean held() {
     return true;
@@ -53,12 +66,11 @@ record ObjectSweeper(Sweeper.Setting setting) implements StoreWork, RowScan {
   }
 
   @Override
-  public long[] sweep(List<Target> targets, int limit) throws StoreFailure {
+  public long[] sweep(List<Target> targets, int limit) throws IOException {
     HostedStore listed = setting.listed().get();
     List<Erased> old = new ArrayList<>();
     for (Erased one : setting.standing(targets.stream().map(Target::subject))) {
-      if (one.reopenedBefore(listed.getHosting())
-          && !Sweeper.names(listed.getDirectives().getOldRows(), one)) {
+      if (one.reopenedBefore(listed.getHosting()) && !turns.mayDelete(one, setting)) {
         requireNone(one, listed);
       } else {
         old.add(one);

@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,10 +40,12 @@ import java.util.stream.Stream;
 final class Sweeper implements StoreWork {
   /**
    * What outlasts an incarnation. {@code listed} gives the authority's latest word on the store.
+   * {@code featureLevel} is 0 until a new hub has heard it.
    */
   record Setting(
       FenceLog fences,
       LongSupplier horizon,
+      IntSupplier featureLevel,
       Supplier<HostedStore> listed,
       MarkedStore.Opener opener,
       Breaker erases,
@@ -133,7 +136,7 @@ final class Sweeper implements StoreWork {
         }
         continue;
       }
-      if (!one.reopenedBefore(hosting) || names(listed.getDirectives().getOldRows(), one)) {
+      if (!one.reopenedBefore(hosting) || turns.mayDelete(one, setting)) {
         old.add(new GuardedStore.Target(one.subject(), one.tombstone()));
       } else if (names(listed.getDirectives().getNewRows(), one)
           && turns.refused(List.of(one)).isEmpty()) {

@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the authority before a fenced store does what cannot be taken back. The directory must keep
- * a subject's identifiers while another store needs them, and an answer of new may have been given
- * for other data. Engine loop only.
+ * a subject's identifiers while another store needs them, and an answer of old or new may have been
+ * given for other data. Engine loop only.
  */
 final class Turns {
+  private static final int FIRST_LEVEL_THAT_ASKS = 5;
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
 
@@ -36,6 +37,18 @@ final class Turns {
     return requireNonNull(announcer)
         .announce(
             StoreCalls.newBuilder().addAllAsksTurn(Lists.transform(all, Erased::position)).build());
+  }
+
+  /** Whether the reopened subject's rows, as they are now, have been called old. */
+  boolean mayDelete(Erased one, Sweeper.Setting setting) throws IOException {
+    int level = setting.featureLevel().getAsInt();
+    if (level == 0 || !Sweeper.names(setting.listed().get().getDirectives().getOldRows(), one)) {
+      return false;
+    }
+    return level < FIRST_LEVEL_THAT_ASKS
+        || requireNonNull(announcer)
+            .announce(StoreCalls.newBuilder().addAsksToDelete(one.position()).build())
+            .isEmpty();
   }
 
   /** Those that the directory may sweep now. The others get a pause. */

@@ -10,8 +10,9 @@ import java.util.stream.LongStream;
 
 /**
  * Says whether a reopened subject's rows under a low guard are known to be old. That is so only if
- * the store was fenced at the reopening, or an operator has said so. Any other such rows are
- * <em>undated</em>: a writer that raises no guard may have added them since. Thread-safe.
+ * the store was fenced at the reopening. Any other such rows are <em>undated</em>: a writer that
+ * raises no guard may have added them since. An operator's answer does not date them, since a
+ * restore may have brought others. Thread-safe.
  *
  * <p>Only the writer can look for them safely, since it holds the guard's lock. So the gate never
  * asks the store, and tells the writer instead.
@@ -26,14 +27,13 @@ final class UndatedRows {
     HAS_FOUND
   }
 
-  private record Orders(
-      Hosting hosting, Positions joining, Positions calledOld, Positions calledNew) {
+  private record Orders(Hosting hosting, Positions joining, Positions answered) {
     static Orders of(HostedStore listed) {
       return new Orders(
           listed.getHosting(),
           Positions.from(listed.getJoining()),
-          Positions.from(listed.getDirectives().getOldRows()),
-          Positions.from(listed.getDirectives().getNewRows()));
+          Positions.from(listed.getDirectives().getOldRows())
+              .plus(Positions.from(listed.getDirectives().getNewRows())));
     }
 
     boolean fenced() {
@@ -60,9 +60,7 @@ final class UndatedRows {
     }
     Orders now = orders;
     Erased latest = Erased.of(subject, fences, Long.MAX_VALUE);
-    return now.fenced()
-        ? latest.reopenedBefore(now.hosting) && !now.calledOld.contains(latest.position())
-        : latest.reopenedAt() != 0;
+    return now.fenced() ? latest.reopenedBefore(now.hosting) : latest.reopenedAt() != 0;
   }
 
   /** A fenced store hides them while an operator is asked. In a weaker one nobody is asked. */
@@ -75,8 +73,7 @@ final class UndatedRows {
     Orders now = orders;
     return anyFenceIn(now.joining, subject)
         || switch (writer) {
-          case DELETES ->
-              possible(subject) && (!now.fenced() || anyFenceIn(now.calledNew, subject));
+          case DELETES -> possible(subject) && (!now.fenced() || anyFenceIn(now.answered, subject));
           case SPARES -> false;
           case HAS_FOUND -> true;
         };

@@ -62,6 +62,7 @@ class ObjectSweeperTest {
             new Sweeper.Setting(
                 fences,
                 () -> horizon,
+                () -> 5,
                 listed::build,
                 () -> opened,
                 new Breaker(() -> 0),
@@ -98,5 +99,18 @@ class ObjectSweeperTest {
     assertThatIOException()
         .isThrownBy(() -> sweeper.sweep(ANN, 10))
         .withMessageContaining("remove the versions");
+  }
+
+  @Test
+  void anAnswerOfOldThatIsUsedUpRemovesNothing() throws IOException {
+    listed.getHostingBuilder().setJoinedAt(2);
+    listed.getDirectivesBuilder().setOldRows(Positions.of(1).toMessage());
+    sweeper.announceWith(calls -> Set.of());
+    sweeper.sweep(ANN, 10);
+
+    sweeper.announceWith(calls -> Set.copyOf(calls.getAsksToDeleteList()));
+
+    assertThatIOException().isThrownBy(() -> sweeper.sweep(ANN, 10));
+    assertThat(removedThrough).containsExactly(FIRST);
   }
 }

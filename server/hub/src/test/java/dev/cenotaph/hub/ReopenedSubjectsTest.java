@@ -88,4 +88,13 @@ class ReopenedSubjectsTest {
     assertThat(reads().resolve("email", "new@example.com").join()).containsExactly("bo");
     assertThat(Identifiers.fetch(store::opened, again, List.of("email"))).containsKey("email");
   }
+
+  @Test
+  void anAnswerOfOldLetsNoWriterDeleteRestoredRows() {
+    listed.getDirectivesBuilder().setOldRows(Positions.of(1).toMessage());
+
+    assertThat(undated().possible("ann")).isTrue();
+    assertThat(undated().holdBack("ann", UndatedRows.Writer.DELETES)).isTrue();
+    assertThat(undated().holdBack("ann", UndatedRows.Writer.SPARES)).isFalse();
+  }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
@@ -30,6 +29,7 @@ class SweeperTest {
   private final HostedStore.Builder listed = HostedStore.newBuilder();
   private FenceLog fences;
   private long horizon;
+  private int level = 5;
   private Sweeper sweeper;
   private Set<Long> refused = Set.of();
 
@@ -40,6 +40,7 @@ class SweeperTest {
         new Sweeper.Setting(
             fences,
             () -> horizon,
+            () -> level,
             listed::build,
             store::opened,
             new Breaker(() -> 0),
@@ -166,9 +167,22 @@ class SweeperTest {
     store.guards.clear();
     store.state = new GuardedStore.State("", "");
     sweeper.shutOutEarlierWriters();
-    sweeper.sweep(bo, 10);
+    refused = Set.of(1L);
 
-    KnownBug.expectedToFail("hubs-4", () -> assertThat(store.rows).containsEntry("bo", 1L));
+    assertThatThrownBy(() -> sweeper.sweep(bo, 10)).hasMessageContaining("old or new");
+    assertThat(store.rows).containsEntry("bo", 1L);
+  }
+
+  @Test
+  void anAuthorityAtLevel4IsNotAskedWhatItCannotRecord() throws IOException {
+    fence("bo", "bo");
+    join();
+    store.rows.put("bo", 2L);
+    listed.getDirectivesBuilder().setOldRows(Positions.of(1).toMessage());
+    level = 4;
+    refused = Set.of(1L);
+
+    assertThat(sweeper.sweep(targets("bo"), 10)).containsExactly(2);
   }
 
   @Test

@@ -222,9 +222,15 @@ class ServiceTest {
     } finally {
       late.tampering = (path, honest) -> honest.get();
     }
-    soon().until(() -> late.rows("stale").isEmpty() && late.rows("erased").isEmpty());
+    soon().until(() -> late.rows("erased").isEmpty());
 
-    // The answer was given for other data, so it is asked for again.
+    // The answers were given for other data, so they are asked for again.
+    stage.awaitError(ids.get("stale"), "late", "old or new");
+    assertThat(late.rows("stale")).hasSize(1);
+    assertThat(late.read("stale", 3)).isEmpty();
+    stage.command(0, "store", "reopened-rows", "late", ids.get("stale"), "old", "--reason", "The same", "--yes");
+    cluster.awaitComplete(ids.get("stale"));
+    assertThat(late.rows("stale")).isEmpty();
     stage.awaitError(ids.get("kept"), "late", "old or new");
     assertThat(late.guard("kept")).isEqualTo(1);
     stage.command(

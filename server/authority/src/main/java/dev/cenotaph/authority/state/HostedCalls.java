@@ -45,6 +45,9 @@ record HostedCalls(
       calls.getAsksTurnList().stream()
           .filter(at -> strict ? lacksTurn(copy, at) : needsIdentifiers(at))
           .forEach(spared::add);
+      calls.getAsksToDeleteList().stream()
+          .filter(at -> !reopened.letDelete(copy, at))
+          .forEach(spared::add);
       calls.getNotCheckedList().stream()
           .filter(at -> strict && mayHaveHadIdentifiers(copy, at))
           .forEach(spared::add);

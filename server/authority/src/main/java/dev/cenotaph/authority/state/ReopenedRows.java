@@ -21,7 +21,7 @@ import java.util.Optional;
  * Applies operators' answers about the rows that a reopened subject had when a store was fenced.
  *
  * <p>An answer of old deletes a live subject's rows, so it waits for whatever an erasure would wait
- * for. An answer of new holds only for the data that the operator saw. A restore ends the store's
+ * for. Either answer holds only for the data that the operator saw. A restore ends the store's
  * incarnation, so only the incarnation that had the store then may act on it, and only once.
  */
 record ReopenedRows(
@@ -58,11 +58,16 @@ record ReopenedRows(
       if (obstacle.isPresent()) {
         return FenceState.conflict(obstacle.get());
       }
-      long keeper = old ? 0 : keeper(copy, erasure);
+      long asker = asker(copy, erasure);
+      boolean repeat = old == calledOld(copy).contains(erasure);
       testimonies.edit(
           copy.number(),
           erasure,
-          next -> next.setKeepsRowsIn(keeper).clearCalledOldBy().clearCalledOldAtMs());
+          next ->
+              next.setAnswerHoldsIn(asker)
+                  .setActingOnAnswer(repeat && next.getActingOnAnswer())
+                  .clearCalledOldBy()
+                  .clearCalledOldAtMs());
     }
     Positions named = Positions.of(erasure);
     Positions gone = old ? named : Positions.NONE;
@@ -76,53 +81,71 @@ record ReopenedRows(
     return Outcome.newBuilder();
   }
 
-  /**
-   * Whether the store's present incarnation may keep the rows. After a yes, they cannot be called
-   * old.
-   */
+  /** Whether the store's present incarnation may keep the rows. */
   boolean letKeep(Member copy, long erasure) {
-    boolean answered =
-        testimonies.get(copy.number(), erasure).getKeepsRowsIn() == nodes.get(copy).incarnation();
-    if (answered) {
-      testimonies.edit(copy.number(), erasure, next -> next.setKeepingRows(true));
-    }
-    return answered;
+    return calledNew(copy).contains(erasure) && letAct(copy, erasure);
   }
 
-  /** Uses up the answers of new that the store has acted on. */
+  /** Whether it may delete them. A hold may have been placed since the answer. */
+  boolean letDelete(Member copy, long erasure) {
+    return calledOld(copy).contains(erasure)
+        && held(log.get(erasure).getSubject()).isEmpty()
+        && letAct(copy, erasure);
+  }
+
+  /** After a yes, the opposite answer is refused. */
+  private boolean letAct(Member copy, long erasure) {
+    boolean stands = answerStands(copy, erasure);
+    if (stands) {
+      testimonies.edit(copy.number(), erasure, next -> next.setActingOnAnswer(true));
+    }
+    return stands;
+  }
+
+  private boolean answerStands(Member copy, long erasure) {
+    return testimonies.get(copy.number(), erasure).getAnswerHoldsIn() == sweeper(nodes.get(copy));
+  }
+
+  /** Uses up the answers that the store has acted on. */
   void confirmed(Member copy, Positions verified) {
-    calledNew(copy).intersect(verified).stream()
+    calledNew(copy).plus(calledOld(copy)).intersect(verified).stream()
         .forEach(
             erasure ->
                 testimonies.edit(
-                    copy.number(), erasure, next -> next.clearKeepsRowsIn().clearKeepingRows()));
+                    copy.number(),
+                    erasure,
+                    next -> next.clearAnswerHoldsIn().clearActingOnAnswer()));
   }
 
-  /** The incarnation that may act on an answer of new, or 0 if no rows wait for an answer. */
-  private long keeper(Member copy, long erasure) {
+  /** The incarnation that may act on an answer, or 0 if no rows wait for one. */
+  private long asker(Member copy, long erasure) {
     NodeState node = nodes.get(copy);
     boolean restored =
         Positions.from(node.kept().record().getRestoring().getRewound()).contains(erasure);
-    if (node.confirmed().contains(erasure) && !restored) {
-      return 0;
-    }
-    // No hub has the store just after it has joined, or its level was raised.
+    return node.confirmed().contains(erasure) && !restored ? 0 : sweeper(node);
+  }
+
+  /** No hub has the store just after it has joined, or its level was raised. */
+  private static long sweeper(NodeState node) {
     return node.incarnation() + (node.bootId() == 0 ? 1 : 0);
   }
 
   private Optional<String> tooLate(Member copy, long erasure, boolean old) {
     boolean confirmed = nodes.get(copy).confirmed().contains(erasure);
-    boolean calledOld = Positions.from(directives(copy).getOldRows()).contains(erasure);
-    boolean keeping = testimonies.get(copy.number(), erasure).getKeepingRows();
+    boolean calledOld = calledOld(copy).contains(erasure);
+    boolean acting = testimonies.get(copy.number(), erasure).getActingOnAnswer();
     String store = copy.store().getStore();
-    if (old && !calledOld && (confirmed || keeping)) {
+    if (old && !calledOld && (confirmed || acting)) {
       return Optional.of(
           "The subject's rows in "
               + store
               + " count as new already, so no hub can delete them. Delete the old ones in the store itself");
     }
-    return !old && calledOld && confirmed
-        ? Optional.of("The subject's rows in " + store + " were called old, and have been deleted")
+    return !old
+            && calledOld
+            && (asker(copy, erasure) == 0 || (acting && answerStands(copy, erasure)))
+        ? Optional.of(
+            "The subject's rows in " + store + " were called old, and a hub has acted on that")
         : Optional.empty();
   }
 
@@ -141,7 +164,7 @@ record ReopenedRows(
   private Optional<String> braked(HostingOrder order, Member copy, long erasure, Intent intent) {
     BrakePolicy policy = controls.requests().brakes().policy().getInForce();
     if (policy.equals(Policies.NONE)
-        || Positions.from(directives(copy).getOldRows()).contains(erasure)) {
+        || (calledOld(copy).contains(erasure) && answerStands(copy, erasure))) {
       return Optional.empty();
     }
     if (testimonies.get(copy.number(), erasure).getCalledOldAtMs() == 0) {
@@ -179,6 +202,10 @@ record ReopenedRows(
             .putDetails("erasure_id", events.erasureId(position))
             .putDetails("rows", order.hasOldRows() ? "old" : "new")
             .putDetails("reason", order.getReason()));
+  }
+
+  private Positions calledOld(Member copy) {
+    return Positions.from(directives(copy).getOldRows());
   }
 
   private Positions calledNew(Member copy) {

@@ -311,6 +311,37 @@ class TestimonyTest extends CopiesFixture {
     assertThat(mayKeep(id)).isFalse();
   }
 
+  private boolean mayDelete(long id) {
+    return announce(StoreCalls.newBuilder().addAsksToDelete(id)).isEmpty();
+  }
+
+  @Test
+  void anAnswerOfOldHoldsForOneIncarnationAndOneUse() {
+    long id = joinAfterAReopening();
+    callOld("olga", id);
+    takeOver("fenced");
+    assertThat(mayDelete(id)).isFalse();
+
+    callOld("olga", id);
+    assertThat(mayKeep(id)).isFalse();
+    assertThat(mayDelete(id)).isTrue();
+    assertThat(order(HostingOrder.newBuilder().setNewRows(id))).contains("were called old");
+    confirmBoth();
+    assertThat(mayDelete(id)).isFalse();
+  }
+
+  @Test
+  void aCorrectionOrAHoldStopsAHubThatHasYetToDelete() {
+    long id = joinAfterAReopening();
+    callOld("olga", id);
+    assertThat(order(HostingOrder.newBuilder().setNewRows(id))).isEmpty();
+    assertThat(mayDelete(id)).isFalse();
+
+    assertThat(callOld("olga", id)).isEmpty();
+    control("olga", Control.newBuilder().setPlace(Hold.newBuilder().setSubject(subject())));
+    assertThat(mayDelete(id)).isFalse();
+  }
+
   @Test
   void rowsThatAHubHasKeptCannotBeCalledOld() {
     long id = joinAfterAReopening();
