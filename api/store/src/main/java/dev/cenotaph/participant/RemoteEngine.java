@@ -27,6 +27,14 @@ public interface RemoteEngine extends Engine {
   void shutOutEarlierWriters() throws IOException;
 
   /**
+   * Whether {@link #shutOutEarlierWriters} found data that may lack rows which the store once had.
+   * No later erasure then says that nothing was found. Any thread may call, and it must not block.
+   */
+  default boolean mayHaveLostRows() {
+    return false;
+  }
+
+  /**
    * Whether the sweep that has just returned may lead to more of a target's rows going than it
    * said.
    */

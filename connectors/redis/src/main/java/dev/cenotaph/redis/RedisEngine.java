@@ -25,6 +25,7 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
   private final Sweeper sweeper;
   private volatile Positions progress = Positions.NONE;
   private volatile String unmarkedThrough = "";
+  private volatile boolean loaded;
 
   RedisEngine(Server server, KeyPattern pattern) {
     this.server = server;
@@ -35,8 +36,16 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
   public void shutOutEarlierWriters() throws IOException {
     server.takeOver();
     progress = server.positions("progress");
-    unmarkedThrough = server.step("read", UNMARKED_THROUGH).get(0);
+    List<String> found = server.step("read", UNMARKED_THROUGH, "loaded");
+    unmarkedThrough = found.get(0);
+    loaded = !found.get(1).isEmpty();
     trustMarks();
+  }
+
+  /** Nothing shows how old the file or the replica was from which data has been loaded. */
+  @Override
+  public boolean mayHaveLostRows() {
+    return loaded;
   }
 
   @Override

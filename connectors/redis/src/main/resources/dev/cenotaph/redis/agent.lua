@@ -82,6 +82,9 @@ function steps.claim()
     lineage = owner
     redis.call('HDEL', FENCES, 'lease_till')
   end
+  if earlier_owner and not unbroken then
+    redis.call('HSET', FENCES, 'loaded', 1)
+  end
   -- A purge speaks for this server's files, and not for data that came from elsewhere. Earlier
   -- releases kept its mark in 'purged', where it reached replicas.
   redis.call('HDEL', FENCES, 'purged')

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
 import dev.cenotaph.client.Write;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Reason;
@@ -67,6 +68,30 @@ class FenceTest extends CacheFixture {
     store.engine().commit(Positions.of(1));
     pool.set("user:ann:cart", "new");
     assertThat(sweep("ann")).isZero();
+  }
+
+  @Test
+  void anotherClientsNewKeyOutlastsTheLossOfTheFences() throws Exception {
+    fence("ann", 2);
+    sweep("ann");
+    fence("ann", 3);
+    pool.set("user:ann:cart", "new");
+    pool.del(Script.FENCES);
+    store.engine().shutOutEarlierWriters();
+    fence("ann", 2);
+    fence("ann", 3);
+
+    sweep("ann");
+
+    KnownBug.expectedToFail(
+        "wires-2", () -> assertThat(pool.get("user:ann:cart")).isEqualTo("new"));
+  }
+
+  @Test
+  void anotherClientCannotReadAnErasedKeyBeforeTheSweep() throws Exception {
+    fence("ann", 2);
+
+    KnownBug.expectedToFail("outer-13", () -> assertThat(pool.hgetAll("user:ann:k")).isEmpty());
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.client.Outcome;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.TestPorts;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.RefusalBatch;
@@ -57,6 +58,20 @@ class RollbackTest extends CacheFixture {
     server.reload();
 
     assertReadsFail();
+  }
+
+  @Test
+  void aRollbackAcrossNoErasureIsALossAndANewAgentIsNone() throws Exception {
+    server.raw(Jedis::save);
+    put("bo", 1);
+    store.engine().shutOutEarlierWriters();
+    assertThat(store.engine().mayHaveLostRows()).isFalse();
+
+    server.reload();
+    server.takeCharge().close();
+    store.engine().shutOutEarlierWriters();
+
+    assertThat(store.engine().mayHaveLostRows()).isTrue();
   }
 
   /** Whether a server loads a short text raw, and so as if still sealed, depends on its version. */
@@ -121,6 +136,19 @@ class RollbackTest extends CacheFixture {
     try (RedisStore successor = server.takeCharge()) {
       assertThat(successor.refusals()).isEmpty();
     }
+  }
+
+  @Test
+  void theLibraryHandsInARefusalThatTheServerHasLost() throws Exception {
+    fence("ann", 2);
+    assertThat(put("ann", 1)).isInstanceOf(Outcome.Unreachable.class);
+    server.raw(Jedis::flushAll);
+    store.engine().shutOutEarlierWriters();
+    store.engine().grant(() -> Duration.ofMinutes(5));
+    assertThat(put("bo", 1)).isEqualTo(new Outcome.Accepted());
+
+    List<RefusalBatch> waiting = store.refusals();
+    KnownBug.expectedToFail("known-16", () -> assertThat(waiting).isNotEmpty());
   }
 
   @Test

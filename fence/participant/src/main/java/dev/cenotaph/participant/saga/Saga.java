@@ -4,6 +4,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Identity;
+import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -141,7 +142,9 @@ public final class Saga {
             progress.markOwner(ProgressMark.leftBy(identity, 0), () -> {});
           }
         };
-    if (record.getCustody().hasRestoring() || (own.isEmpty() && incarnation > 1)) {
+    if (record.getCustody().hasRestoring()
+        || (own.isEmpty() && incarnation > 1)
+        || (tools.engine() instanceof RemoteEngine remote && remote.mayHaveLostRows())) {
       receipts.observe(Observation.newBuilder().setLossAccepted(true), mark);
     } else {
       mark.run();
