@@ -240,6 +240,9 @@ class HubFaultsTest {
       soon().until(() -> stage.cluster.send(node, "", "GET", "/readyz", "").status() != 0);
     }
     stage.command(0, "recover", "authority-0", "--yes");
+    String any = stage.cluster.look("/v1/erasures").items().get(0).get("id").asText();
+    assertThat(stage.command(4, "delete-newer-rows", any, "--reason", "Too soon", "--yes"))
+        .contains("confirmed the holds");
     stage.command(0, "hold", "confirm", "--yes");
   }
 }

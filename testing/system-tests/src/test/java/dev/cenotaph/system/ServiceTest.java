@@ -228,7 +228,16 @@ class ServiceTest {
     stage.awaitError(ids.get("stale"), "late", "old or new");
     assertThat(late.rows("stale")).hasSize(1);
     assertThat(late.read("stale", 3)).isEmpty();
-    stage.command(0, "store", "reopened-rows", "late", ids.get("stale"), "old", "--reason", "The same", "--yes");
+    stage.command(
+        0,
+        "store",
+        "reopened-rows",
+        "late",
+        ids.get("stale"),
+        "old",
+        "--reason",
+        "The same",
+        "--yes");
     cluster.awaitComplete(ids.get("stale"));
     assertThat(late.rows("stale")).isEmpty();
     stage.awaitError(ids.get("kept"), "late", "old or new");
@@ -389,7 +398,8 @@ class ServiceTest {
           .forEach(store -> stage.service(store).tampering = (path, honest) -> honest.get());
       mended.countDown();
       stage.service("absent");
-      stage.add(0, "absent", stage.url("absent"));
+      assertThat(stage.add(4, "absent", stage.url("absent"))).contains("--new-address");
+      stage.add(0, "absent", stage.url("absent"), "--new-address");
     }
     cluster.awaitComplete(cluster.erase("fay"));
   }

@@ -480,6 +480,9 @@ class WeakerServicesTest {
     cluster.operate("POST", TestCluster.path(address) + "/recheck", Map.of()).expect(409);
     cluster.operate("POST", "/v1/resolve", Map.of("kind", "email", "value", address)).expect(409);
 
+    assertThat(
+            stage.add(4, "mailer", stage.url("mailer"), "--level", "attested", "--needs", "email"))
+        .contains("Add the directory first");
     MemoryService people = addDirectory("people", address, "cus-7", "device-7");
     Set<String> given = ConcurrentHashMap.newKeySet();
     AtomicBoolean finished = new AtomicBoolean();

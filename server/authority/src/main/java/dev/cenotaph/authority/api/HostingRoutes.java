@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.state.ControlView;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.http.Bodies;
@@ -65,6 +66,14 @@ record HostingRoutes(Authority authority, RegisteredStores stores, HubReads hubs
     checkArgument(
         needs.isEmpty() || level == StoreLevel.ATTESTED,
         "A store that needs identifiers cannot be checked once they are gone, so it must be attested");
+    // A fenced service is swept at once until it is named the directory, and its addresses go.
+    if (!needs.isEmpty() && !Calls.await(authority.controls().read(HostingRoutes::hasDirectory))) {
+      throw new Problem(
+          409,
+          "No store is the directory, so nothing would keep the identifiers that "
+              + store
+              + " needs. Add the directory first");
+    }
     Hosting hosting =
         Hosting.newBuilder()
             .setKind(name(join.kind, "\"kind\""))
@@ -74,6 +83,12 @@ record HostingRoutes(Authority authority, RegisteredStores stores, HubReads hubs
             .build();
     Calls.await(authority.controls().host(store, hosting, Calls.caller(context)));
     Bodies.write(context.status(201), stores.find(store));
+  }
+
+  private static boolean hasDirectory(View view) {
+    return view.storesInService().stream()
+        .flatMap(store -> view.hosting(store).stream())
+        .anyMatch(Hosting::getDirectory);
   }
 
   private void raise(Context context) throws IOException {

@@ -1,14 +1,17 @@
 package dev.cenotaph.authority.api;
 
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.state.LiveRows;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.http.Bodies;
+import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.Erasure;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an operator's order to delete the rows that are newer than an erasure's tombstone. */
@@ -23,6 +26,15 @@ record NewerRowsRoute(Authority authority) {
     String reason = Fields.reason(Bodies.read(context, Request.class).reason);
     Erasure erasure = Calls.erasure(authority, context);
     long position = Calls.position(authority, context);
+    // The authority may have forgotten a reopening, and with it a hold.
+    Optional<String> held =
+        Calls.await(
+            authority
+                .controls()
+                .read(view -> LiveRows.held(view.controls().holds(), erasure.getSubject())));
+    if (held.isPresent()) {
+      throw new Problem(409, held.get());
+    }
     List<String> stores =
         Calls.await(
             authority

@@ -1,6 +1,5 @@
 package dev.cenotaph.authority.state;
 
-import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.requests.People;
 import dev.cenotaph.authority.requests.Policies;
 import dev.cenotaph.authority.state.Registry.Member;
@@ -150,14 +149,7 @@ record ReopenedRows(
   }
 
   private Optional<String> held(String subject) {
-    HoldBook holds = controls.requests().book();
-    if (holds.unconfirmed()) {
-      return Optional.of(
-          "A recovery may have lost legal holds. No rows are deleted until an operator has confirmed the holds");
-    }
-    return holds.activeOn(subject).isEmpty()
-        ? Optional.empty()
-        : Optional.of("The subject is under a legal hold. Answer again once the hold has ended");
+    return LiveRows.held(controls.requests().book(), subject);
   }
 
   /** Under the brakes, the first answer is only noted. It must be given again. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.hub.s3.BucketSettings;
 import dev.cenotaph.hub.s3.S3Connector;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -52,6 +54,12 @@ final class HostedStoreOptions {
       paramLabel = "FILE",
       description = "For a bucket: holds its endpoint, name, prefix and keys.")
   @Nullable Path bucketFile;
+
+  @Option(
+      names = "--new-address",
+      description =
+          "The store has joined already, and its data is now at this URL or in this bucket.")
+  boolean newAddress;
 
   @Option(
       names = "--hub",
@@ -105,8 +113,10 @@ final class HostedStoreOptions {
         (url == null) == (tokenFile == null), "Give both --url and --token-file, or neither");
     checkFit(kind);
     List<String> hosted = new ArrayList<>();
+    boolean joined = false;
     for (JsonNode known : api.stores()) {
       String name = known.path("name").asText();
+      joined |= name.equals(store);
       checkArgument(
           !name.equals(store)
               || List.of(kind, Hubs.UNKNOWN_KIND).contains(known.path("kind").asText()),
@@ -143,6 +153,9 @@ final class HostedStoreOptions {
           kind.equals(S3Connector.KIND) ? "--bucket-file" : "--url and --token-file",
           file);
     }
+    if (joined && settings != null && !newAddress) {
+      requireSamePlace(HubFiles.first(Layout.open(dir), store), settings, store);
+    }
     String path = "/v1/stores/" + store;
     JsonNode added =
         api.post(
@@ -153,6 +166,23 @@ final class HostedStoreOptions {
       HubFiles.write(Layout.open(dir), store, settings);
     }
     return hub == null ? added : api.post(path + "/move", Map.of("hub", hub));
+  }
+
+  /** Another team's store of the same name would take this one's place, and leave it unswept. */
+  private static void requireSamePlace(Path file, Object settings, String store)
+      throws IOException {
+    if (!Files.exists(file)) {
+      return;
+    }
+    JsonNode before = Json.MAPPER.readTree(file.toFile());
+    JsonNode after = Json.MAPPER.valueToTree(settings);
+    if (Stream.of("url", "endpoint", "bucket", "prefix")
+        .anyMatch(field -> !before.path(field).equals(after.path(field)))) {
+      throw new Failure(
+          Failure.Kind.REFUSED,
+          store
+              + " exists, at another address. If that store has moved, add --new-address. Otherwise choose another name");
+    }
   }
 
   private void checkFit(String kind) {
