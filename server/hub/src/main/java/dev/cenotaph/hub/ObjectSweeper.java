@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
@@ -15,6 +16,7 @@ import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.HostedStore;
+import dev.cenotaph.protocol.v1.StoreCalls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,9 +27,10 @@ import java.util.Map;
 /**
  * An {@link ObjectStore} as the saga's engine, verifier and patrol.
  *
- * <p>It removes only folders below a tombstone, which is safe at any time. So two hubs may sweep at
- * once, and none is shut out. Objects are restored one by one, so no progress that lay among them
- * could vouch for the rest. Only the authority keeps it, and the patrol finds what comes back.
+ * <p>Unless an operator orders more, it removes only folders below a tombstone, which is safe at
+ * any time. So two hubs may sweep at once, and none is shut out. Objects are restored one by one,
+ * so no progress that lay among them could vouch for the rest. Only the authority keeps it, and the
+ * patrol finds what comes back.
  */
 final class ObjectSweeper implements StoreWork, RowScan {
   private final Sweeper.Setting setting;
@@ -77,10 +80,42 @@ final class ObjectSweeper implements StoreWork, RowScan {
       }
     }
     Map<String, Long> removed =
-        ask(old, targets, setting.erases(), folders -> store().removeThrough(folders, limit));
+        ask(old, targets, setting.erases(), folders -> removeThrough(folders, old, limit));
     return targets.stream()
         .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
         .toArray();
+  }
+
+  /**
+   * A late removal above a tombstone would take a reopened subject's objects. So it is announced as
+   * a weaker store's call is, and nobody is reopened until it has ended.
+   */
+  private List<Long> removeThrough(List<Folder> folders, List<Erased> subjects, int limit)
+      throws StoreFailure {
+    Map<String, Folder> last = Maps.uniqueIndex(folders, Folder::subject);
+    List<Long> newer = new ArrayList<>();
+    for (Erased one : subjects) {
+      Folder folder = last.get(one.subject());
+      if (folder != null && folder.generation() > one.tombstone()) {
+        newer.add(one.position());
+      }
+    }
+    if (newer.isEmpty()) {
+      return store().removeThrough(folders, limit);
+    }
+    try {
+      if (newer.removeAll(turns.announce(StoreCalls.newBuilder().addAllOpening(newer)))) {
+        throw new StoreFailure("the subject has just been reopened");
+      }
+      List<Long> removed = store().removeThrough(folders, limit);
+      turns.announce(StoreCalls.newBuilder().addAllEnded(newer));
+      return removed;
+    } catch (StoreFailure e) {
+      if (!e.mayStillRun()) {
+        turns.announce(StoreCalls.newBuilder().addAllEnded(newer));
+      }
+      throw e;
+    }
   }
 
   /** Objects of unknown age are never removed unasked. New ones are in the wrong folder. */

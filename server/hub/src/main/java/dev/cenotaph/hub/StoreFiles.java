@@ -1,5 +1,8 @@
 package dev.cenotaph.hub;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.Connector;
@@ -15,8 +18,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +63,8 @@ final class StoreFiles implements AutoCloseable {
   private final Path folder;
   private final Map<String, Connector> connectors;
   private final Map<String, Known> known = new ConcurrentHashMap<>();
+  private final Supplier<List<ByteString>> everyFile =
+      Suppliers.memoizeWithExpiration(this::readAll, Duration.ofSeconds(1));
 
   StoreFiles(String hub, Path folder, Iterable<Connector> connectors) {
     this.hub = hub;
@@ -94,10 +103,25 @@ final class StoreFiles implements AutoCloseable {
     }
   }
 
-  private static @Nullable Opened parse(
+  private List<ByteString> readAll() {
+    List<ByteString> all = new ArrayList<>();
+    for (String name : requireNonNullElse(folder.toFile().list(), new String[0])) {
+      try {
+        if (name.endsWith(".json")) {
+          all.add(read(name));
+        }
+      } catch (StoreFailure e) {
+        // That file's own store reports it.
+      }
+    }
+    return all;
+  }
+
+  private @Nullable Opened parse(
       String store, Connector connector, ByteString settings, StoreLevel level) {
     try {
-      return new Opened(connector.open(settings.toByteArray(), level), connector.capabilities());
+      return new Opened(
+          connector.open(settings.toByteArray(), level, everyFile), connector.capabilities());
     } catch (IllegalArgumentException e) {
       LOG.error("{}.json is invalid: {}", store, e.getMessage());
       return null;

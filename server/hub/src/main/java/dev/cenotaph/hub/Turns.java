@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
 import dev.cenotaph.protocol.v1.StoreCalls;
 import java.io.IOException;
@@ -16,9 +17,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the authority before a fenced store does what cannot be taken back. The directory must keep
- * a subject's identifiers while another store needs them, and an answer of old or new may have been
- * given for other data. Engine loop only.
+ * Asks the authority before a store does what cannot be taken back. The directory must keep a
+ * subject's identifiers while another store needs them, and an answer of old or new may have been
+ * given for other data. Engine loop only, except {@link #announce}.
  */
 final class Turns {
   private static final int FIRST_LEVEL_THAT_ASKS = 5;
@@ -32,11 +33,19 @@ final class Turns {
     announcer = authority;
   }
 
+  /** Gives the positions of the erasures that must be spared. */
+  Set<Long> announce(StoreCalls.Builder calls) throws StoreFailure {
+    StoreCalls said = calls.build();
+    try {
+      return said.getSerializedSize() == 0 ? Set.of() : requireNonNull(announcer).announce(said);
+    } catch (IOException ended) {
+      throw new StoreFailure(String.valueOf(ended.getMessage()));
+    }
+  }
+
   /** The positions of those that must be left as they are. */
-  Set<Long> refused(List<Erased> all) throws IOException {
-    return requireNonNull(announcer)
-        .announce(
-            StoreCalls.newBuilder().addAllAsksTurn(Lists.transform(all, Erased::position)).build());
+  Set<Long> refused(List<Erased> all) throws StoreFailure {
+    return announce(StoreCalls.newBuilder().addAllAsksTurn(Lists.transform(all, Erased::position)));
   }
 
   /** Whether the reopened subject's rows, as they are now, have been called old. */
@@ -46,9 +55,7 @@ final class Turns {
       return false;
     }
     return level < FIRST_LEVEL_THAT_ASKS
-        || requireNonNull(announcer)
-            .announce(StoreCalls.newBuilder().addAsksToDelete(one.position()).build())
-            .isEmpty();
+        || announce(StoreCalls.newBuilder().addAsksToDelete(one.position())).isEmpty();
   }
 
   /** Those that the directory may sweep now. The others get a pause. */

@@ -1,6 +1,5 @@
 package dev.cenotaph.hub;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -50,7 +49,7 @@ final class UnfencedSweeper implements StoreWork {
   private final LongSupplier epochMillis;
   private final Hosting hosting;
   private final boolean counts;
-  private volatile Guest.@Nullable Announcer announcer;
+  private final Turns turns = new Turns();
 
   // These four are for the engine loop only.
   private final LongSweeps longSweeps = new LongSweeps();
@@ -74,7 +73,7 @@ final class UnfencedSweeper implements StoreWork {
 
   @Override
   public void announceWith(Guest.Announcer authority) {
-    announcer = authority;
+    turns.askWith(authority);
   }
 
   /** The authority shuts them out, by refusing their announcements. */
@@ -156,10 +155,12 @@ final class UnfencedSweeper implements StoreWork {
             one.position(), new UnfencedStore.Request(one.subject(), one.tombstone(), identifiers));
       }
     }
-    if (!announce(unasked).isEmpty()) {
+    if (!turns.announce(unasked).isEmpty()) {
       throw Identifiers.lost();
     }
-    requests.keySet().removeAll(announce(StoreCalls.newBuilder().addAllOpening(requests.keySet())));
+    requests
+        .keySet()
+        .removeAll(turns.announce(StoreCalls.newBuilder().addAllOpening(requests.keySet())));
     Iterator<UnfencedStore.Answer> answers = call(requests, limit).iterator();
     batch.forEach(one -> unfinished.remove(one.subject()));
     for (var request : requests.entrySet()) {
@@ -210,14 +211,14 @@ final class UnfencedSweeper implements StoreWork {
       answers = store().erase(List.copyOf(requests.values()), limit);
     } catch (StoreFailure e) {
       if (!e.mayStillRun()) {
-        announce(ended);
+        turns.announce(ended);
       }
       throw e;
     }
     Iterator<UnfencedStore.Answer> each = answers.iterator();
     requests.forEach(
         (position, request) -> ended.putAnswers(position, testimony(request, each.next())));
-    announce(ended);
+    turns.announce(ended);
     return answers;
   }
 
@@ -251,7 +252,7 @@ final class UnfencedSweeper implements StoreWork {
     targets.stream()
         .filter(one -> counts && !rows.containsKey(one.subject()))
         .forEach(one -> unasked.addAllNotChecked(reopenedErasures(one.subject())));
-    announce(unasked);
+    turns.announce(unasked);
     return targets.stream().mapToLong(one -> rows.getOrDefault(one.subject(), 0L)).toArray();
   }
 
@@ -291,15 +292,6 @@ final class UnfencedSweeper implements StoreWork {
 
   private boolean stands(Erased erasure) {
     return Generations.isTombstone(setting.fences().generation(erasure.subject()));
-  }
-
-  private Set<Long> announce(StoreCalls.Builder calls) throws StoreFailure {
-    StoreCalls said = calls.build();
-    try {
-      return said.getSerializedSize() == 0 ? Set.of() : requireNonNull(announcer).announce(said);
-    } catch (IOException ended) {
-      throw new StoreFailure(String.valueOf(ended.getMessage()));
-    }
   }
 
   private UnfencedStore store() throws StoreFailure {

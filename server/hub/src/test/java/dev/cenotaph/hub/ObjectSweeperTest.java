@@ -113,4 +113,22 @@ class ObjectSweeperTest {
     assertThatIOException().isThrownBy(() -> sweeper.sweep(ANN, 10));
     assertThat(removedThrough).containsExactly(FIRST);
   }
+
+  @Test
+  void newerObjectsGoOnlyWhileTheAuthorityHoldsReopeningsBack() throws IOException {
+    horizon = 3;
+    List<Target> newer = List.of(new Target("ann", Long.MAX_VALUE, 4));
+    sweeper.announceWith(calls -> Set.copyOf(calls.getOpeningList()));
+    assertThatIOException().isThrownBy(() -> sweeper.sweep(newer, 10));
+    assertThat(removedThrough).isEmpty();
+
+    sweeper.announceWith(
+        calls -> {
+          removedThrough.add(calls.getOpeningList() + " " + calls.getEndedList());
+          return Set.of();
+        });
+    sweeper.sweep(newer, 10);
+    assertThat(removedThrough)
+        .containsExactly("[3] []", new Folder("ann", Long.MAX_VALUE), "[] [3]");
+  }
 }

@@ -3,10 +3,14 @@ package dev.cenotaph.hub;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.hub.connector.ObjectStore;
+import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Fence;
@@ -14,6 +18,7 @@ import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,5 +101,22 @@ class ReopenedSubjectsTest {
     assertThat(undated().possible("ann")).isTrue();
     assertThat(undated().holdBack("ann", UndatedRows.Writer.DELETES)).isTrue();
     assertThat(undated().holdBack("ann", UndatedRows.Writer.SPARES)).isFalse();
+  }
+
+  @Test
+  void aCountedBucketsExportFailsOnObjectsInAnErasedFolder() {
+    ObjectStore bucket =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (self, method, arguments) ->
+                Optional.of(
+                    new ReadableStore.Page(
+                        1, List.of(new ReadableStore.Item("scan", ByteString.EMPTY)), "")));
+    var opened = new StoreFiles.Opened(bucket, store.opened().can());
+    var reads =
+        new StoreReads(StoreLevel.COUNTED, () -> opened, fences, subject -> true, name -> loop);
+
+    assertThat(reads.list("never-erased", "").join().getRowsCount()).isOne();
+    assertThatThrownBy(reads.list("bo", "")::join).hasMessageContaining("generation 3");
   }
 }

@@ -272,6 +272,23 @@ class BucketsTest {
   }
 
   @Test
+  void anEarlierDownloadsUrlEndsWithTheAcknowledgement() throws IOException {
+    upload("linked", 1, "file", new byte[10]);
+    stage.command(0, "store", "pause", "files");
+    try {
+      String url =
+          ask("downloads", Map.of("subject", "linked", "name", "file")).expect(200).text("url");
+      cluster.erase("linked");
+      soon().until(() -> names("linked").isEmpty());
+
+      int status = TestS3.fetch(url).statusCode();
+      KnownBug.expectedToFail("outer-14", () -> assertThat(status).isNotEqualTo(200));
+    } finally {
+      stage.command(0, "store", "resume", "files");
+    }
+  }
+
+  @Test
   void mistakesGetClearErrors() throws IOException {
     ask("uploads", change("dee", 1, "../bo/file")).expect(400);
     ask("uploads", Map.of("subject", "dee", "name", "file")).expect(409);

@@ -2,8 +2,11 @@ package dev.cenotaph.hub.connector;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.StoreLevel;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** One kind of store. A hub makes one instance, and calls it from many threads. */
 public interface Connector extends AutoCloseable {
@@ -39,6 +42,11 @@ public interface Connector extends AutoCloseable {
    * @throws IllegalArgumentException if the settings are wrong. The message goes in the hub's log.
    */
   ReadableStore open(byte[] settings, StoreLevel level);
+
+  /** The same, for a store that must know the hub's other files, of any kind, as they now are. */
+  default ReadableStore open(byte[] settings, StoreLevel level, Supplier<List<ByteString>> files) {
+    return open(settings, level);
+  }
 
   @Override
   default void close() {}

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -40,16 +41,23 @@ final class Bucket implements ObjectStore, UnfencedStore {
   private final StoreLevel level;
   private final ConditionProbe probe;
   private final PrefixCheck prefix;
+  private final InnerStores inner;
   private final FolderSweep sweep;
   private final FolderPages pages;
 
-  Bucket(S3Calls calls, BucketKeys keys, SideBySide each, StoreLevel level, boolean prefixIsRight) {
+  Bucket(
+      S3Calls calls,
+      BucketSettings settings,
+      SideBySide each,
+      StoreLevel level,
+      Supplier<List<ByteString>> files) {
     this.calls = calls;
-    this.keys = keys;
+    keys = new BucketKeys(settings.prefix());
     this.each = each;
     this.level = level;
     probe = new ConditionProbe(calls, keys, each);
-    prefix = new PrefixCheck(calls, keys, prefixIsRight);
+    prefix = new PrefixCheck(calls, keys, Boolean.TRUE.equals(settings.prefixIsRight()));
+    inner = new InnerStores(calls, settings.bucket(), files);
     sweep = new FolderSweep(calls);
     pages = new FolderPages(calls, each);
   }
@@ -119,6 +127,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
               }
               if (found == 0) {
                 prefix.requireNoDeeperFolder(last.subject());
+                prefix.requireNoUnescapedFolder(last.subject());
               }
               return found;
             });
@@ -129,15 +138,13 @@ final class Bucket implements ObjectStore, UnfencedStore {
 
   @Override
   public Listing<Folder> folders(String cursor) throws StoreFailure {
-    S3Calls.Versions page = calls.versions(keys.prefix(), cursor, S3Calls.PAGE);
-    return new Listing<>(
-        page.all().stream().flatMap(one -> keys.folderOf(one.key()).stream()).distinct().toList(),
-        page.next());
+    return new FolderWalk(calls, keys).page(cursor);
   }
 
   @Override
   public Upload reserve(Folder folder, String name) throws StoreFailure {
     String key = keys.of(folder, name);
+    inner.requireNoneIn(keys.of(folder));
     prefix.requireNotMistyped();
     probe.require();
     for (int attempt = 0; attempt < RESERVE_ATTEMPTS; attempt++) {
@@ -167,11 +174,13 @@ final class Bucket implements ObjectStore, UnfencedStore {
 
   @Override
   public Optional<Download> download(Folder folder, String name) throws StoreFailure {
+    inner.requireNoneIn(keys.of(folder));
     return pages.filled(keys.of(folder, name)).map(calls::signDownload);
   }
 
   @Override
   public Listing<String> names(Folder folder, String cursor) throws StoreFailure {
+    inner.requireNoneIn(keys.of(folder));
     Listing<S3Object> page = page(List.of(folder), cursor, NAMES_PER_PAGE);
     int start = keys.of(folder).length();
     return new Listing<>(
@@ -180,6 +189,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
 
   @Override
   public void delete(Folder folder, String name) throws StoreFailure {
+    inner.requireNoneIn(keys.of(folder));
     for (Folder one : live(folder)) {
       delete(keys.of(one, name));
     }
@@ -280,14 +290,15 @@ final class Bucket implements ObjectStore, UnfencedStore {
 
   /** The subject's first folder, and those that it has up to this one, oldest first. */
   private List<Folder> through(Folder last) throws StoreFailure {
+    Folder first = new Folder(last.subject(), Generations.FIRST);
+    inner.requireNoneIn(keys.of(first));
     Set<String> later = new HashSet<>();
     if (last.generation() > Generations.FIRST) {
-      later.addAll(calls.folders(keys.ofLaterFolders(last.subject())));
+      later.addAll(calls.numberedFolders(keys.ofLaterFolders(last.subject())));
       later.addAll(calls.filledFolders(keys.ofLaterFolders(last.subject()), S3Calls.PAGE));
     }
     return Stream.concat(
-            Stream.of(new Folder(last.subject(), Generations.FIRST)),
-            later.stream().flatMap(name -> keys.folderOf(name).stream()))
+            Stream.of(first), later.stream().flatMap(name -> keys.folderOf(name).stream()))
         .filter(
             one -> one.subject().equals(last.subject()) && one.generation() <= last.generation())
         .sorted(Comparator.comparingLong(Folder::generation))

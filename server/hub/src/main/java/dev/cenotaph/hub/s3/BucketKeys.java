@@ -64,6 +64,18 @@ record BucketKeys(String prefix) {
     return prefix + escape(subject) + "@";
   }
 
+  /**
+   * The folder that a program which escapes nothing would use, unless that is a subject's own or no
+   * valid path.
+   */
+  Optional<String> unescaped(String subject) {
+    return Optional.of(prefix + subject + "/")
+        .filter(folder -> folderOf(folder).map(this::of).filter(folder::equals).isEmpty())
+        .filter(
+            folder ->
+                Splitter.on('/').splitToStream(subject).noneMatch(BAD_SEGMENT.asMatchPredicate()));
+  }
+
   /** A new key in a folder that is no subject's. */
   String forProbe() {
     return prefix + ".cenotaph-probe/" + UUID.randomUUID();

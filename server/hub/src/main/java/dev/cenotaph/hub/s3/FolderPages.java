@@ -33,7 +33,7 @@ record FolderPages(S3Calls calls, SideBySide each) {
         "The cursor is not one that a hub gave");
     boolean whole =
         cursor.isEmpty()
-            ? calls.isFolder(folder) && calls.hasVersions()
+            ? calls.isFolder(folder) && calls.mayHaveVersions()
             : cursor.startsWith(AFTER_NAME);
     String from = cursor.isEmpty() ? "" : cursor.substring(1);
     if (whole) {

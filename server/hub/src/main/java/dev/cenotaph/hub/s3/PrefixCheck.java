@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -104,6 +105,15 @@ final class PrefixCheck {
         throw new StoreFailure(
             "a folder with the subject's id lies deeper than the prefix" + REMEDY);
       }
+    }
+  }
+
+  /** For a subject that has nothing in its own folder. The hub cannot know whose the other is. */
+  void requireNoUnescapedFolder(String subject) throws StoreFailure {
+    Optional<String> folder = keys.unescaped(subject);
+    if (!vouchedFor && folder.isPresent() && !calls.first(folder.get(), 1).isEmpty()) {
+      throw new StoreFailure(
+          "a folder has the subject's id with no percent-encoding. If it is the subject's, rename or delete it. If not, set prefix_is_right in the store's file");
     }
   }
 

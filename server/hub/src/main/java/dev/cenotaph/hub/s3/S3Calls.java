@@ -156,7 +156,7 @@ final class S3Calls {
     return new Versions(all, sizes, next);
   }
 
-  /** The first page of {@link #folders}. */
+  /** The first page of the folders whose names begin so, each with its last slash. */
   List<String> someFolders(String prefix) throws StoreFailure {
     return Lists.transform(folderPage(prefix).commonPrefixes(), CommonPrefix::prefix);
   }
@@ -165,13 +165,22 @@ final class S3Calls {
     return list(ListObjectVersionsRequest.builder().prefix(prefix).delimiter("/"));
   }
 
-  /** The folders whose names begin so, each with its last slash. */
-  List<String> folders(String prefix) throws StoreFailure {
+  /**
+   * At least the folders whose names are the prefix and a number. Thousands of others may begin so.
+   */
+  List<String> numberedFolders(String prefix) throws StoreFailure {
     ListObjectVersionsResponse page = folderPage(prefix);
+    List<String> found =
+        new ArrayList<>(Lists.transform(page.commonPrefixes(), CommonPrefix::prefix));
     if (page.isTruncated()) {
-      throw new StoreFailure("too many folders begin with the subject's id and an @");
+      if (!first(prefix + "/", 1).isEmpty()) {
+        found.add(prefix + "/");
+      }
+      for (int digit = 0; digit <= 9; digit++) {
+        found.addAll(numberedFolders(prefix + digit));
+      }
     }
-    return page.commonPrefixes().stream().map(CommonPrefix::prefix).toList();
+    return found;
   }
 
   /**
@@ -206,7 +215,8 @@ final class S3Calls {
   }
 
   /**
-   * Like {@link #folders}, by the other listing. It gives only the first few that are not empty.
+   * Like {@link #someFolders}, by the other listing. It gives only the first few that are not
+   * empty.
    */
   List<String> filledFolders(String prefix, int limit) throws StoreFailure {
     return Lists.transform(
@@ -229,10 +239,14 @@ final class S3Calls {
     return page;
   }
 
-  boolean hasVersions() throws StoreFailure {
-    return !Strings.isNullOrEmpty(
-        call("GetBucketVersioning", () -> s3.getBucketVersioning(ask -> ask.bucket(bucket)))
-            .statusAsString());
+  /** True too if the keys may not ask. */
+  boolean mayHaveVersions() throws StoreFailure {
+    return unless(
+            Set.of(403),
+            "GetBucketVersioning",
+            () -> s3.getBucketVersioning(ask -> ask.bucket(bucket)))
+        .map(answer -> !Strings.isNullOrEmpty(answer.statusAsString()))
+        .orElse(true);
   }
 
   /** False too if the server will not say. */

@@ -2,11 +2,13 @@ package dev.cenotaph.hub.s3;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.Connector;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.StoreLevel;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,13 +48,14 @@ public final class S3Connector implements Connector {
 
   @Override
   public ReadableStore open(byte[] settings, StoreLevel level) {
+    return open(settings, level, List::of);
+  }
+
+  @Override
+  public ReadableStore open(byte[] settings, StoreLevel level, Supplier<List<ByteString>> files) {
     BucketSettings bucket = Json.parse(settings, BucketSettings.class);
     return new Bucket(
-        new S3Calls(bucket, http.get(), timers),
-        new BucketKeys(bucket.prefix()),
-        new SideBySide(threads),
-        level,
-        Boolean.TRUE.equals(bucket.prefixIsRight()));
+        new S3Calls(bucket, http.get(), timers), bucket, new SideBySide(threads), level, files);
   }
 
   /** No request is repeated, so a connection is dropped before a server would close it. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
@@ -442,6 +443,65 @@ class BucketTest {
         () ->
             assertThatCode(() -> bucket.countThrough(List.of(first("7"))))
                 .doesNotThrowAnyException());
+  }
+
+  @Test
+  void aSubjectThatIsNamedLikeAnotherStoresPrefixTakesNoneOfItsObjects() throws Exception {
+    BucketSettings outer = server.createBucket(name, false);
+    var other =
+        new BucketSettings("https://alias.invalid", null, name, "people/ann/files", "k", "s", null);
+    List<ByteString> files =
+        List.of(
+            ByteString.copyFromUtf8("{\"url\": 1}"),
+            ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(other)));
+    var bucket =
+        (Bucket)
+            CONNECTOR.open(Json.MAPPER.writeValueAsBytes(outer), StoreLevel.FENCED, () -> files);
+    assertThat(bucket.removeThrough(List.of(first("ann")), 100)).containsExactly(0L);
+    server.plant(name, "people/ann/files/bo/scan", "x");
+
+    assertThatIOException()
+        .isThrownBy(() -> bucket.removeThrough(List.of(first("ann")), 100))
+        .withMessageContaining("overlap");
+    assertThatIOException().isThrownBy(() -> exported(bucket, "ann"));
+    assertThat(server.keys(name, "")).containsExactly("people/ann/files/bo/scan");
+  }
+
+  @Test
+  void aFolderWithAnIdThatWasNotEncodedIsNotCountedAsZero() throws Exception {
+    Bucket bucket = create(false);
+    for (String id : List.of("50%", "shop/7", ".ann")) {
+      assertThat(bucket.countThrough(List.of(first(id)))).containsExactly(0L);
+      server.plant(name, "people/" + id + "/scan", "x");
+
+      assertThatIOException()
+          .isThrownBy(() -> bucket.countThrough(List.of(first(id))))
+          .withMessageContaining("percent-encoding");
+    }
+    server.plant(name, "people/bo@3/scan", "x");
+    assertThat(bucket.countThrough(List.of(first("bo@3"), first("..")))).containsOnly(0L);
+  }
+
+  @Test
+  void aThousandAddressesThatBeginWithAnIdHideNoneOfItsFolders() throws Exception {
+    Bucket bucket = create(false);
+    IntStream.range(0, 1010)
+        .parallel()
+        .forEach(i -> server.plant(name, "people/info@1x" + i + "/a", "x"));
+    server.plant(name, "people/info@3/a", "x");
+
+    assertThat(exported(bucket, "info")).containsExactly("info@3/a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thePatrolSeesFoldersWhoseNamesBeginOthers(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    IntStream.range(0, 1010).parallel().forEach(i -> server.plant(name, "people/a-1/" + i, "x"));
+    List<String> ids = List.of("a", "a-1", "a-1-1", "a-1.x", "a-10", "a-2", "a0", "b");
+    ids.forEach(id -> server.plant(name, "people/" + id + "/a", "x"));
+
+    assertThat(all(bucket::folders)).map(Folder::subject).hasSameElementsAs(ids);
   }
 
   private Bucket under(String prefix, boolean vouchedFor) throws IOException {

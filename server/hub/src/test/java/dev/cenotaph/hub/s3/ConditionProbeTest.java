@@ -1,5 +1,6 @@
 package dev.cenotaph.hub.s3;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
@@ -37,6 +38,15 @@ class ConditionProbeTest {
       Bucket bucket = BucketTest.open(TestS3.settings("files", flawed.port()), StoreLevel.COUNTED);
 
       assertThatIOException().isThrownBy(() -> bucket.count(List.of("ann")));
+    }
+  }
+
+  @Test
+  void aListNeedsNoRightToReadTheVersioning() throws Exception {
+    try (FlawedS3 server = new FlawedS3(FlawedS3.Flaw.HIDES_ITS_VERSIONING)) {
+      Bucket bucket = BucketTest.open(TestS3.settings("files", server.port()), StoreLevel.COUNTED);
+
+      assertThat(bucket.names(new Folder("ann", 1), "").items()).isEmpty();
     }
   }
 }

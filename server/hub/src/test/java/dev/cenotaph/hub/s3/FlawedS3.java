@@ -25,7 +25,8 @@ final class FlawedS3 implements AutoCloseable {
     MATCHES_A_MISSING_OBJECT,
     CHECKS_ONLY_AT_THE_START,
     IS_STOPPING,
-    LISTS_NOTHING
+    LISTS_NOTHING,
+    HIDES_ITS_VERSIONING
   }
 
   /** The probe makes this many placeholders, and sends the last one's fill slowly. */
@@ -56,6 +57,16 @@ final class FlawedS3 implements AutoCloseable {
   private void answer(HttpExchange call) throws IOException {
     try (call) {
       String path = call.getRequestURI().getPath().replaceFirst("/[^/]+/?", "");
+      if (flaw == Flaw.HIDES_ITS_VERSIONING) {
+        if (path.endsWith("/")) {
+          status(call, 200);
+          return;
+        }
+        if (call.getRequestURI().toString().contains("?versioning")) {
+          status(call, 403);
+          return;
+        }
+      }
       switch (call.getRequestMethod()) {
         case "PUT" -> {
           key = path;
