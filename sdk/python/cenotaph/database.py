@@ -18,7 +18,10 @@ class Purpose(enum.Enum):
     """The service's own write, at whatever isolation level its connection has."""
 
     SWEEP = enum.auto()
-    """It waits at most 2 s for a lock, and holds up no other subject."""
+    """It waits at most 2 s for a lock, and holds up no other subject.
+
+    It locks the mark, so the server should end it if its connection falls silent.
+    """
 
     READ = enum.auto()
     """All that it reads is from one snapshot."""
@@ -176,6 +179,7 @@ class PostgreSQL(SqlDatabase):
         Purpose.SWEEP: [
             "SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
             "SET LOCAL lock_timeout = '2s'",
+            "SET LOCAL idle_in_transaction_session_timeout = '30s'",
         ],
         Purpose.READ: ["SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"],
     }
@@ -205,12 +209,17 @@ class MySQL(SqlDatabase):
         # At REPEATABLE READ, a delete locks the gaps in which other subjects' rows would go.
         Purpose.SWEEP: [
             "SET @cenotaph_wait = @@innodb_lock_wait_timeout, innodb_lock_wait_timeout = 2",
+            "SET @cenotaph_idle = @@wait_timeout, wait_timeout = 30",
             "SET TRANSACTION ISOLATION LEVEL READ COMMITTED",
             "START TRANSACTION",
         ],
         Purpose.READ: ["SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", "START TRANSACTION"],
     }
-    END = {Purpose.SWEEP: ["SET innodb_lock_wait_timeout = @cenotaph_wait"]}
+    END = {
+        Purpose.SWEEP: [
+            "SET innodb_lock_wait_timeout = @cenotaph_wait, wait_timeout = @cenotaph_idle"
+        ]
+    }
     UPSERT = (
         "INSERT INTO cenotaph_guard VALUES (?, 1) ON DUPLICATE KEY UPDATE generation = generation"
     )

@@ -1,7 +1,9 @@
 """The hubs' gate, which judges a service's writes and reads."""
 
 import random
+from collections import deque
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal
 
@@ -9,6 +11,8 @@ from ._http import Request, Transport
 from ._ids import checked, segment
 from .authority import Subject
 from .errors import Unavailable
+
+_MOST_UNANSWERED = 10_000
 
 
 @dataclass(frozen=True)
@@ -40,6 +44,7 @@ class Gate:
         self._path = f"/v1/stores/{segment(service)}/gate"
         self._hubs = random.sample(list(hubs), len(hubs))
         self._transport = Transport(token, ca_pem, timeout_s)
+        self._unanswered: deque[object] = deque(maxlen=_MOST_UNANSWERED)
 
     def judge(
         self,
@@ -52,11 +57,14 @@ class Gate:
         `undated` says that the caller deletes no undated rows, or that it has found some.
         """
         path = f"{self._path}?undated={undated}" if undated else self._path
-        body = {
-            "writes": [{"subject": checked(s), "generation": g} for s, g in writes],
-            "reads": [checked(subject) for subject in reads],
-        }
-        response = self._transport.call(lambda failed: self._hubs, Request.post(path, body))
+        claims = [{"subject": checked(s), "generation": g} for s, g in writes]
+        body = {"writes": claims, "reads": [checked(subject) for subject in reads]}
+        try:
+            response = self._transport.call(lambda failed: self._hubs, Request.post(path, body))
+        except Unavailable:
+            self._unanswered.extend(claims)
+            raise
+        self._hand_in()
         try:
             answer = response.json()
             verdicts = [
@@ -77,3 +85,16 @@ class Gate:
         if (len(verdicts), len(subjects)) != (len(writes), len(reads)):
             raise Unavailable("The gate did not answer for every subject")
         return verdicts, subjects
+
+    def _hand_in(self) -> None:
+        """Puts the writes that got no verdict on record, now that a hub answers."""
+        claims: list[object] = []
+        with suppress(IndexError):
+            while len(claims) < _MOST_UNANSWERED:
+                claims.append(self._unanswered.popleft())
+        if claims:
+            request = Request.post(f"{self._path}?unanswered=true", {"writes": claims})
+            try:
+                self._transport.call(lambda failed: self._hubs, request)
+            except Unavailable:
+                self._unanswered.extend(claims)

@@ -15,7 +15,7 @@ from ._ids import checked
 from ._pages import PAGE_ROWS, page_of
 from .errors import CenotaphError, Refused
 from .service import Service
-from .unfenced import CountedService, EraseRequest, Unfenced
+from .unfenced import AttestedService, CountedService, EraseRequest, Unfenced
 
 Tx = TypeVar("Tx")
 Wsgi = Callable[[dict[str, Any], Callable[..., Any]], Iterable[bytes]]
@@ -108,7 +108,7 @@ def _answer(
         return 400, {"detail": str(error)}
     except Exception as error:
         # An error can quote an address that the service was given.
-        quotable = path != _PREFIX + "resolve" and not getattr(service, "needs", ())
+        quotable = path != _PREFIX + "resolve" and not isinstance(service, AttestedService)
         _LOG.error("%s %s failed with %s", method, path, type(error).__name__, exc_info=quotable)
         # With no fence, a deletion that failed here may yet happen, and 504 tells the hub so.
         may_go_on = path == _PREFIX + "erase" and not isinstance(service, Service)

@@ -70,7 +70,6 @@ def test_a_customer_is_exported_erased_restored_and_reopened(
             shop.write(ann, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="open-26")
 def test_a_write_that_reached_no_hub_is_audited_later(
     new_database: NewDatabase, cluster: RunningCluster
 ) -> None:
@@ -91,8 +90,22 @@ def test_a_write_that_reached_no_hub_is_audited_later(
             soon(lambda: not any(listening(int(url.rsplit(":", 1)[1])) for url in hubs.values()))
             assert not written()
         soon(written)
-        if "write_refused" not in cluster.run("audit", ann, "--json"):
-            pytest.fail("The refusal left no event")
+        soon(lambda: "write_refused" in cluster.run("audit", ann, "--json"))
+
+
+@pytest.mark.parametrize(
+    ("kind", "query", "limit"),
+    [
+        (cenotaph.PostgreSQL, "SHOW idle_in_transaction_session_timeout", "30s"),
+        (cenotaph.MySQL, "SELECT @@wait_timeout", 30),
+    ],
+)
+def test_the_server_ends_a_sweep_that_falls_silent(
+    kind: type[SqlDatabase], query: str, limit: object, new_database: NewDatabase
+) -> None:
+    with kind(new_database(kind)).transaction(Purpose.SWEEP) as tx:
+        tx.execute(query)
+        assert tx.fetchone() == (limit,)
 
 
 def test_autocommit_is_refused(new_database: NewDatabase) -> None:

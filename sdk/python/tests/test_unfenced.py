@@ -6,6 +6,8 @@ from collections.abc import Callable
 from dataclasses import replace
 from functools import cache
 from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
 from rig import TOKEN, RunningCluster, command, ports, serving, unique
@@ -60,6 +62,26 @@ def test_check_service_gives_the_level_that_is_earned(
         report = json.loads(command(*words, "--json", exit_code=0 if level else 1))
     assert report["level"] == level
     assert [one["check"] for one in report["checks"] if one["failure"]] == failing
+
+
+def test_a_vendor_that_declares_no_needs_logs_no_address(
+    port: int, caplog: pytest.LogCaptureFixture
+) -> None:
+    def erase(request: cenotaph.EraseRequest) -> str:
+        raise LookupError(request.identifiers["email"])
+
+    target = {"subject": "ann", "generation": 2, "identifiers": {"email": "ann@example.com"}}
+    call = Request(
+        f"http://127.0.0.1:{port}/cenotaph/v1/erase",
+        json.dumps({"limit": 1, "targets": [target]}).encode(),
+        {"Authorization": f"Bearer {TOKEN}"},
+    )
+    vendor = cenotaph.application(cenotaph.AttestedService(erase), TOKEN)
+    with serving(vendor, port), pytest.raises(HTTPError, match="504") as failure:
+        build_opener(ProxyHandler({})).open(call)
+    failure.value.close()
+    assert "LookupError" in caplog.text
+    assert "ann@example.com" not in caplog.text
 
 
 def test_a_counted_service_is_exported_and_erased(cluster: RunningCluster, port: int) -> None:

@@ -39,7 +39,9 @@ export interface PostgresClient {
 
 const BEGIN: Record<Purpose, string> = {
   write: "BEGIN",
-  sweep: "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '2s'",
+  // A sweep locks the mark, so the server must end one whose connection falls silent.
+  sweep: `BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '2s';
+    SET LOCAL idle_in_transaction_session_timeout = '30s'`,
   read: "BEGIN ISOLATION LEVEL REPEATABLE READ",
 };
 

@@ -3,6 +3,8 @@ import { Problem, Unavailable } from "./errors.js";
 import { post, Transport } from "./http.js";
 import { checked, segment } from "./ids.js";
 
+const MOST_UNANSWERED = 10_000;
+
 export interface Claim {
   subject: string;
   generation: number;
@@ -27,6 +29,7 @@ export class Gate {
   readonly #path: string;
   readonly #hubs: string[];
   readonly #transport: Transport;
+  #unanswered: Claim[] = [];
 
   constructor(
     service: string,
@@ -54,7 +57,11 @@ export class Gate {
       reads: reads.map(checked),
     };
     const path = undated ? `${this.#path}?undated=${undated}` : this.#path;
-    const response = await this.#transport.call(() => this.#hubs, post(path, body));
+    const response = await this.#send(path, body);
+    if (this.#unanswered.length > 0) {
+      const late = { writes: this.#unanswered.splice(0) };
+      await this.#send(`${this.#path}?unanswered=true`, late).catch(() => {});
+    }
     try {
       const answer = response.json<{ writes: Verdict[]; reads: ReadVerdict[] }>();
       if (
@@ -69,5 +76,17 @@ export class Gate {
       if (error instanceof Problem) throw error;
     }
     throw new Unavailable("The gate's answer is malformed");
+  }
+
+  /** Keeps the writes that get no verdict, to be put on record once a hub answers. */
+  async #send(path: string, body: { writes: Claim[] }) {
+    try {
+      return await this.#transport.call(() => this.#hubs, post(path, body));
+    } catch (error) {
+      if (error instanceof Unavailable) {
+        this.#unanswered = this.#unanswered.concat(body.writes).slice(-MOST_UNANSWERED);
+      }
+      throw error;
+    }
   }
 }

@@ -197,6 +197,28 @@ test("a reopened subject's undated rows are neither deleted nor hidden", async (
   assert.equal(await shop.count(postgres.pool, "returned"), 1);
 });
 
+test("a write that got no verdict is handed in once a hub answers", async () => {
+  const port = ports();
+  const gate = new Gate("shop", [`http://127.0.0.1:${port}`], "token", { timeoutMs: 2000 });
+  const claim = { subject: "ann", generation: 1 };
+  await assert.rejects(gate.judge([claim]), Unavailable);
+  let handedIn: unknown;
+  const hub: RequestListener = async (call, answer) => {
+    const body = await text(call);
+    if (call.url?.endsWith("?unanswered=true")) handedIn = JSON.parse(body);
+    answer.end('{"writes": [], "reads": []}');
+  };
+  await serving(hub, port, () =>
+    soon(() =>
+      gate.judge([]).then(
+        () => handedIn,
+        () => false,
+      ),
+    ),
+  );
+  assert.deepEqual(handedIn, { writes: [claim] });
+});
+
 test("a service outlives an idle connection that the server ends", async () => {
   const { pool } = postgres;
   const shop = await openShop(cluster.app.gate("shop"), pool);

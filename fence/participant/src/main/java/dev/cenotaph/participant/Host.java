@@ -73,7 +73,8 @@ public final class Host {
    * The node's {@link Gate#write}, with refusals audited under a guest's name. Any thread may use
    * the result.
    *
-   * @param undecided says of a reopened subject's write that it must be refused as unverified
+   * @param undecided says of a write with the right generation that it must be refused as
+   *     unverified
    */
   public Consumer<Writes<?>> gateFor(Identity guest, Predicate<Claim> undecided) {
     node.loop.checkOnLoop();

@@ -218,7 +218,9 @@ class HostTest extends Scenario {
     authority.fence("back");
     authority.fence("back");
     Batch batch = new Batch(new Row("gone", 1), new Row("back", 3), new Row("live", 1));
-    node.host().gateFor(new Recorder("crm").identity, subject -> true).accept(batch);
+    node.host()
+        .gateFor(new Recorder("crm").identity, write -> write.generation() > 1)
+        .accept(batch);
     pass(100);
 
     assertThat(batch.admitted).containsExactly(new Row("live", 1));

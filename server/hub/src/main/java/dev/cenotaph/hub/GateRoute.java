@@ -44,7 +44,10 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
 
   private void judge(Context context) throws IOException {
     Request request = Bodies.read(context, Request.class);
-    UndatedRows.Writer writer = writer(context.queryParam("undated"));
+    UndatedRows.Writer writer =
+        "true".equals(context.queryParam("unanswered"))
+            ? UndatedRows.Writer.HAS_REFUSED
+            : writer(context.queryParam("undated"));
     List<GateCall.Asked> writes = new ArrayList<>();
     for (Write write : requireNonNullElse(request.writes, List.<@Nullable Write>of())) {
       checkArgument(write != null, "\"writes\" holds a null");
@@ -121,7 +124,7 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
     return switch (requireNonNullElse(undated, "")) {
       case "" -> UndatedRows.Writer.DELETES;
       case "spared" -> UndatedRows.Writer.SPARES;
-      case "found" -> UndatedRows.Writer.HAS_FOUND;
+      case "found" -> UndatedRows.Writer.HAS_REFUSED;
       default -> throw new IllegalArgumentException("\"undated\" must be spared or found");
     };
   }

@@ -6,6 +6,7 @@ import dev.cenotaph.participant.GuestSaga;
 import dev.cenotaph.participant.Host;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Writes;
+import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -106,10 +107,7 @@ final class Tenant {
             new Breaker(nanos),
             new Breaker(nanos));
     undated = new UndatedRows(host.fences(), listed);
-    gate =
-        host.gateFor(
-            identity,
-            write -> undated.holdBack(write.subject(), ((GateCall.Asked) write).writer()));
+    gate = host.gateFor(identity, write -> undecided((GateCall.Asked) write));
     reads =
         new StoreReads(
             StoreLevel.of(listed.getHosting()),
@@ -119,6 +117,12 @@ final class Tenant {
             this::loop);
     objects = new ObjectCalls(opener, this::judge, commons.threads);
     nextTakeAt = nanos.getAsLong();
+  }
+
+  private boolean undecided(GateCall.Asked write) {
+    return write.writer() == UndatedRows.Writer.HAS_REFUSED
+        || (write.generation() > Generations.FIRST
+            && undated.holdBack(write.subject(), write.writer()));
   }
 
   void update(HostedStore now) {

@@ -23,8 +23,8 @@ final class UndatedRows {
     /** It deletes all rows under a low guard. */
     DELETES,
     SPARES,
-    /** It has found some, and asks for its refusal to be put on record. */
-    HAS_FOUND
+    /** It has found some, or reached no hub, and asks for its refusal to be put on record. */
+    HAS_REFUSED
   }
 
   private record Orders(Hosting hosting, Positions joining, Positions answered) {
@@ -75,7 +75,7 @@ final class UndatedRows {
         || switch (writer) {
           case DELETES -> possible(subject) && (!now.fenced() || anyFenceIn(now.answered, subject));
           case SPARES -> false;
-          case HAS_FOUND -> true;
+          case HAS_REFUSED -> true;
         };
   }
 

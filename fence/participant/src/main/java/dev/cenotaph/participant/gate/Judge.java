@@ -21,7 +21,7 @@ public final class Judge implements ReadFilter, Writes.Fences {
     this(fences, write -> false);
   }
 
-  /** {@code undecided} says of a reopened subject's write that it cannot be judged yet. */
+  /** {@code undecided} says of a write with the right generation that it cannot be judged yet. */
   public Judge(FenceLog fences, Predicate<Claim> undecided) {
     this.fences = fences;
     this.undecided = undecided;
@@ -59,7 +59,7 @@ public final class Judge implements ReadFilter, Writes.Fences {
       return refusal(write, expected, Reason.ERASED);
     }
     if (observed == expected) {
-      return expected > Generations.FIRST && undecided.test(write) ? unverified(write) : null;
+      return undecided.test(write) ? unverified(write) : null;
     }
     if (observed == Generations.MISSING) {
       return refusal(write, expected, Reason.MISSING_GENERATION);
