@@ -2,7 +2,7 @@
 
 import random
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal
@@ -28,6 +28,11 @@ class Verdict:
 class ReadVerdict(Subject):
     undated: bool = False
     """Rows under a lower guard may be the live subject's, and must not be hidden."""
+
+
+def _undated(verdict: Mapping[str, object]) -> bool:
+    """A hub of release 0.4.0 does not say, so it vouches for no row's age."""
+    return verdict.get("undated") is not False
 
 
 class Gate:
@@ -72,12 +77,12 @@ class Gate:
                     w["accepted"] is True,
                     w["reason"],
                     w["expected_generation"],
-                    bool(w.get("undated")),
+                    _undated(w),
                 )
                 for w in answer["writes"]
             ]
             subjects = [
-                ReadVerdict(r["generation"], r["erased"] is not False, bool(r.get("undated")))
+                ReadVerdict(r["generation"], r["erased"] is not False, _undated(r))
                 for r in answer["reads"]
             ]
         except (ValueError, LookupError, TypeError) as error:

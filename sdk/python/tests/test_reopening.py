@@ -1,7 +1,9 @@
 """A reopened subject's first write, which finds a guard below its generation."""
 
+import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from rig import PATIENCE_S, RunningCluster, ports, serving, soon, unique
@@ -33,6 +35,24 @@ def test_rows_from_an_old_writer_are_neither_deleted_nor_hidden(
             shop.shown(ann)
         assert (shop.stored(ann), shop.shown(bo)) == (2, 2)
         soon(lambda: "write_refused" in cluster.run("audit", ann, "--json"))
+
+
+def test_a_hub_that_does_not_date_rows_lets_none_be_deleted(new_database: NewDatabase) -> None:
+    def hub(environ: Any, start_response: Any) -> list[bytes]:
+        environ["wsgi.input"].read(int(environ["CONTENT_LENGTH"]))
+        verdict = {"accepted": True, "reason": None, "expected_generation": 3}
+        body = json.dumps({"writes": [verdict], "reads": []}).encode()
+        start_response("200 OK", [("Content-Length", str(len(body)))])
+        return [body]
+
+    port = ports()
+    gate = cenotaph.Gate("shop", [f"http://127.0.0.1:{port}"], "any")
+    shop = Shop(gate, cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.fill(tx, "ann")
+    with serving(hub, port), pytest.raises(cenotaph.Unavailable, match="unknown age"):
+        shop.write("ann", 3)
+    assert shop.stored("ann") == 2
 
 
 def test_two_first_writes_do_not_block_each_other_on_mysql(

@@ -70,6 +70,8 @@ export class Gate {
         answer.writes.every((verdict) => typeof verdict.accepted === "boolean") &&
         answer.reads.every((subject) => typeof subject.erased === "boolean")
       ) {
+        // A hub of release 0.4.0 does not say, so it vouches for no row's age.
+        for (const verdict of [...answer.writes, ...answer.reads]) verdict.undated ??= true;
         return answer;
       }
     } catch (error) {

@@ -219,6 +219,17 @@ test("a write that got no verdict is handed in once a hub answers", async () => 
   assert.deepEqual(handedIn, { writes: [claim] });
 });
 
+test("a hub that does not date rows is not taken to call them old", async () => {
+  const port = ports();
+  const gate = new Gate("shop", [`http://127.0.0.1:${port}`], "token");
+  const hub: RequestListener = (_, answer) =>
+    answer.end('{"writes": [{"accepted": true}], "reads": []}');
+  await serving(hub, port, async () => {
+    const { writes } = await gate.judge([{ subject: "ann", generation: 3 }]);
+    assert.equal(writes[0]?.undated, true);
+  });
+});
+
 test("a service outlives an idle connection that the server ends", async () => {
   const { pool } = postgres;
   const shop = await openShop(cluster.app.gate("shop"), pool);

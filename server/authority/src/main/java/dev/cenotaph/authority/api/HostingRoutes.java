@@ -17,6 +17,7 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.LevelledFields;
 import dev.cenotaph.protocol.v1.Hosting;
+import io.grpc.Status;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -100,14 +101,18 @@ record HostingRoutes(Authority authority, RegisteredStores stores, HubReads hubs
       try {
         hubs.tryLevel(store, level).join();
       } catch (CompletionException e) {
-        throw new Problem(
-            409,
-            "%s keeps its level, since it does not answer as a %s store: %s"
-                .formatted(store, level.text(), RegisteredStores.explain(e)));
+        throw new Problem(409, store + " keeps its level, since " + whyNot(level, e));
       }
     }
     give(HostingOrder.newBuilder().setStore(store).setLevel(level.text()), context);
     Bodies.write(context, stores.find(store));
+  }
+
+  static String whyNot(StoreLevel level, Throwable failure) {
+    return Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED
+        ? "the hubs' release cannot try the new one. Upgrade the hubs first"
+        : "it does not answer as a %s store: %s"
+            .formatted(level.text(), RegisteredStores.explain(failure));
   }
 
   private void attest(Context context) throws IOException {

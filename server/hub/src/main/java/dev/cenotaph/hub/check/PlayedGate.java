@@ -74,7 +74,11 @@ final class PlayedGate implements AutoCloseable {
         Subject subject = subject(read.asText());
         status = Math.max(status, subject.status);
         long now = subject.generation;
-        reads.addObject().put("generation", now).put("erased", Generations.isTombstone(now));
+        reads
+            .addObject()
+            .put("generation", now)
+            .put("undated", false)
+            .put("erased", Generations.isTombstone(now));
       }
       byte[] body = Json.MAPPER.writeValueAsBytes(answer);
       exchange.getResponseHeaders().add("Content-Type", "application/json");

@@ -28,6 +28,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
   private static final int RESERVE_ATTEMPTS = 3;
   private static final int NAMES_PER_PAGE = 256;
   private static final int PART_BYTES = 1 << 20;
+  private static final String FOREIGN_CURSOR = "The cursor is from another subject or generation";
 
   /** A server with real folders may refuse a longer name. */
   private static final int SAFE_NAME_BYTES = 246;
@@ -178,13 +179,26 @@ final class Bucket implements ObjectStore, UnfencedStore {
     return pages.filled(keys.of(folder, name)).map(calls::signDownload);
   }
 
+  /**
+   * A cursor names its folder. A hub of release 0.4.0 passes it to the server as it is, so a token
+   * that is a key stays unchanged: such a server would take any other text for a key too.
+   */
   @Override
   public Listing<String> names(Folder folder, String cursor) throws StoreFailure {
-    inner.requireNoneIn(keys.of(folder));
-    Listing<S3Object> page = page(List.of(folder), cursor, NAMES_PER_PAGE);
-    int start = keys.of(folder).length();
+    String path = keys.of(folder);
+    String label = "/" + path;
+    checkArgument(
+        cursor.isEmpty() || cursor.startsWith(path) || cursor.startsWith(label), FOREIGN_CURSOR);
+    inner.requireNoneIn(path);
+    Listing<S3Object> page =
+        pages.page(
+            path,
+            cursor.startsWith(label) ? cursor.substring(label.length()) : cursor,
+            NAMES_PER_PAGE);
+    String next = page.next();
     return new Listing<>(
-        page.items().stream().map(one -> one.key().substring(start)).toList(), page.next());
+        page.items().stream().map(one -> one.key().substring(path.length())).toList(),
+        next.isEmpty() || next.startsWith(path) ? next : label + next);
   }
 
   @Override
@@ -274,10 +288,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
         ? all.get(0)
         : keys.folderOf(keys.prefix() + cursor)
             .filter(all::contains)
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "The cursor is from another subject or generation"));
+            .orElseThrow(() -> new IllegalArgumentException(FOREIGN_CURSOR));
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.cenotaph.hub.s3;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cenotaph.hub.connector.ObjectStore;
@@ -22,26 +20,15 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * between the pages of the other. There, each page is cut from both listings of the whole folder.
  */
 record FolderPages(S3Calls calls, SideBySide each) {
-  /** A cursor begins with one of these, and goes on with the last name or the server's token. */
-  private static final String AFTER_NAME = "n";
-
-  private static final String AT_TOKEN = "t";
-
+  /** A cursor is the server's token. On a server with real folders, that is the last key. */
   ObjectStore.Listing<S3Object> page(String folder, String cursor, int limit) throws StoreFailure {
-    checkArgument(
-        cursor.isEmpty() || cursor.startsWith(AFTER_NAME) || cursor.startsWith(AT_TOKEN),
-        "The cursor is not one that a hub gave");
-    boolean whole =
-        cursor.isEmpty()
-            ? calls.isFolder(folder) && calls.mayHaveVersions()
-            : cursor.startsWith(AFTER_NAME);
-    String from = cursor.isEmpty() ? "" : cursor.substring(1);
-    if (whole) {
-      return cut(folder, folder + from, limit);
+    if ((cursor.isEmpty() || cursor.startsWith(folder))
+        && calls.isFolder(folder)
+        && calls.mayHaveVersions()) {
+      return cut(folder, cursor, limit);
     }
-    ObjectStore.Listing<S3Object> page = calls.objects(folder, from, limit);
-    return new ObjectStore.Listing<>(
-        filled(page.items(), Set.of()), page.next().isEmpty() ? "" : AT_TOKEN + page.next());
+    ObjectStore.Listing<S3Object> page = calls.objects(folder, cursor, limit);
+    return new ObjectStore.Listing<>(filled(page.items(), Set.of()), page.next());
   }
 
   private ObjectStore.Listing<S3Object> cut(String folder, String after, int limit)
@@ -70,10 +57,7 @@ record FolderPages(S3Calls calls, SideBySide each) {
             .limit(limit)
             .map(one -> S3Object.builder().key(one.getKey()).size(one.getValue()).build())
             .toList();
-    String next =
-        rest.size() > limit
-            ? AFTER_NAME + page.get(limit - 1).key().substring(folder.length())
-            : "";
+    String next = rest.size() > limit ? page.get(limit - 1).key() : "";
     return new ObjectStore.Listing<>(filled(page, doubted), next);
   }
 

@@ -309,8 +309,24 @@ class BucketTest {
     String cursor = bucket.names(first("ann"), "").next();
 
     assertThatIllegalArgumentException().isThrownBy(() -> bucket.names(first("zoe"), cursor));
-    assertThatIOException()
-        .isThrownBy(() -> bucket.names(first("zoe"), cursor.replaceFirst("ann", "zoe")));
+    assertThatIOException().isThrownBy(() -> bucket.names(first("zoe"), "/people/zoe/" + cursor));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHubOfTheEarlierReleaseCanPassACursorToTheServer(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    IntStream.range(100, 358).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
+    String cursor = bucket.names(first("ann"), "").next();
+
+    assertThat(
+            server
+                .raw
+                .listObjectsV2(
+                    ask -> ask.bucket(name).prefix("people/ann/").continuationToken(cursor))
+                .contents())
+        .map(one -> one.key())
+        .containsExactly("people/ann/356", "people/ann/357");
   }
 
   @Test
