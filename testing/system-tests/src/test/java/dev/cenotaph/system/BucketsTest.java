@@ -4,6 +4,7 @@ import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.s3.BucketSettings;
@@ -45,20 +46,14 @@ class BucketsTest {
     add(0, "files", s3.createBucket("files", /* versioned= */ true), "fenced");
   }
 
-  private String add(int exitCode, String store, BucketSettings bucket, String level)
+  private String add(
+      int exitCode, String store, BucketSettings bucket, String level, String... more)
       throws IOException {
     Path file = Files.write(folder.resolve("bucket.json"), Json.MAPPER.writeValueAsBytes(bucket));
-    return stage.command(
-        exitCode,
-        "store",
-        "add",
-        store,
-        "--kind",
-        "s3",
-        "--level",
-        level,
-        "--bucket-file",
-        file.toString());
+    String[] words = {
+      "store", "add", store, "--kind", "s3", "--level", level, "--bucket-file", file.toString()
+    };
+    return stage.command(exitCode, ObjectArrays.concat(words, more, String.class));
   }
 
   private void retire(String store) {
@@ -314,7 +309,7 @@ class BucketsTest {
     add(0, "mistyped", whole.apply("no-such-bucket"), "fenced");
     String id = cluster.erase("dee");
     stage.awaitError(id, "mistyped", "check the bucket's name");
-    add(0, "mistyped", other, "fenced");
+    add(0, "mistyped", other, "fenced", "--new-address");
     cluster.awaitComplete(id);
     retire("mistyped");
   }
