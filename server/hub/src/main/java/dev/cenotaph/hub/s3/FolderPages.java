@@ -22,7 +22,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 record FolderPages(S3Calls calls, SideBySide each) {
   /** A cursor is the server's token. On a server with real folders, that is the last key. */
   ObjectStore.Listing<S3Object> page(String folder, String cursor, int limit) throws StoreFailure {
-    if ((cursor.isEmpty() || cursor.startsWith(folder))
+    // A token that ends so is the server's own, and holds only for the order of its walk.
+    boolean afterKey = cursor.startsWith(folder) && !cursor.endsWith(".versions");
+    if ((cursor.isEmpty() || afterKey)
         && calls.isFolder(folder)
         && calls.mayHaveVersions()) {
       return cut(folder, cursor, limit);

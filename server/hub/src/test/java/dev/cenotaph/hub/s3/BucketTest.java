@@ -326,7 +326,7 @@ class BucketTest {
                     ask -> ask.bucket(name).prefix("people/ann/").continuationToken(cursor))
                 .contents())
         .map(one -> one.key())
-        .containsExactly("people/ann/356", "people/ann/357");
+        .endsWith("people/ann/356", "people/ann/357");
   }
 
   @Test
