@@ -24,9 +24,7 @@ record FolderPages(S3Calls calls, SideBySide each) {
   ObjectStore.Listing<S3Object> page(String folder, String cursor, int limit) throws StoreFailure {
     // A token that ends so is the server's own, and holds only for the order of its walk.
     boolean afterKey = cursor.startsWith(folder) && !cursor.endsWith(".versions");
-    if ((cursor.isEmpty() || afterKey)
-        && calls.isFolder(folder)
-        && calls.mayHaveVersions()) {
+    if ((cursor.isEmpty() || afterKey) && calls.isFolder(folder) && calls.mayHaveVersions()) {
       return cut(folder, cursor, limit);
     }
     ObjectStore.Listing<S3Object> page = calls.objects(folder, cursor, limit);
