@@ -84,9 +84,11 @@ class Transport:
     def call(self, nodes: Callable[[bool], Sequence[str]], request: Request) -> Response:
         return Rounds(self).call(nodes, request)
 
-    def once(self, urls: Sequence[str], request: Request) -> Response:
-        """Like `call`, but gives up after one round."""
-        if response := Rounds(self).ask(urls, request):
+    def once(
+        self, urls: Sequence[str], request: Request, within: "Rounds | None" = None
+    ) -> Response:
+        """Like `call`, but gives up after one round, or when the call that it is `within` must."""
+        if response := Rounds(self, within).ask(urls, request):
             return response
         raise Unavailable("No node answered")
 
@@ -175,9 +177,10 @@ def _watched(link: socket.socket, url: str, request: Request) -> Iterator[None]:
 class Rounds:
     """One call's attempts, which share its timeout."""
 
-    def __init__(self, transport: Transport) -> None:
+    def __init__(self, transport: Transport, within: "Rounds | None" = None) -> None:
         self._transport = transport
-        self._deadline = time.monotonic() + transport.timeout_s
+        own_deadline = time.monotonic() + transport.timeout_s
+        self._deadline: float = within._deadline if within else own_deadline
         self._trouble = "there is no such node"
         self._ended = 0
 

@@ -28,6 +28,8 @@ export interface Request {
 
 /** One call's attempts, which share its timeout. */
 export interface Rounds {
+  /** On the clock of `performance.now`. */
+  deadline: number;
   /** Whether a whole round has failed. */
   failed(): boolean;
   /** Tries each node once, until one gives a final answer. */
@@ -109,18 +111,18 @@ export class Transport {
     }
   }
 
-  /** Like `call`, but gives up after one round. */
-  async once(urls: readonly string[], request: Request): Promise<Response> {
-    const response = await this.rounds().ask(urls, request);
+  /** Like `call`, but gives up after one round, or when the call that it is `within` must. */
+  async once(urls: readonly string[], request: Request, within?: Rounds): Promise<Response> {
+    const response = await this.rounds(within?.deadline).ask(urls, request);
     if (!response) throw new Unavailable("No node answered");
     return response;
   }
 
-  rounds(): Rounds {
-    const deadline = performance.now() + this.timeoutMs;
+  rounds(deadline = performance.now() + this.timeoutMs): Rounds {
     let trouble = "there is no such node";
     let ended = 0;
     return {
+      deadline,
       failed: () => ended > 0,
       ask: async (urls, request) => {
         for (const url of this.#inOrder(urls)) {
