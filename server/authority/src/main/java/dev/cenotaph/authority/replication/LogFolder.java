@@ -16,6 +16,7 @@ import java.util.List;
 final class LogFolder {
   private static final Duration POLL = Duration.ofMillis(5);
   private static final Duration LONGEST_GAP = Duration.ofMillis(500);
+  private static final Duration PROBE_AFTER = Duration.ofSeconds(2);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Path folder;
@@ -55,20 +56,25 @@ final class LogFolder {
   /**
    * Returns whether a term is on the disk, and halts if it stays away. Ratis changes its term
    * before it saves it. If the save fails, it carries on with the term in memory alone
-   * (RATIS-2645), and after a restart the member could vote or follow in an earlier one. Only time
-   * tells that from a save in progress.
+   * (RATIS-2645), and after a restart the member could vote or follow in an earlier one. A file
+   * that is cut short, or a write of our own that fails, shows that. Otherwise only time tells it
+   * from a save in progress.
    */
   synchronized boolean trySyncTerm(long term) {
     if (term <= syncedTerm) {
       return true;
     }
     try {
-      long saved = new RaftMetaFiles(folder).savedTerm();
+      RaftMetaFiles files = new RaftMetaFiles(folder);
+      long saved = files.savedTerm();
       if (saved < term) {
         long now = System.nanoTime();
         // A pause of the whole process does not count as waiting.
         waitedNanos += Math.min(now - lookedAtNanos, LONGEST_GAP.toNanos());
         lookedAtNanos = now;
+        if (waitedNanos > PROBE_AFTER.toNanos()) {
+          files.probe();
+        }
         if (waitedNanos > PATIENCE.toNanos()) {
           throw new IOException("The file still has term " + saved);
         }

@@ -21,10 +21,18 @@ import org.slf4j.LoggerFactory;
 record RaftMetaFiles(Path folder) {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMetaFiles.class);
 
-  /** It is 0 if the file is cut short. */
+  /** Throws if the file is cut short, which only a failed save does. */
   long savedTerm() throws IOException {
     Properties saved = termAndVote();
-    return whole(saved) ? Long.parseLong(saved.getProperty("term")) : 0;
+    if (!whole(saved)) {
+      throw new IOException(termFile() + " is cut short. The disk may be full");
+    }
+    return Long.parseLong(saved.getProperty("term"));
+  }
+
+  /** Throws if the folder takes no new file. */
+  void probe() throws IOException {
+    Files.delete(Files.write(folder.resolve("probe"), new byte[1]));
   }
 
   /**

@@ -1,15 +1,26 @@
 package dev.cenotaph.authority.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftMetaFilesTest {
   @TempDir Path root;
+
+  @Test
+  void aFailedSaveOfTheTermIsNotTakenForOneInProgress() throws Exception {
+    Files.write(root.resolve("raft-meta"), new byte[0]);
+
+    assertThatIOException()
+        .isThrownBy(new RaftMetaFiles(root)::savedTerm)
+        .withMessageContaining("cut short");
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"raft-meta", "raft-meta.conf"})
