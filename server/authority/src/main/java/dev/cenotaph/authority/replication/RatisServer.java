@@ -3,6 +3,7 @@ package dev.cenotaph.authority.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.members.Membership;
@@ -401,6 +402,21 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
   @Override
   public void close() throws IOException {
     machine.expectClose();
+    division.close();
+    hangUp();
     server.close();
+  }
+
+  /** Ratis waits 3 s on each connection to a silent member, unless its thread is interrupted. */
+  private void hangUp() {
+    Thread closer =
+        new Thread(
+            () -> {
+              Thread.currentThread().interrupt();
+              redial();
+            },
+            "hang-up");
+    closer.start();
+    Uninterruptibles.joinUninterruptibly(closer);
   }
 }

@@ -92,7 +92,8 @@ public final class Replication implements AutoCloseable {
    * authority, and most of its time goes into loading classes, which three threads can share.
    */
   public void startBeside(Io.Action other) throws IOException {
-    CompletableFuture<Void> groups = CompletableFuture.allOf(startApart(fence), startApart(audit));
+    CompletableFuture<Void> groups =
+        CompletableFuture.allOf(apart("start", fence::start), apart("start", audit::start));
     other.run();
     try {
       groups.join();
@@ -102,9 +103,8 @@ public final class Replication implements AutoCloseable {
     }
   }
 
-  private static CompletableFuture<Void> startApart(Member member) {
-    return CompletableFuture.runAsync(
-        () -> Io.run(member::start), task -> new Thread(task, "start").start());
+  private static CompletableFuture<Void> apart(String thread, Io.Action work) {
+    return CompletableFuture.runAsync(() -> Io.run(work), task -> new Thread(task, thread).start());
   }
 
   /** The newest member list that this node has heard of. */
@@ -165,7 +165,7 @@ public final class Replication implements AutoCloseable {
 
   @Override
   public void close() {
-    fence.close();
-    audit.close();
+    // Each may wait seconds for silent members.
+    CompletableFuture.allOf(apart("close", fence::close), apart("close", audit::close)).join();
   }
 }
