@@ -22,6 +22,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
@@ -212,7 +213,9 @@ record CertificateAuthority(String certificatePem, String keyPem) {
 
   private static Object parse(String pem) throws IOException {
     try (PEMParser parser = new PEMParser(new StringReader(pem))) {
-      return parser.readObject();
+      Object first = parser.readObject();
+      // "openssl ecparam -genkey" names the curve before the key.
+      return first instanceof ASN1ObjectIdentifier ? parser.readObject() : first;
     }
   }
 

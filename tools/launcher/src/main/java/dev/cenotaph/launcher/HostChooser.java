@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,8 +171,25 @@ final class HostChooser {
     return earlier.stores().stream().filter(old -> old.name().equals(store.name())).findFirst();
   }
 
-  /** A zone that holds a majority takes the cluster with it, so zones count for more than hosts. */
+  /**
+   * A zone that holds a majority takes the cluster with it, so nodes share a host if that prevents
+   * it. Otherwise each gets a host of its own, as far as there are any.
+   */
   private void placeAuthority(List<PlannedNode> nodes) {
+    List<Host> apart = spread(nodes, Host::equals, Host::sharesZone);
+    List<Host> taken =
+        Stream.of(apart, spread(nodes, Host::sharesZone, Host::equals))
+            .filter(
+                all -> all.stream().allMatch(one -> 2 * count(all, one::sharesZone) < all.size()))
+            .findFirst()
+            .orElse(apart);
+    for (int node = 0; node < nodes.size(); node++) {
+      assign(nodes.get(node).name(), taken.get(node), 1);
+    }
+  }
+
+  private List<Host> spread(
+      List<PlannedNode> nodes, BiPredicate<Host, Host> worst, BiPredicate<Host, Host> bad) {
     List<Host> taken = new ArrayList<>();
     for (PlannedNode node : nodes) {
       Host host = fixedHost(node);
@@ -179,13 +197,13 @@ final class HostChooser {
         host =
             open.stream()
                 .min(
-                    comparingLong((Host next) -> count(taken, next::sharesZone))
-                        .thenComparingLong(next -> count(taken, next::equals)))
+                    comparingLong((Host next) -> count(taken, other -> worst.test(next, other)))
+                        .thenComparingLong(next -> count(taken, other -> bad.test(next, other))))
                 .orElseThrow(() -> unplaced(node));
       }
       taken.add(host);
-      assign(node.name(), host, 1);
     }
+    return taken;
   }
 
   private static long count(List<Host> among, Predicate<Host> which) {

@@ -120,6 +120,16 @@ class CaChangeTest {
     assertThat(node.certificate().getIssuerX500Principal().getName()).endsWith("company");
   }
 
+  @Test
+  void aKeyMayFollowTheNameOfItsCurve() throws IOException {
+    CertificateAuthority company = CertificateAuthority.create("company");
+    String curve = "-----BEGIN EC PARAMETERS-----\nBggqhkjOPQMBBw==\n-----END EC PARAMETERS-----\n";
+
+    trust(company.certificatePem(), curve + company.keyPem());
+
+    assertThat(keys.trustedPem()).contains(company.certificatePem());
+  }
+
   private void trust(String certificatePem, String keyPem) throws IOException {
     var own =
         new OwnCa(

@@ -116,6 +116,14 @@ class HostChooserTest {
   }
 
   @Test
+  void authorityNodesShareNoHostIfAZoneHasAMajorityAnyway() {
+    String lopsided =
+        hosts(5, 1).replace("h4.z0.example`, `zone`: `z0", "h4.z1.example`, `zone`: `z1");
+
+    assertThat(most(init(lopsided, NEW).authority(), this::host)).isOne();
+  }
+
+  @Test
   void theStoresFirstPrimariesAreSpreadOverTheHosts() {
     ClusterMap map = init(hosts(3, 0), NEW);
     List<NodeSpec> primaries =
