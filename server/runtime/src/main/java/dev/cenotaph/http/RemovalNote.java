@@ -1,14 +1,12 @@
 package dev.cenotaph.http;
 
 import dev.cenotaph.core.DurableFiles;
-import dev.cenotaph.core.Io;
-import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.members.RemovalFile;
 import dev.cenotaph.protocol.v1.MemberList;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -17,40 +15,26 @@ import java.nio.file.Path;
  * otherwise take each other for a new cluster, and found a second authority.
  */
 public final class RemovalNote {
-  public static final String FILE = "removals.json";
-  private static final int FORMAT = 1;
-
-  @SuppressWarnings("ArrayRecordComponent") // Jackson writes it as base64.
-  private record Contents(int format, String clusterId, byte[] listBase64) {
-    Contents {
-      Formats.check(format, FORMAT);
-    }
-  }
+  public static final String FILE = RemovalFile.NAME;
 
   private final NodeConfig config;
   private final Path file;
 
   RemovalNote(NodeConfig config, Path configFile) {
     this.config = config;
-    file = configFile.toAbsolutePath().resolveSibling(FILE);
+    file = RemovalFile.beside(configFile);
   }
 
   /** The list is empty unless it outdates the node's configuration. */
   MemberList load() {
-    if (Files.exists(file)) {
-      Contents saved = Json.read(file, Contents.class);
-      MemberList list = Io.call(() -> MemberList.parseFrom(saved.listBase64));
-      if (saved.clusterId.equals(config.cluster().id()) && outdatesConfig(list)) {
-        return list;
-      }
-    }
-    return MemberList.getDefaultInstance();
+    MemberList list = RemovalFile.read(file, config.cluster().id());
+    return outdatesConfig(list) ? list : MemberList.getDefaultInstance();
   }
 
   /** Saves the list if it outdates the node's configuration. */
   void keep(MemberList list) throws IOException {
     if (outdatesConfig(list) && load().getVersion() < list.getVersion()) {
-      Contents contents = new Contents(FORMAT, config.cluster().id(), list.toByteArray());
+      RemovalFile contents = RemovalFile.of(config.cluster().id(), list);
       DurableFiles.replace(file, Json.MAPPER.writeValueAsBytes(contents));
     }
   }

@@ -120,17 +120,24 @@ public final class LocalCluster {
   }
 
   /**
-   * Returns when every node serves, but for those of retired stores, which never will and are
-   * stopped.
+   * Returns when every node serves, but for removed members, and those of retired stores, which
+   * never will and are stopped.
    *
    * @return those stores
    */
   public Set<String> awaitAllReady() throws IOException {
-    await(nodes(), node -> storeOf(node) != null || node.isReady());
+    List<LocalNode> inService = new ArrayList<>(nodes());
+    await(
+        inService,
+        node -> {
+          if (!inService.stream().allMatch(LocalNode::isRemoved)) {
+            inService.removeIf(LocalNode::isRemoved);
+          }
+          return storeOf(node) != null || !inService.contains(node) || node.isReady();
+        });
     Supplier<Set<String>> retiredStores =
         Suppliers.memoizeWithExpiration(new RetiredStores(layout)::get, ASK_WHO_RETIRED);
     Set<String> retired = new TreeSet<>();
-    List<LocalNode> inService = new ArrayList<>(nodes());
     await(
         inService,
         node -> {

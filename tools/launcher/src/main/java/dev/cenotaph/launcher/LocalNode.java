@@ -16,6 +16,8 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Trust;
+import dev.cenotaph.protocol.members.Membership;
+import dev.cenotaph.protocol.members.RemovalFile;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -178,6 +180,12 @@ public final class LocalNode {
     } catch (IOException notYet) {
       return false;
     }
+  }
+
+  /** Whether this is an authority node that has heard of its own removal, and so never serves. */
+  public boolean isRemoved() {
+    Path note = RemovalFile.beside(folder().config());
+    return new Membership(RemovalFile.read(note, layout.cluster().clusterId())).removed(name);
   }
 
   /** Whether a store node says that it has seen history which the authority lacks. */

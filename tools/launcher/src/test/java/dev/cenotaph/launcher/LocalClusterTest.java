@@ -7,6 +7,8 @@ import com.sun.net.httpserver.HttpServer;
 import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.members.RemovalFile;
+import dev.cenotaph.protocol.v1.MemberList;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -93,6 +95,20 @@ class LocalClusterTest {
     node.pause();
     later.down();
     assertThat(cluster.nodes()).noneMatch(LocalNode::isRunning);
+  }
+
+  @Test
+  void aRemovedMemberThatIsStillInTheFilesStopsNoOther() throws IOException {
+    MemberList.Builder list = MemberList.newBuilder();
+    list.addRemovedBuilder().setName("authority-2");
+    Secrets.write(
+        RemovalFile.beside(cluster.node("authority-2").folder().config()),
+        RemovalFile.of(layout.cluster().clusterId(), list.build()));
+
+    LocalCluster.running(layout, node -> node.equals("authority-2") ? List.of("false") : fake(node))
+        .up();
+
+    assertThat(cluster.nodes()).filteredOn(LocalNode::isRunning).hasSize(3);
   }
 
   @Test

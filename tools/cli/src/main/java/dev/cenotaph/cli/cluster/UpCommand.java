@@ -64,6 +64,14 @@ public final class UpCommand extends ClusterCommand {
                 dir, new Plan(topology, Objects.requireNonNullElse(basePort, Ports.DEFAULT_BASE)));
     LocalCluster cluster = LocalCluster.of(layout);
     mention(cluster.up());
+    cluster.nodes().stream()
+        .filter(LocalNode::isRemoved)
+        .forEach(
+            node ->
+                progress()
+                    .printf(
+                        "%1$s was removed, so it stays stopped. Run \"cenotaph authority remove %1$s\" to take it out of the files.%n",
+                        node.name()));
     Result result =
         new Result(
             Layout.clusterFile(layout.dir()).toString(),
