@@ -12,8 +12,10 @@ import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,6 +174,23 @@ class AuthorityMembersTest {
       cluster.awaitComplete(cluster.erase("bo"));
 
       soon().until(this::aLeaderThatIsStoppedHandsOver);
+    }
+  }
+
+  @Test
+  void anInterruptedAdditionIsFinishedThoughTheAuthorityWaitsForItsNode() throws Exception {
+    try (TestCluster first = TestCluster.up(dir, TestCluster.ledgerAndCopy())) {
+      cluster = first;
+      AuthorityEdits files = new AuthorityEdits(dir);
+      NodeConfig draft = files.draft(List.of(), null);
+      files.noteUnreported(draft.name());
+      Map<String, Object> addition = addition(draft.self());
+      addition.put("token_sha256", Grant.of(draft.name(), Role.NODE, draft.token()).tokenSha256());
+      cluster.operate("POST", MEMBERS, addition).expect(200);
+      cluster.processes.down();
+      cluster.processes.startAll();
+
+      assertThat(run(0, "authority", "add", "--wait")).contains("authority-3 has joined");
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.http.Bodies;
@@ -105,11 +106,13 @@ public final class MemberRoutes implements Consumer<Routes> {
     if (!now.allNames().contains(name) && !now.removed(name)) {
       throw new Problem(404, "No authority node has this name");
     }
-    if (now.names().contains(name) && now.names().size() > Membership.FEWEST && !now.changing()) {
+    boolean busy = now.changing() && !now.list().getJoined().getName().equals(name);
+    if (now.names().contains(name) && now.names().size() > Membership.FEWEST && !busy) {
       checkRestServes(now.othersThan(name));
     }
     MemberChange.Builder removal = MemberChange.newBuilder().setRemove(name);
     if (controls.peek(view -> view.controls().level()).orElse(0) >= LEVEL_OF_LAST_TOKENS) {
+      removal.setEvenIfJoined(true);
       configured.stream()
           .filter(grant -> grant.role() == Role.NODE && grant.name().equals(name))
           .forEach(grant -> removal.setLastTokenSha256(grant.tokenSha256()));
@@ -142,7 +145,12 @@ public final class MemberRoutes implements Consumer<Routes> {
   }
 
   private Membership members() {
-    return Calls.await(controls.read(view -> view.controls().members()));
+    try {
+      return Calls.await(controls.read(view -> view.controls().members()));
+    } catch (UnavailableException e) {
+      // The authority may be waiting for a node that the operator's files do not have yet.
+      throw new Problem(503, e.getMessage()).with("known_nodes", sightings.get().keySet());
+    }
   }
 
   private AuthorityMember checked(Addition asked) {

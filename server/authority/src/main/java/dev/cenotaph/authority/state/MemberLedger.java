@@ -39,7 +39,7 @@ final class MemberLedger {
         return add(change.getAdd(), intent);
       }
       case REMOVE -> {
-        return remove(change.getRemove(), change.getLastTokenSha256(), intent);
+        return remove(change, intent);
       }
       case DONE -> {
         if (change.getDone() == list.getVersion()) {
@@ -82,7 +82,11 @@ final class MemberLedger {
     return Outcome.newBuilder();
   }
 
-  private Outcome.Builder remove(String name, String lastToken, Intent intent) {
+  private Outcome.Builder remove(MemberChange change, Intent intent) {
+    String name = change.getRemove();
+    String lastToken = change.getLastTokenSha256();
+    // This gives the members from before the addition again, so it needs no wait for their leases.
+    boolean undoes = change.getEvenIfJoined() && list.getJoined().getName().equals(name);
     Membership now = new Membership(list);
     int index = now.names().indexOf(name);
     if (!now.intended().contains(name)) {
@@ -92,7 +96,7 @@ final class MemberLedger {
     }
     if (index < 0) {
       list = next().setLeaving(list.getJoining()).build();
-    } else if (now.changing()) {
+    } else if (now.changing() && !undoes) {
       return busy();
     } else if (list.getMembersCount() <= Membership.FEWEST) {
       return conflict("The authority needs " + Membership.FEWEST + " members; add one first");

@@ -36,6 +36,19 @@ class MemberListTest extends AuthorityFixture {
   }
 
   @Test
+  void aNodeThatHasCaughtUpCanBeGivenUpBeforeItsAdditionEnds() {
+    accepted(add(3));
+    moveOn();
+
+    refused(remove(0).setEvenIfJoined(true), "authority-3 is still joining");
+    accepted(remove(3).setEvenIfJoined(true));
+    assertThat(members().names()).hasSize(3);
+    moveOn();
+
+    assertThat(members().removed("authority-3")).isTrue();
+  }
+
+  @Test
   void thereAreThreeToSevenMembersAndNoNameOrAddressIsShared() {
     refused(remove(0), "add one first");
     for (int node = 3; node < Membership.MOST; node++) {

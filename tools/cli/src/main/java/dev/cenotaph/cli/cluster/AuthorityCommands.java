@@ -3,6 +3,7 @@ package dev.cenotaph.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.cli.ClusterCommand;
@@ -113,19 +114,14 @@ public final class AuthorityCommands {
           !local || (host == null && hostDir == null && basePort == null),
           "--host, --host-dir and --base-port are for a cluster from \"cenotaph init\"");
       AuthorityEdits files = new AuthorityEdits(dir);
-      NodeConfig draft = unfinishedOrNew(files, local);
+      Optional<NodeConfig> awaited = awaited(files);
+      NodeConfig draft = awaited.isPresent() ? awaited.get() : unfinishedOrNew(files, local);
       NodeSpec node = draft.self();
       String name = node.name();
       progress().println("Adding " + name + " at " + node.http() + ".");
       files.noteUnreported(name);
-      String hash = Grant.of(name, Role.NODE, draft.token()).tokenSha256();
       var now =
-          new AuthorityMembers(
-              httpApi()
-                  .post(
-                      AuthorityMembers.PATH,
-                      new Addition(
-                          name, node.http(), node.rpc(), node.frames(), node.raft(), hash)));
+          new AuthorityMembers(awaited.isPresent() ? MissingNode.getInstance() : announce(draft));
       files.enter(draft);
 
       LocalNode process = local ? localCluster().node(name) : null;
@@ -159,6 +155,19 @@ public final class AuthorityCommands {
               ? name + " has joined. " + now.summary()
               : name + " is joining. \"cenotaph authority list\" shows when it is a member.");
       files.noteReported();
+    }
+
+    /**
+     * An interrupted run's node, if the authority has accepted it and now cannot start without it.
+     */
+    private Optional<NodeConfig> awaited(AuthorityEdits files) throws IOException {
+      Optional<String> name = files.unreported();
+      for (NodeSpec member : clusterFile().map().authority()) {
+        if (name.isPresent() && AuthorityMembers.waitsWith(httpApi(), member.name(), name.get())) {
+          return files.find(name.get()).filter(node -> host == null || hostOf(node).equals(host));
+        }
+      }
+      return Optional.empty();
     }
 
     private NodeConfig unfinishedOrNew(AuthorityEdits files, boolean local) throws IOException {
@@ -206,6 +215,15 @@ public final class AuthorityCommands {
               .find(joined.get())
               .filter(node -> hostOf(node).equals(host))
               .map(NodeConfig::name);
+    }
+
+    private JsonNode announce(NodeConfig draft) throws IOException {
+      NodeSpec node = draft.self();
+      String hash = Grant.of(node.name(), Role.NODE, draft.token()).tokenSha256();
+      return httpApi()
+          .post(
+              AuthorityMembers.PATH,
+              new Addition(node.name(), node.http(), node.rpc(), node.frames(), node.raft(), hash));
     }
 
     private static String hostOf(NodeConfig node) {

@@ -18,6 +18,20 @@ record AuthorityMembers(JsonNode answer) {
     return new AuthorityMembers(api.get(PATH));
   }
 
+  /** Whether a member that cannot give its list says that the list has this node. */
+  static boolean waitsWith(HttpApi api, String member, String node) throws IOException {
+    try {
+      api.getFrom(member, PATH);
+      return false;
+    } catch (Failure e) {
+      return e.problem()
+          .path("known_nodes")
+          .valueStream()
+          .map(JsonNode::asText)
+          .anyMatch(node::equals);
+    }
+  }
+
   /** Waits through outages too. {@code meanwhile} may throw, to end the wait. */
   static AuthorityMembers await(HttpApi api, Predicate<AuthorityMembers> done, Io.Action meanwhile)
       throws IOException, InterruptedException {

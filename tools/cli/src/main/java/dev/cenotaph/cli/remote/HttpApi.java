@@ -177,12 +177,17 @@ public final class HttpApi {
 
   /** Returns if the node serves, and otherwise says why not. */
   public void checkReady(String node) throws IOException {
-    json(places.call(node, at -> send(at, "GET", "/readyz", STATUS_TIMEOUT)));
+    getFrom(node, "/readyz");
   }
 
   /** What one authority node says of itself. */
   public JsonNode memberStatus(String node) throws IOException {
-    return json(places.call(node, at -> send(at, "GET", "/v1/cluster", STATUS_TIMEOUT)));
+    return getFrom(node, "/v1/cluster");
+  }
+
+  /** Asks one node, and waits only briefly. */
+  public JsonNode getFrom(String node, String path) throws IOException {
+    return json(places.call(node, at -> send(at, "GET", path, STATUS_TIMEOUT)));
   }
 
   /** The authority node that leads the fence log. Each knows only whether it does itself. */
@@ -216,7 +221,7 @@ public final class HttpApi {
   }
 
   public JsonNode archive(String node) throws IOException {
-    return json(places.call(node, at -> send(at, "GET", "/v1/archive", STATUS_TIMEOUT)));
+    return getFrom(node, "/v1/archive");
   }
 
   public JsonNode scrub(String node) throws IOException {
