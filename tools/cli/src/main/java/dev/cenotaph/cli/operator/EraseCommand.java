@@ -204,7 +204,7 @@ public final class EraseCommand extends ClusterCommand {
           "--by reads standard input, and takes no subject or --file");
       DirectoryLookup person =
           yes || dryRun
-              ? DirectoryLookup.readAlone(by, System.in, System.console() != null, progress())
+              ? DirectoryLookup.readAlone(by, System.in, ProgressBar.onTerminal(), progress())
               : DirectoryLookup.read(by, System.in, progress());
       List<String> subjects = person.subjects(httpApi(), ticket, literalIds);
       if (ticket.isEmpty() && !dryRun) {

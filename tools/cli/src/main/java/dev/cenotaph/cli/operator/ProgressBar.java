@@ -46,7 +46,7 @@ final class ProgressBar {
   }
 
   @SuppressWarnings("SystemConsoleNull") // Console.isTerminal needs Java 22.
-  private static boolean onTerminal() {
+  static boolean onTerminal() {
     return System.console() != null;
   }
 }
