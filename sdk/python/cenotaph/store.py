@@ -172,7 +172,7 @@ class Store:
         first = next(self._turns)
         rounds = Rounds(self._transport)
         while True:
-            shards = self._shards(afresh=rounds.failed or self._doubted)
+            shards = self._shards(afresh=rounds.failed or self._doubted, within=rounds)
             silent = False
             for shard in (shards[(first + step) % len(shards)] for step in range(len(shards))):
                 path = f"/v1/jobs/take?shard={shard.number}&modulus={shard.modulus}"
@@ -258,7 +258,7 @@ class Store:
         """Each round makes the request afresh, for the shard that has the subject by then."""
         rounds = Rounds(self._transport)
         while True:
-            shard = self._shard_of(subject, afresh=rounds.failed)
+            shard = self._shard_of(subject, afresh=rounds.failed, within=rounds)
             if response := rounds.ask(shard.urls, self._named(request(shard.number))):
                 return response
             rounds.rest()
@@ -273,17 +273,17 @@ class Store:
     def _known_shard(self, subject: str) -> int | None:
         return self._shard_of(subject).number if self._table else None
 
-    def _shard_of(self, subject: str, afresh: bool = False) -> _Shard:
+    def _shard_of(self, subject: str, afresh: bool = False, within: Rounds | None = None) -> _Shard:
         crc = zlib.crc32(checked(subject).encode("ascii"))
-        return next(one for one in self._shards(afresh) if crc % one.modulus == one.residue)
+        return next(one for one in self._shards(afresh, within) if crc % one.modulus == one.residue)
 
-    def _shards(self, afresh: bool = False) -> list[_Shard]:
+    def _shards(self, afresh: bool = False, within: Rounds | None = None) -> list[_Shard]:
         if not self._table:
             self._read_table(partial(self._transport.call, lambda failed: self._members))
         elif afresh:
             # A store with a lease serves while the authority is away.
             with suppress(Unavailable):
-                self._read_table(partial(self._transport.once, self._members))
+                self._read_table(partial(self._transport.once, self._members, within=within))
         return self._table
 
     def _read_table(self, ask: Callable[[Request], Response]) -> None:

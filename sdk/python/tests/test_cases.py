@@ -7,6 +7,7 @@ The node "stray" is another store's, and takes any call that does not name its s
 
 import io
 import json
+import socket
 import ssl
 import subprocess
 import threading
@@ -142,6 +143,22 @@ def test_an_answer_that_is_cut_within_its_headers_is_no_answer() -> None:
             Transport("any", None, 20).once(
                 [f"http://127.0.0.1:{server.server_port}"], Request("GET", "/")
             )
+
+
+def test_silent_members_do_not_take_a_call_past_its_timeout() -> None:
+    with Nodes({"answers": {}, "tables": [[{"shard": 0, "modulus": 1, "node": "a"}]]}) as nodes:
+        members = [nodes.urls["authority"]]
+        store = cenotaph.Store("jobs", Transport("any", None, 5), members)
+        slow = {"first": {"status": 404}, "after_s": 2.5, "status": 503}
+        nodes.answers["a GET /v1/subjects/ann/rows/k"] = slow
+        assert store.get("ann", "k") is None
+        silent = nodes.enter_context(socket.create_server(("127.0.0.1", 0)))
+        members[:] = [f"http://127.0.0.1:{silent.getsockname()[1]}"] * 3
+
+        began = time.monotonic()
+        with pytest.raises(cenotaph.Unavailable):
+            store.get("ann", "k")
+        assert time.monotonic() - began < 7.4
 
 
 def test_a_file_is_no_value() -> None:

@@ -1,6 +1,6 @@
 import { crc32 } from "node:zlib";
 import { CenotaphError, Refused, Unavailable } from "./errors.js";
-import { items, post, type Request, type Response, type Transport } from "./http.js";
+import { items, post, type Request, type Response, type Rounds, type Transport } from "./http.js";
 import { checked, segment } from "./ids.js";
 import { type Key, Keys } from "./keys.js";
 
@@ -162,7 +162,7 @@ export class Store {
     const body = { max: most, visibility_s: visibilityMs / 1000 };
     const first = this.#turns++;
     for (const rounds = this.transport.rounds(); ; await rounds.rest()) {
-      const shards = await this.#shards(rounds.failed() || this.#doubted);
+      const shards = await this.#shards(rounds.failed() || this.#doubted, rounds);
       let silent = false;
       for (let step = 0; step < shards.length; step++) {
         const shard = shards[(first + step) % shards.length]!;
@@ -269,7 +269,7 @@ export class Store {
   /** Each round makes the request afresh, for the shard that has the subject by then. */
   async #callShard(subject: string, request: (shard: number) => Request): Promise<Response> {
     for (const rounds = this.transport.rounds(); ; await rounds.rest()) {
-      const owner = await this.#shardOf(subject, rounds.failed());
+      const owner = await this.#shardOf(subject, rounds.failed(), rounds);
       const response =
         owner && (await rounds.ask(urlsOf(owner), this.#named(request(owner.shard))));
       if (response) return response;
@@ -285,16 +285,16 @@ export class Store {
     return urlsOf((await this.#shards(true)).find((one) => one.shard === shard))[0] === url;
   }
 
-  async #shardOf(subject: string, afresh = false): Promise<Shard | undefined> {
+  async #shardOf(subject: string, afresh = false, within?: Rounds): Promise<Shard | undefined> {
     checked(subject);
-    return ownerIn(await this.#shards(afresh), subject);
+    return ownerIn(await this.#shards(afresh, within), subject);
   }
 
-  async #shards(afresh = false): Promise<Shard[]> {
+  async #shards(afresh = false, within?: Rounds): Promise<Shard[]> {
     if (this.#table.length === 0) {
       await this.#readTable((request) => this.transport.call(() => this.members, request));
     } else if (afresh) {
-      await this.#readTable((request) => this.transport.once(this.members, request)).catch(
+      await this.#readTable((request) => this.transport.once(this.members, request, within)).catch(
         (error) => {
           // A store with a lease serves while the authority is away.
           if (!(error instanceof Unavailable)) throw error;

@@ -53,6 +53,7 @@ async function scripted(t: TestContext, { tables = [], answers, timeout_s = 20 }
   async function answer(call: string, store: unknown): Promise<[number, unknown]> {
     calls.push(call);
     if (call.startsWith("authority GET /v1/shards")) {
+      if (calls.length > 1) await sleep(1000 * (answers[call]?.after_s ?? 0), 0, { ref: false });
       const items = (tables.length > 1 ? tables.shift() : tables[0])?.map(({ node, ...shard }) => {
         return {
           ...shard,
@@ -124,6 +125,18 @@ test("a long list is checked first, and sent as one batch", async (t) => {
   assert.deepEqual(check, { subjects: ["ann@example.com"] });
   assert.deepEqual([first.subjects_to_follow, last.subjects_to_follow], [1, 0]);
   assert.ok(first.batch_key && first.batch_key === last.batch_key);
+});
+
+test("a silent member does not take a call past its timeout", async (t) => {
+  const answers = {
+    "authority GET /v1/shards?store=jobs": { after_s: 60 },
+    "a GET /v1/subjects/ann/rows/k": { after_s: 2.5, status: 503 },
+  };
+  const tables = [[{ shard: 0, modulus: 1, node: "a" }]];
+  const { cluster } = await scripted(t, { answers, tables, timeout_s: 3 });
+  const began = performance.now();
+  await assert.rejects(cluster.store("jobs").get("ann", "k"), { name: "Unavailable" });
+  assert.ok(performance.now() - began < 5400);
 });
 
 test("an export may be longer than the longest string", async (t) => {
