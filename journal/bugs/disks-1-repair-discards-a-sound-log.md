@@ -14,7 +14,7 @@ Under the log's epochs the shard would seem to contain a returning copy that has
 
 ## Cost
 
-After a gap the rows are no prefix of the shard's history, and a queue's added jobs get new ids. The command says that there is a gap. Records behind damage in the log are still not used.
+After a gap the rows are no prefix of the shard's history, and a queue's added jobs get new ids. The command says that there is a gap.
 
 ## Test
 

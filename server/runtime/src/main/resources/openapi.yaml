@@ -2973,12 +2973,14 @@ components:
         set_aside: {type: [string, "null"], description: The backup that holds the rows which the node gave up}
         from_log:
           description: The offsets of the writes that the node's own log added to the copy that was kept
-          type: [object, "null"]
-          required: [after, through]
-          additionalProperties: false
-          properties:
-            after: {type: integer}
-            through: {type: integer}
+          type: array
+          items:
+            type: object
+            required: [after, through]
+            additionalProperties: false
+            properties:
+              after: {type: integer}
+              through: {type: integer}
     SurvivingCopy:
       type: object
       required: [node, backup, offset]

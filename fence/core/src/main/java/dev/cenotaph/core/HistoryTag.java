@@ -20,8 +20,13 @@ public final class HistoryTag {
 
   /** A set that reaches beyond this copy of the log keeps the tag that it has. */
   public static Positions tagged(Positions set, FenceLog log) {
-    long last = set.intersect(LOG).last();
+    long last = lastFence(set);
     return last > log.position() ? set : without(set).plus(tagAt(last, log));
+  }
+
+  /** The set's last position that a log can reach, or 0. */
+  public static long lastFence(Positions set) {
+    return set.intersect(LOG).last();
   }
 
   public static Positions without(Positions set) {
@@ -35,7 +40,7 @@ public final class HistoryTag {
    * @param era the authority's, which is 0 until its first recovery
    */
   public static boolean fits(Positions set, FenceLog log, long era) {
-    long last = set.intersect(LOG).last();
+    long last = lastFence(set);
     Positions tag = set.intersect(TAG);
     if (tag.isEmpty()) {
       return last == 0 || (era == 0 && last <= log.position());

@@ -1,6 +1,7 @@
 package dev.cenotaph.store;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,12 @@ public record RepairReport(
     List<String> absent,
     long recordedOffset,
     @Nullable String setAside,
-    @Nullable Stretch fromLog) {
+    List<Stretch> fromLog) {
+  /** A node of 0.4.0 sends no {@code fromLog}. */
+  public RepairReport {
+    fromLog = Objects.requireNonNullElse(fromLog, List.of());
+  }
+
   /** The offsets after one, up to and including another. */
   public record Stretch(long after, long through) {}
 

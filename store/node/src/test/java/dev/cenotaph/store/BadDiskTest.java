@@ -95,6 +95,28 @@ class BadDiskTest {
     until(() -> put().equals("accepted"));
   }
 
+  @Test
+  void aFullFollowerIsNotSentItsBacklogWhileTheOtherRestarts() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
+    TestNode primary = shard.primary();
+    TestNode full = shard.followers().get(0);
+    TestNode sound = shard.followers().get(1);
+    full.fillDisk(true);
+    until(() -> put().equals("accepted") && shard.authority.state().getInSyncCount() == 2);
+    for (int i = 0; i < 10; i++) {
+      primary.write("ann", "k", TestNode.text("x".repeat(1 << 19)));
+    }
+    long before = full.store().status().durableOffset();
+
+    sound.close();
+    until(() -> full.store().status().durableOffset() > before);
+    shard.start(sound);
+    sound.awaitCaughtUpWith(primary);
+
+    assertThat(full.store().status().durableOffset())
+        .isLessThan(primary.store().status().durableOffset());
+  }
+
   private String put() throws Exception {
     return shard.primary().write("ann", "k", TestNode.text("value")).name();
   }

@@ -13,7 +13,6 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.Engines;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.StoredRow;
-import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.store.data.DataFolder;
@@ -47,7 +46,7 @@ class LogRemainsTest {
 
     assertThat(node.keysOf("ann")).isEqualTo(keys(logStart, 110));
     assertThat(node.count("gone")).isZero();
-    assertThat(report.fromLog()).isEqualTo(new RepairReport.Stretch(logStart, 111));
+    assertThat(report.fromLog()).containsExactly(new RepairReport.Stretch(logStart, 111));
     if (kind == StoreKind.QUEUE) {
       var jobs = node.store().take(1000, Duration.ofHours(1), Duration.ZERO, () -> true).get();
       assertThat(node.store().ack(jobs.stream().map(StoredRow::offset).toList()).get()).isEmpty();
@@ -88,7 +87,7 @@ class LogRemainsTest {
       try (var fences = new FenceLog(new FolderDisk(dir.resolve("fences")), "test");
           var engine = JournaledEngine.open(rows, Engines.of(StoreKind.KEY_VALUE))) {
         fences.append(List.of(Fence.newBuilder().setSubject("gone").setGeneration(2).build()));
-        engine.commit(ProgressMark.OWNER.with(HistoryTag.tagged(Positions.of(1), fences), 7));
+        engine.commit(HistoryTag.tagged(Positions.of(1, (1L << 60) + 7), fences));
       }
       replica.start(NO_TRIMMING);
       node.record.withheldFences = 1;

@@ -10,6 +10,7 @@ import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -256,11 +257,14 @@ class RecoveryTest {
   }
 
   @Test
-  void acceptingADamagedLogKeepsAllThatCameBeforeTheDamage() throws Exception {
+  void acceptingADamagedLogKeepsAllThatCameBeforeTheDamageAndEveryLaterSegment() throws Exception {
     meetDamageAtRow41();
-    node.store().acceptLoss(RepairOptions.NONE).get();
+    RepairReport report = node.store().acceptLoss(RepairOptions.NONE).get();
     node.awaitServing();
-    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 41));
+    int nextSegment = (int) Iterables.getOnlyElement(report.fromLog()).after();
+    assertThat(nextSegment).isBetween(42, 57);
+    assertThat(node.keysOf("ann"))
+        .containsExactlyElementsOf(Iterables.concat(keys(0, 41), keys(nextSegment, 100)));
   }
 
   @Test

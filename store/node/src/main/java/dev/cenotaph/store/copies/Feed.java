@@ -35,6 +35,12 @@ import org.slf4j.LoggerFactory;
 final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
   private static final int WINDOW_BYTES = 8 << 20;
+
+  /**
+   * Enough for copies that are all nearly full to serve reads and deletes again after a restart.
+   */
+  private static final int CATCH_UP_WHILE_FULL_BYTES = 1 << 20;
+
   private static final int DELIVERY_OVERHEAD_BYTES = 256;
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration GATHERING = Duration.ofMillis(16);
@@ -67,12 +73,14 @@ final class Feed {
   private final WriteLog log;
   private final String node;
   private final BooleanSupplier paced;
-  private final BooleanSupplier resting;
+  private final BooleanSupplier full;
+  private final BooleanSupplier anotherHasRoom;
   private Mode mode = Mode.GREETING;
   private long stream;
   private long sentThrough;
   private long bytesSent;
   private long bytesTaken;
+  private long catchUpBytes;
   private long failedAfter = -1;
   private double allowanceBytes;
   private long allowanceNanos;
@@ -88,11 +96,17 @@ final class Feed {
   /** This alone belongs to the feed loop. */
   private @Nullable LogReader reader;
 
-  Feed(Source source, String node, BooleanSupplier paced, BooleanSupplier resting) {
+  Feed(
+      Source source,
+      String node,
+      BooleanSupplier paced,
+      BooleanSupplier full,
+      BooleanSupplier anotherHasRoom) {
     this.source = source;
     this.node = node;
     this.paced = paced;
-    this.resting = resting;
+    this.full = full;
+    this.anotherHasRoom = anotherHasRoom;
     log = source.log();
     greet();
   }
@@ -202,7 +216,13 @@ final class Feed {
   }
 
   private boolean hasRoom() {
-    return bytesSent - bytesTaken < WINDOW_BYTES && !resting.getAsBoolean();
+    return bytesSent - bytesTaken < WINDOW_BYTES && !rests();
+  }
+
+  /** More frames would end a follower whose disk is nearly full. */
+  private boolean rests() {
+    return full.getAsBoolean()
+        && (anotherHasRoom.getAsBoolean() || catchUpBytes >= CATCH_UP_WHILE_FULL_BYTES);
   }
 
   private void startReading() {
@@ -260,6 +280,7 @@ final class Feed {
   private boolean needsDisk(long ofStream) {
     if (unsentValues.isEmpty() && sentThrough == source.recent().end()) {
       mode = Mode.LIVE;
+      catchUpBytes = 0;
       source.loop().execute(this::closeReader);
     } else if (!hasRoom()) {
       mode = Mode.AWAITING_ROOM;
@@ -363,6 +384,7 @@ final class Feed {
   }
 
   private void spend(Delivery.Builder delivery, int bytes) {
+    catchUpBytes += bytes;
     allowanceBytes = Math.max(-WINDOW_BYTES, allowanceBytes - bytes);
     deliver(delivery, bytes);
   }

@@ -205,18 +205,14 @@ final class Leader {
 
   private Follower follower(String node) {
     var state = new FollowerState(clock.nanos());
-    return new Follower(new Feed(source, node, () -> isSpare(node), () -> rests(state)), state);
-  }
-
-  /**
-   * More frames would end a follower whose disk is nearly full, so it gets none while another does.
-   */
-  private boolean rests(FollowerState follower) {
-    CopyProcess self = follower.process();
-    return follower.isFull()
-        && self != null
-        && keepingUp(this::isMember).stream()
-            .anyMatch(other -> !isMember(self) || !stateOf(other).isFull());
+    var feed =
+        new Feed(
+            source,
+            node,
+            () -> isSpare(node),
+            state::isFull,
+            () -> followersRoom() == FollowersRoom.SOME);
+    return new Follower(feed, state);
   }
 
   /** Whether writes go on without a follower, which may then be rebuilt at a gentle pace. */

@@ -1,10 +1,10 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.participant.Tombstones;
-import dev.cenotaph.participant.saga.ProgressMark;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogDamagedException;
 import dev.cenotaph.store.log.RecordCodec;
@@ -29,7 +29,7 @@ public final class RollForward {
   public static Tombstones tombstonesFor(JournaledEngine engine, Optional<Tombstones> ofNode)
       throws IOException {
     return ofNode
-        .filter(held -> held.position() >= ProgressMark.withoutAny(engine.progress()).last())
+        .filter(held -> held.position() >= HistoryTag.lastFence(engine.progress()))
         .orElseThrow(
             () ->
                 new IOException(

@@ -283,6 +283,11 @@ public final class WriteLog implements AutoCloseable {
     return segments.start();
   }
 
+  /** Where the first segment past this offset starts, or the highest offset there can be. */
+  public long nextSegmentStart(long offset) {
+    return segments.nextStart(offset);
+  }
+
   /** Says that the records just after this offset cannot be read. */
   public void damagedAfter(long offset) {
     segments.damagedAfter(offset);

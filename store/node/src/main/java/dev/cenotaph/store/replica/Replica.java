@@ -108,7 +108,7 @@ public final class Replica implements NodeRole {
     // The older backups are of the rows that it gives up, and one may go further than the data.
     context.backups().setAside(backup -> true);
     current.follower().giveUpData();
-    return new RepairReport(null, List.of(), List.of(), 0, aside.folder().toString(), null);
+    return new RepairReport(null, List.of(), List.of(), 0, aside.folder().toString(), List.of());
   }
 
   /** The checkpoint lets a replica that crashes next serve as much as its backup holds. */

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.writable;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
@@ -12,6 +13,8 @@ import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.replication.Recovery;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineage of the source together with those writes
  */
-record LogRemains(RepairReport.Stretch added, Lineage lineage) {
+record LogRemains(List<RepairReport.Stretch> added, Lineage lineage) {
+  long end() {
+    return Iterables.getLast(added).through();
+  }
+
   /**
    * Applies the log to what is ready to be swapped in, or gives null if it has nothing to add.
    *
@@ -34,24 +41,43 @@ record LogRemains(RepairReport.Stretch added, Lineage lineage) {
     try (WriteLog log = new WriteLog(context.layout().writeLog())) {
       boolean continues = log.fit(base) == WriteLog.Fit.FOLLOWS;
       long after = continues ? base.offset() : log.startOffset();
-      if (after < base.offset() || Recovery.readableEnd(log, after) == 0) {
+      List<RepairReport.Stretch> sound = after < base.offset() ? List.of() : soundAfter(log, after);
+      if (sound.isEmpty()) {
         return null;
       }
       getReady.run();
       try (JournaledEngine engine = context.openEngine(context.data().incoming())) {
-        Salvage.rollForward(engine, log, after, fences);
-        long end = engine.marker().offset();
-        var added = new RepairReport.Stretch(after, end);
-        if (continues) {
-          return new LogRemains(added, log.lineage());
+        Lineage lineage = ofBase.through(base.offset());
+        for (RepairReport.Stretch stretch : sound) {
+          Salvage.rollForward(engine, log, stretch.after(), fences);
+          if (continues && stretch.after() == base.offset()) {
+            lineage = log.lineage().through(stretch.through());
+          } else {
+            // Under the log's own epochs, it would seem to contain a copy that has the gap's
+            // writes.
+            LogMarker marker = WriteLog.newHistory(stretch.through(), new SecureRandom());
+            engine.checkpoint(marker);
+            lineage = lineage.then(stretch.after(), marker);
+          }
         }
-        // Under the log's own epochs, it would seem to contain a copy that has the gap's writes.
-        LogMarker marker = WriteLog.newHistory(end, new SecureRandom());
-        engine.checkpoint(marker);
-        return new LogRemains(added, ofBase.through(base.offset()).then(after, marker));
+        return new LogRemains(sound, lineage);
       }
     } catch (LogDamagedException e) {
       return null;
     }
+  }
+
+  /** Damage costs the rest of its segment. */
+  private static List<RepairReport.Stretch> soundAfter(WriteLog log, long start)
+      throws IOException {
+    List<RepairReport.Stretch> sound = new ArrayList<>();
+    for (long after = start; after < log.durableOffset(); ) {
+      long end = Recovery.readableEnd(log, after);
+      if (end > after) {
+        sound.add(new RepairReport.Stretch(after, end));
+      }
+      after = log.nextSegmentStart(Math.max(after, end));
+    }
+    return sound;
   }
 }

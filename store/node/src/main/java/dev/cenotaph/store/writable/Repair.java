@@ -286,7 +286,7 @@ final class Repair {
             absent,
             recordedOffset,
             setAside,
-            remains == null ? null : remains.added());
+            remains == null ? List.of() : remains.added());
     LOG.warn("An operator accepted the loss of the log: {}", report);
     return report;
   }
@@ -316,7 +316,7 @@ final class Repair {
 
   /** Whether a copy may hold records that the chosen one lacks. */
   private boolean isGivenUp(LogMarker copy, Lineage ofBest) {
-    long end = remains == null ? best.reaches().offset() : remains.added().through();
+    long end = remains == null ? best.reaches().offset() : remains.end();
     return copy.offset() > 0 && !ofBest.through(end).includes(copy);
   }
 }

@@ -89,19 +89,28 @@ public final class AcceptLossCommand extends NodeCommand {
     } else {
       lines.add(
           node + " has accepted the loss" + (replicated ? ", and takes over." : " of its log."));
-      RepairReport.Stretch added = report.fromLog();
-      long end = added == null ? kept.offset() : added.through();
-      lines.add(end == 0 ? "No copy held a write, so it starts empty." : "Kept " + describe(kept));
-      if (added != null) {
+      List<RepairReport.Stretch> added = report.fromLog();
+      long end = kept.offset();
+      lines.add(
+          end == 0 && added.isEmpty()
+              ? "No copy held a write, so it starts empty."
+              : "Kept " + describe(kept));
+      for (RepairReport.Stretch stretch : added) {
+        if (stretch.after() > end) {
+          lines.add(
+              "Any writes after offset "
+                  + end
+                  + ", through "
+                  + stretch.after()
+                  + ", are lost, deletes included.");
+        }
+        end = stretch.through();
         lines.add(
             "Added the writes after offset "
-                + added.after()
+                + stretch.after()
                 + " from its log, through "
                 + end
                 + ".");
-        if (added.after() > kept.offset()) {
-          lines.add("Any writes between that copy and those are lost, deletes included.");
-        }
       }
       report.others().forEach(other -> lines.add("Also found " + describe(other)));
       if (replicated) {
@@ -114,7 +123,7 @@ public final class AcceptLossCommand extends NodeCommand {
                     "The log had reached offset %d at least. The writes after offset %d are lost.",
                     report.recordedOffset(),
                     end)
-                : (added == null ? "No" : "No later")
+                : (added.isEmpty() ? "No" : "No later")
                     + " write that the authority knew of is lost. The log's last moments may be.");
       }
     }
