@@ -11,7 +11,10 @@ final class RaceTiming {
   private static final long SPREAD_NANOS = Duration.ofMillis(8).toNanos();
 
   private final Random random;
-  private long earliestNanos;
+
+  /** As a share of the quickest sweep, so that a slow start leaves no lasting delay. */
+  private double earliest;
+
   private int races;
 
   /** A sweep that waited for a lock says nothing of the distance. */
@@ -23,12 +26,12 @@ final class RaceTiming {
 
   /** From the start of the sweep. */
   long nextDelayNanos() {
-    return earliestNanos + random.nextLong(SPREAD_NANOS);
+    return (long) (earliest * quickestNanos) + random.nextLong(SPREAD_NANOS);
   }
 
   void ended(boolean aWriterWon, Duration sweep) {
     quickestNanos = Math.min(quickestNanos, sweep.toNanos());
-    long step = quickestNanos / (2L * ++races + 2);
-    earliestNanos = Math.max(0, earliestNanos + (aWriterWon ? step : -step));
+    double step = 1.0 / (2 * ++races + 2);
+    earliest = Math.max(0, earliest + (aWriterWon ? step : -step));
   }
 }

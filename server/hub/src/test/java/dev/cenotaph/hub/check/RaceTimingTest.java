@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,5 +22,14 @@ class RaceTimingTest {
       timing.ended(leadNanos > 0, roundTrip.multipliedBy(2));
     }
     assertThat(close).isGreaterThan(40);
+  }
+
+  @Test
+  void aSlowFirstSweepDoesNotKeepTheWritersLate() {
+    RaceTiming timing = new RaceTiming(new Random(1));
+    timing.ended(/* aWriterWon= */ true, Duration.ofSeconds(5));
+    timing.ended(/* aWriterWon= */ false, Duration.ofMillis(20));
+
+    assertThat(Duration.ofNanos(timing.nextDelayNanos())).isLessThan(Duration.ofMillis(20));
   }
 }
