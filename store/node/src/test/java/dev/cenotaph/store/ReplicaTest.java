@@ -121,6 +121,20 @@ class ReplicaTest {
   }
 
   @Test
+  void itTakesNoWriteWhileItsDiskIsNearlyFull() throws Exception {
+    startBoth(StoreKind.KEY_VALUE);
+    replica.fillDisk(true);
+
+    primary.put("ann", 10, 15);
+
+    until(() -> replica.store().status().notServing() != null || replica.count("ann") > 10);
+    assertThat(replica.count("ann")).isEqualTo(10);
+    assertThat(replica.store().status().notServing()).contains("nearly full");
+    replica.fillDisk(false);
+    replica.awaitCaughtUpWith(primary);
+  }
+
+  @Test
   void aRestoredReplicaReplaysTheLogThroughItsGate() throws Exception {
     startBoth(StoreKind.KEY_VALUE);
     replica.store().backup().get();

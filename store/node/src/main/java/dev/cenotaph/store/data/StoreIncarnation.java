@@ -153,6 +153,14 @@ public final class StoreIncarnation implements OpenData, Closeable {
     return opened;
   }
 
+  @Override
+  public void requireRoom() throws IOException {
+    Path full = context.room().full(context.identity().shard(), context.layout());
+    if (full != null) {
+      throw new IOException("The disk of " + full + " is nearly full. Free some space");
+    }
+  }
+
   /** Why the gate is shut, or null if the node serves. */
   public @Nullable String notServing() {
     if (closed) {

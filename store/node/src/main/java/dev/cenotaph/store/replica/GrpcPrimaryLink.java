@@ -163,6 +163,7 @@ final class GrpcPrimaryLink implements PrimaryLink, AutoCloseable {
     channel.resetConnectBackoff();
     seeding = true;
     try {
+      store.requireRoom();
       Position position = position(context.identity().shard(), from);
       blocking(
           () ->

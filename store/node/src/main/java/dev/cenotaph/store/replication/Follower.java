@@ -321,6 +321,9 @@ public final class Follower {
         target = piece.getDurableOffset();
       }
       lag.heard(piece.getDurableOffset());
+      if (piece.getValueOffset() != 0 || piece.getFramesCount() > 0) {
+        data.requireRoom();
+      }
       if (piece.getValueOffset() != 0) {
         files.receive(piece.getValueOffset(), piece.getValue());
       }

@@ -1,5 +1,7 @@
 package dev.cenotaph.store.replication;
 
+import java.io.IOException;
+
 /** An open engine, behind its gate, that takes a log's records. Calls may wait for its disk. */
 public interface OpenData {
   Replayer replayer();
@@ -25,4 +27,7 @@ public interface OpenData {
   void open();
 
   boolean opened();
+
+  /** Throws if one of the copy's disks is nearly full. */
+  default void requireRoom() throws IOException {}
 }
