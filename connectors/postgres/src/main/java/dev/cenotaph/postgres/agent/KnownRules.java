@@ -18,12 +18,13 @@ import java.util.List;
 final class KnownRules {
   /**
    * A description's digest is of the file, which need not list the tables that their comments
-   * declare.
+   * declare. A migration that changes ids changes whose rows are whose, as a rule does.
    */
   private static final String NEWEST =
       """
       SELECT concat(digest, (SELECT encode(sha256(convert_to(jsonb_agg(listed ORDER BY listed)::text, 'UTF8')), 'hex')
-        FROM cenotaph.attached, jsonb_extract_path(rule, 'listed') listed)), attached_at_ms
+        FROM cenotaph.attached, jsonb_extract_path(rule, 'listed') listed),
+        (SELECT ids_changed_at_ms FROM cenotaph.state)), attached_at_ms
       FROM cenotaph.description ORDER BY 2 DESC LIMIT 1""";
 
   record Attached(String digest, long atMs) {}
@@ -71,7 +72,9 @@ final class KnownRules {
   /** The agent's own file speaks for an attach that it was not there to see. */
   List<StoreFault> faults(Sql sql) throws SQLException, IOException {
     if (!follow(sql)) {
-      return fault("was restored with older rules than it has had; attach again", true);
+      return fault(
+          "was restored with older rules than it has had; attach again, and repeat any \"attach --after\" that it has lost",
+          true);
     }
     return sql.holds("SELECT ? IN (SELECT digest FROM cenotaph.description)", ofTheFile)
         ? List.of()

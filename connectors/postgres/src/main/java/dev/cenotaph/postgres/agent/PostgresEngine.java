@@ -100,14 +100,21 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
   private final AtomicLong published = new AtomicLong();
   private final Drain drain;
   private final Standbys standbys;
+  private final KnownRules rules;
   private final ErasureRecord record;
   private final Unsharing unsharing;
   private long concealedAt;
   private volatile Positions progress = Positions.NONE;
 
-  PostgresEngine(Database database, ErasureRecord record, Inspector inspector, Standbys standbys)
+  PostgresEngine(
+      Database database,
+      ErasureRecord record,
+      Inspector inspector,
+      Standbys standbys,
+      KnownRules rules)
       throws IOException {
     this.standbys = standbys;
+    this.rules = rules;
     this.database = database;
     link = database.patientLink("sweeper");
     fences = database.yieldingLink("fences");
@@ -321,6 +328,10 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
   public void grant(Supplier<Duration> left) throws IOException {
     fences.transaction(
         sql -> {
+          if (!rules.follow(sql)) {
+            // Older rules would show and accept what the newest hide.
+            return 0L;
+          }
           // Every fence is in, so every undated row has been found.
           long now =
               sql.number(

@@ -47,6 +47,10 @@ public final class PostgresStore implements SharedStore {
       WITH gone AS (DELETE FROM cenotaph.refusal WHERE boot_id = ? AND id = ANY (?))
       SELECT setval('cenotaph.post_taken', ?) WHERE ? = cenotaph.epoch()""";
 
+  /** A slow disk must not make the agent look dead. */
+  private static final String BEAT =
+      "SELECT nextval('cenotaph.heartbeat'), cenotaph_private.mind_clock(), set_config('synchronous_commit', 'off', true)";
+
   private final Database database;
   private final PostgresEngine engine;
   private final Inspector verifier;
@@ -68,7 +72,6 @@ public final class PostgresStore implements SharedStore {
     record = parts.register(new ErasureRecord(disk));
     database = parts.register(new Database(config, node, record, keys));
     database.control().stepwise(sql -> primaries.serve(sql, config.url()));
-    database.control().patiently(UnloggedSequences::mend);
     address = address(file);
     rules = new KnownRules(disk, config);
     database.control().stepwise(rules::follow);
@@ -85,7 +88,7 @@ public final class PostgresStore implements SharedStore {
                 Stream.concat(lagging.follow(sql).stream(), primaries.faults().stream()).toList());
     engine =
         new PostgresEngine(
-            database, record, verifier, parts.register(new Standbys(config.standbys())));
+            database, record, verifier, parts.register(new Standbys(config.standbys())), rules);
     parts.register(engine.unsharing());
     reader = parts.register(new RowReader(database));
     custody =
@@ -204,11 +207,7 @@ public final class PostgresStore implements SharedStore {
 
   @Override
   public void beat() throws IOException {
-    database
-        .control()
-        .transaction(
-            sql ->
-                sql.number("SELECT nextval('cenotaph.heartbeat'), cenotaph_private.mind_clock()"));
+    database.control().transaction(sql -> sql.number(BEAT));
   }
 
   @Override

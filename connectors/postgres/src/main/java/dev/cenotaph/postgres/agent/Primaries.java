@@ -32,13 +32,17 @@ final class Primaries implements Closeable {
   private volatile List<Primary> seen = List.of();
   private volatile List<Primary> ours = List.of();
 
-  /** It has asked every server once before it returns. */
+  /** If the file names several servers, it has asked each once before it returns. */
   Primaries(PostgresConfig config, Disk disk) {
     this.config = config;
     memo = new Memo<>(disk, "primary", Served.class);
     hosts = Primary.hosts(config.url());
     if (hosts.size() > 1 || !config.standbys().isEmpty()) {
       lookAround();
+    } else {
+      // A failover may point the one address at another server, and leave open connections as they
+      // are.
+      loop.schedule(BETWEEN_LOOKS, this::lookAround);
     }
   }
 
@@ -60,7 +64,7 @@ final class Primaries implements Closeable {
 
   /** Notes which server the agent has reached by this URL. Throws if that one has been deposed. */
   boolean serve(Sql sql, String url) throws SQLException, IOException {
-    ours = hosts.size() > 1 || !config.standbys().isEmpty() ? Primary.behind(sql, url) : List.of();
+    ours = Primary.behind(sql, url);
     if (!hosts.contains(url)) {
       // Each connection could reach another server.
       throw new IOException("No server of the url was a primary a moment ago");

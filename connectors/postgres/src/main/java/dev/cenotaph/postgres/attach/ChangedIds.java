@@ -29,6 +29,7 @@ final class ChangedIds {
         attached integer;
         remains boolean;
       BEGIN
+        UPDATE cenotaph.state SET ids_changed_at_ms = cenotaph.now_ms() WHERE EXISTS (TABLE pg_temp.cenotaph_changed_id);
         <<ids>>
         FOR changed IN SELECT was, min(now) AS now FROM pg_temp.cenotaph_changed_id GROUP BY was HAVING count(*) = 1 LOOP
           FOR attached IN SELECT id FROM cenotaph.attached LOOP

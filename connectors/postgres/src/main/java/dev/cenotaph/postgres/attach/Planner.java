@@ -99,6 +99,7 @@ final class Planner {
     }
     List<Step> steps = new ArrayList<>();
     if (format == 0) {
+      StaleStamps.requireNone(sql, change);
       steps.add(Step.plain("Creating Cenotaph's own tables", Switch.install()));
     }
     if (goal == Goal.TRIAL) {

@@ -40,6 +40,18 @@ public final class Subscriptions {
       "feeds %s, and brings no word of its publisher's sweeps; make the publisher a store, add the"
           + " table cenotaph.swept to the publication, and refresh the subscription";
 
+  /**
+   * A dump has a subscription without its tables, and so has a pg_upgrade from before version 17.
+   */
+  private static final String EMPTIED =
+      """
+      SELECT subname, '' FROM pg_subscription s JOIN pg_database d ON d.oid = subdbid AND datname = current_database()
+      WHERE CASE WHEN NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubid = s.oid)
+        THEN EXISTS (SELECT FROM cenotaph.heard WHERE subscription = subname) END""";
+
+  private static final String IS_EMPTY =
+      "has lost its list of tables, and erased rows may be yet to come by it; refresh the subscription, or drop it";
+
   private static final String FEEDING_THE_FENCE =
       """
       SELECT subname, min(srrelid::regclass::text) FROM pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid
@@ -80,6 +92,7 @@ public final class Subscriptions {
     List<StoreFault> faults = new ArrayList<>();
     faults.addAll(faults(sql, COPYING, STILL_COPYING, true));
     faults.addAll(faults(sql, LACKING_MARKERS, LACKS_MARKERS, false));
+    faults.addAll(faults(sql, EMPTIED, IS_EMPTY, false));
     faults.addAll(faults(sql, FEEDING_THE_FENCE, FEEDS_THE_FENCE, false));
     faults.addAll(faults(sql, JOINING_A_FED_TABLE, JOINS_A_FED_TABLE, true));
     return faults;

@@ -26,8 +26,7 @@ CREATE TABLE cenotaph.fence (
   EXCLUDE USING hash (subject WITH =)
 );
 
--- Sequences ignore snapshots, so every isolation level sees their newest values. Unlogged ones are
--- reset by a crash, and reach neither a base backup nor a standby.
+-- Sequences ignore snapshots, so every isolation level sees their newest values. Format 5 makes them logged.
 CREATE UNLOGGED SEQUENCE cenotaph.lease MINVALUE -9223372036854775808;
 CREATE UNLOGGED SEQUENCE cenotaph.installed_by;
 

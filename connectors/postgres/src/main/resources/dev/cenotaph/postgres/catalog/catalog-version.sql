@@ -2,7 +2,7 @@
 -- A catalogue row gets a new xmin when it is changed. VACUUM and ANALYZE write in place, and leave it.
 WITH member AS (SELECT relation::oid FROM cenotaph.member)
 SELECT concat_ws(' ', count(*), sum(hashtextextended(xmin::text, 0)), current_setting('fsync'),
-  EXISTS (SELECT FROM pg_largeobject_metadata),
+  EXISTS (SELECT FROM pg_largeobject_metadata), (SELECT sum(oid::bigint) FROM pg_subscription),
   (SELECT sum(hashtextextended(concat_ws(' ', oid, rolname, rolsuper, rolbypassrls, rolinherit), 0)) FROM pg_roles))
 FROM (
   -- Apps may make temporary tables all the time.

@@ -13,7 +13,20 @@ CREATE TABLE cenotaph.made_by (attached integer PRIMARY KEY, digest text NOT NUL
 ALTER TABLE cenotaph.taken_in ADD from_dump boolean NOT NULL DEFAULT false;
 
 -- A time, in milliseconds, that the server's clock is known to have passed. See mind_clock in lease.sql.
-CREATE UNLOGGED SEQUENCE cenotaph.clock;
+CREATE SEQUENCE cenotaph.clock;
 
 -- See skipped-keys.sql.
 CREATE TABLE cenotaph.skipped_key (attached integer NOT NULL, column_name name NOT NULL, keys int8range NOT NULL);
+
+-- When "attach --after" last gave rows to other ids. See KnownRules.java.
+ALTER TABLE cenotaph.state ADD ids_changed_at_ms bigint;
+
+-- On version 15, a promotion can leave an unlogged sequence unreadable, and an open transaction keeps it from being replaced.
+DO $$
+DECLARE
+  unlogged regclass;
+BEGIN
+  FOR unlogged IN SELECT oid FROM pg_class WHERE relnamespace = 'cenotaph'::regnamespace AND relkind = 'S' AND relpersistence = 'u' LOOP
+    EXECUTE format('ALTER SEQUENCE %s SET LOGGED', unlogged);
+  END LOOP;
+END $$;

@@ -22,7 +22,7 @@ RETURN ((lease - (cenotaph.planned_epoch() + 1) - cenotaph.now_ms()) >> 16 = 0) 
 CREATE OR REPLACE FUNCTION cenotaph_private.recovery_epoch() RETURNS bigint
 RETURN (SELECT hashint8extended((date_part('epoch', stats_reset) * 1000000)::bigint, 0) >> 3 FROM pg_stat_get_recovery_prefetch());
 
--- A standby gets no unlogged sequence, so its lease comes in one of these. Each means something to one start of one
+-- A standby's lease comes through the WAL, in one of these sequences. Each means something to one start of one
 -- server only. See Standbys.java.
 CREATE OR REPLACE FUNCTION cenotaph.leased_as_standby() RETURNS boolean LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -52,8 +52,9 @@ class BeyondTheFenceTest extends AttachedBank {
 
   @Test
   void aRestoreFromBeforeRowsChangedHandsDoesNotUndoTheirErasure() throws Exception {
+    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"moves\": true}");
     server.dump();
-    new Attachment(config).attachAfter("UPDATE notes SET customer = 'cy' WHERE customer = 'bo'");
+    sql(app, "UPDATE notes SET customer = 'cy' WHERE customer = 'bo'");
     erase("cy");
     server.restoreDump();
     goOnFrom(0);

@@ -3,7 +3,9 @@ package dev.cenotaph.postgres.agent;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.TestServer;
 import dev.cenotaph.postgres.attach.Attachment;
@@ -11,6 +13,7 @@ import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import java.io.IOException;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,24 @@ class FailoverTest extends AttachedBank {
 
       reach(server);
       erase("bo");
+    }
+  }
+
+  @Test
+  void theAgentNoticesThatItsOnlyAddressLeadsToANewerPrimary() throws Exception {
+    try (TestServer promoted = promoted();
+        Sql madeEarlier = Sql.connect(config, "test", 0)) {
+      reach(promoted);
+      try (Primaries primaries = new Primaries(config, new FolderDisk(folder))) {
+        primaries.serve(madeEarlier, config.url());
+
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(primaries::requireNewest)
+                        .hasMessageContaining("newer primary"));
+      }
     }
   }
 

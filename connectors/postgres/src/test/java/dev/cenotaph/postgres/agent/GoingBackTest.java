@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.agent;
 
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.agent.SharedStore;
@@ -31,6 +32,69 @@ class GoingBackTest extends AttachedBank {
     open();
 
     assertThat(faultDetails()).singleElement().asString().contains("older rules");
+  }
+
+  @Test
+  void oneWithOlderRulesStaysClosedUntilItIsAttached() throws Exception {
+    server.dump();
+    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"anonymize\": [\"body\"]}");
+
+    assertRestoredClosed();
+  }
+
+  @Test
+  void soDoesOneFromBeforeAMigrationChangedIds() throws Exception {
+    server.dump();
+    new Attachment(config).attachAfter("UPDATE notes SET customer = 'cy' WHERE customer = 'bo'");
+
+    assertRestoredClosed();
+  }
+
+  private void assertRestoredClosed() throws Exception {
+    assertThat(faultDetails()).isEmpty();
+    server.restoreDump();
+    open();
+
+    assertFails("CE002", connect("app"), "TABLE notes");
+    assertThat(faultDetails()).singleElement().asString().contains("older rules", "--after");
+    add("", "");
+    assertThat(sql(connect("app"), "TABLE notes")).hasSize(2);
+  }
+
+  @Test
+  void aSubscriptionThatHasLostItsTablesIsAFault() throws Exception {
+    assertThat(faultDetails()).isEmpty();
+    // This is what a dump of a subscriber has.
+    server.sql(
+        """
+        INSERT INTO cenotaph.heard VALUES ('', 's', 2);
+        CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false, slot_name = NONE)""");
+    try {
+      assertThat(faultDetails()).singleElement().asString().contains("refresh");
+    } finally {
+      server.sql("DROP SUBSCRIPTION s");
+    }
+    assertThat(faultDetails()).isEmpty();
+  }
+
+  @Test
+  void aFirstAttachTrustsNoStampThatWasLeftWithoutAFence() throws Exception {
+    new Attachment(config).detach();
+    String rules =
+        """
+        {"name": "public.carts", "subject": "who"},
+        {"name": "public.items", "via": {"table": "public.carts", "on": {"cart": "id"}}}""";
+    server.sql(
+        """
+        CREATE TABLE carts (id int PRIMARY KEY, who text); CREATE TABLE items (cart int, cenotaph_owner text[] COLLATE "C");
+        INSERT INTO carts VALUES (1, 'cy'); INSERT INTO items VALUES (1, '{1:di}')""");
+
+    assertThatThrownBy(() -> new Attachment(listing(rules)).attach())
+        .hasMessageContainingAll("public.items", "cenotaph_owner");
+
+    server.sql("ALTER TABLE items DROP cenotaph_owner");
+    new Attachment(listing(rules)).attach();
+    assertThat(server.sql("SELECT cenotaph_owner FROM items")).containsExactly("{1:cy}");
   }
 
   @Test
@@ -115,12 +179,15 @@ class GoingBackTest extends AttachedBank {
     new Attachment(config).detach();
     try (TestServer standby = server.newStandby()) {
       new Attachment(config).attach();
+      open();
+      sql(app, "BEGIN; INSERT INTO notes VALUES ('cy'); PREPARE TRANSACTION 'open'");
       String replayed =
           "SELECT pg_last_wal_replay_lsn() >= '"
               + server.sql("SELECT pg_current_wal_flush_lsn()").get(0)
               + "'";
       await().atMost(Duration.ofMinutes(1)).until(() -> standby.sql(replayed).contains("t"));
       standby.promote();
+      server.sql("ROLLBACK PREPARED 'open'");
 
       reach(standby.url("postgres"), List.of());
       store.engine().grant(() -> Duration.ofMinutes(1));
