@@ -82,6 +82,11 @@ public final class Receipts {
     }
   }
 
+  /** Notes the rows that a sweep has removed after its erasure was confirmed. */
+  void returned(Sweep sweep) {
+    report(sweep.position).setRowsReturned(sweep.rowsReturned);
+  }
+
   /** Adds rows that no earlier sweep of the erasure could have removed. */
   void removedMore(long position, long rows) {
     SweepReport.Builder report = report(position);

@@ -25,6 +25,9 @@ public final class Sweep {
 
   long rowsLeft = -1;
 
+  /** The rows removed that had come back after the erasure was confirmed. */
+  long rowsReturned;
+
   /**
    * Whether the erasure is already confirmed. If so, this sweep removes rows that were kept until
    * now, and adds them to its count.

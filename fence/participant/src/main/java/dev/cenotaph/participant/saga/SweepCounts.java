@@ -140,6 +140,9 @@ public final class SweepCounts {
       }
       if (sweep.sharesRows()) {
         lostThrough(sweep.newestFence());
+      } else if (sweep.confirmed) {
+        sweep.rowsReturned += removed[i];
+        receipts.returned(sweep);
       }
       if (!sweep.counts()) {
         continue;

@@ -132,6 +132,7 @@ final class ProgressTable {
     totals
         .setRowsRemoved(Math.max(removed, totals.getRowsRemoved() + report.getRowsRemoved()))
         .setRowsHeld(held)
+        .setRowsReturned(Math.max(totals.getRowsReturned(), report.getRowsReturned()))
         .setHeldExact(totals.getHeldExact() || (exact && report.hasRowsLeft()))
         .setFailedAttempts(totals.getFailedAttempts() + report.getFailedAttempts())
         .setNewerRows(report.getNewerRows())

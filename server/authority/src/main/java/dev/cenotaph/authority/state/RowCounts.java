@@ -134,8 +134,9 @@ record RowCounts(ResponsibleCopies responsible) {
         || responsible.position() <= member.copy().getWrittenOff().getStamp().getPosition();
   }
 
+  /** Rows that come back are not counted twice, but a restore can bring more than were counted. */
   private boolean exact(Member member) {
-    if (!responsible.everConfirmed(member)) {
+    if (!responsible.everConfirmed(member) || totals(member).getRowsReturned() > removed(member)) {
       return false;
     }
     long countedFrom = responsible.verification(member).getCountedFrom();

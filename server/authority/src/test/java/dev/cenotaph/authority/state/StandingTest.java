@@ -135,6 +135,20 @@ class StandingTest {
   }
 
   @Test
+  void aCountIsNotExactOnceMoreRowsHaveComeBackThanItHas() {
+    erase(0, 2);
+    apply(receipt("kv-0", 2).setCountedFrom(1).addReports(swept(2, 1)));
+    SweepReport.Builder returned = SweepReport.newBuilder().setRowsReturned(1);
+    apply(
+        receipt("kv-0", 2).addReports(returned.setPosition(1)).addReports(returned.setPosition(2)));
+
+    assertThat(first().getNothingFound()).isFalse();
+    assertThat(first().getStoresOrThrow("kv").getCountExact()).isFalse();
+    assertThat(erasure(2).getStoresOrThrow("kv").getCountExact()).isTrue();
+    assertThat(erasure(2).getStoresOrThrow("kv").getRowsRemoved()).isOne();
+  }
+
+  @Test
   void aLapseWithdrawsTheClaimThatNothingWasFound() {
     erase(0, 1);
     apply(receipt("kv-0", 1).setCountedFrom(1));
