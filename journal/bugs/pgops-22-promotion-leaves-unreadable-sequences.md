@@ -25,3 +25,7 @@ About 30 short queries whenever an agent connects.
 ## Test
 
 `GoingBackTest.aStandbyThatIsPromotedStraightAfterTheAttachOpens`.
+
+## Later
+
+That fix was replaced by logged sequences. See [wal-10](wal-10-promoted-server-waits.md).

@@ -20,12 +20,20 @@ A rename was recorded nowhere.
 
 See there.
 
+## Ids that a migration changes
+
+`attach --after` now notes when it changed ids, and the agent counts that among the rules. A database from before it stays closed until it is attached, and the fault says to repeat the migration.
+
 ## What is still open
 
-Rows can still pass to another subject, by `moves` or by `attach --after`. A restore from before that gives them back to their former owner,
-even if the later one is erased. A fix needs a record outside the database of which rows moved, and none was tried.
+An app can pass rows to another subject by `moves`. A restore from before that gives them back to their former owner, even if the later one is erased. Such a row has only what it
+had before the move.
+
+A fix needs a record outside the database of which rows moved. That was considered and not built. A row need have no key, and a restore can give its key to another row, so deleting by
+such a record could destroy a live subject's row.
 
 ## Test
 
 `ChangedIdsTest.noAppCanTakeHerRowsOutFromUnderTheIdThatHoldsAndBackupsKnow`.
+`GoingBackTest.soDoesOneFromBeforeAMigrationChangedIds`.
 `BeyondTheFenceTest.aRestoreFromBeforeRowsChangedHandsDoesNotUndoTheirErasure` is expected to fail.

@@ -1,0 +1,25 @@
+# An attach went to the deposed primary
+
+## Found by
+
+An independent tester of PostgreSQL failovers.
+
+## How it showed
+
+A new `keep` was attached to the old primary, and the agent deleted those rows on the real one.
+
+## Cause
+
+Only the agent chose among the URL's primaries. Commands took the driver's first.
+
+## Fix
+
+Every connection by the file's `url` goes to the primary with the highest timeline.
+
+## Cost
+
+A command waits for each listed server to answer or time out. It has no memory, so it still takes a deposed primary if that is the only one that answers.
+
+## Test
+
+`FailoverTest.anAttachGoesToTheNewestPrimary`
