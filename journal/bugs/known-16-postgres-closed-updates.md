@@ -57,3 +57,8 @@ describe the connector before [owners were stored on the row](../postgres-stamps
 [replaced](../postgres-tests.md).
 
 Tests: `ClosedWritesTest.itNamesEachSubjectWhoseRowsItMet`.
+
+## Narrowed in 0.5.0
+
+A refusal that finds no room in the sequences is now counted in another, and the agent makes an event of each. Those events name `(unknown)`, and have the time at which the agent took them.
+`OpenBugsTest.writesWithNoAgentAndNoConnectionToSpareAreAudited` now requires both events. Only its check of the second one's subject is expected to fail.

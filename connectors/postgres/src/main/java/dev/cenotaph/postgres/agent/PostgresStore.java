@@ -45,7 +45,8 @@ public final class PostgresStore implements SharedStore {
   private static final String FORGET =
       """
       WITH gone AS (DELETE FROM cenotaph.refusal WHERE boot_id = ? AND id = ANY (?))
-      SELECT setval('cenotaph.post_taken', ?) WHERE ? = cenotaph.epoch()""";
+      SELECT setval(taken::regclass, ?) FROM (VALUES ('cenotaph.post_taken', 0), ('cenotaph.unposted_taken', 1)) kind (taken, n)
+      WHERE ? = cenotaph.epoch() - n""";
 
   /** A slow disk must not make the agent look dead. */
   private static final String BEAT =
@@ -202,7 +203,7 @@ public final class PostgresStore implements SharedStore {
   public void forget(RefusalBatch shipped) throws IOException {
     long[] ids = shipped.getRefusalsList().stream().mapToLong(Refusal::getSequence).toArray();
     long boot = shipped.getBootId();
-    database.control().transaction(sql -> sql.texts(FORGET, boot, ids, ids[0], boot));
+    database.control().transaction(sql -> sql.texts(FORGET, boot, ids, ids[ids.length - 1], boot));
   }
 
   @Override

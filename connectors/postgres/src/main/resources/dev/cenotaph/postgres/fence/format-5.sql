@@ -30,3 +30,7 @@ BEGIN
     EXECUTE format('ALTER SEQUENCE %s SET LOGGED', unlogged);
   END LOOP;
 END $$;
+
+-- How many refusals have found no room in the sequences, and how many of those the agent has taken. See post in link.sql.
+CREATE SEQUENCE cenotaph.unposted;
+CREATE SEQUENCE cenotaph.unposted_taken;

@@ -172,10 +172,13 @@ DECLARE
 BEGIN
   PERFORM pg_advisory_xact_lock('cenotaph.post_ticket'::regclass::oid::integer, 0);
   ticket := pg_sequence_last_value('cenotaph.post_ticket');
-  -- An earlier one has waited in vain, and those in line must not each wait as long.
-  IF ticket > 1 AND ticket IS DISTINCT FROM pg_sequence_last_value('cenotaph.post_taken')
-      AND ticket / 1000 < cenotaph.now_ms() - 3000 THEN
-    RETURN false;
+  IF ticket > 1 AND ticket IS DISTINCT FROM pg_sequence_last_value('cenotaph.post_taken') THEN
+    -- There is room for one, so the other is only counted. After a crash, nextval would count too many.
+    PERFORM setval('cenotaph.unposted', coalesce(pg_sequence_last_value('cenotaph.unposted'), 0) + 1);
+    -- An earlier one has waited in vain, and those in line must not each wait as long.
+    IF ticket / 1000 < cenotaph.now_ms() - 3000 THEN
+      RETURN false;
+    END IF;
   END IF;
   WHILE octet_length(message) > 192 LOOP
     message := left(message, -1);
@@ -196,12 +199,15 @@ BEGIN
   RETURN false;
 END $$;
 
--- The refusal that waits there, if one does. No other has this boot id.
+-- The refusal that waits there, if one does, and those that were only counted. No others have these boot ids.
 CREATE OR REPLACE FUNCTION cenotaph_private.posted() RETURNS SETOF cenotaph.refusal LANGUAGE plpgsql AS $$
 DECLARE
   ticket bigint := pg_sequence_last_value('cenotaph.post_ticket');
   bytes bytea;
+  taken bigint := coalesce(pg_sequence_last_value('cenotaph.unposted_taken'), 0);
 BEGIN
+  RETURN QUERY SELECT n, cenotaph.epoch() - 1, cenotaph.now_ms(), '(unknown)', 'unverified', 1::bigint, 0::bigint
+    FROM generate_series(taken + 1, least(taken + 1024, coalesce(pg_sequence_last_value('cenotaph.unposted'), 0))) n;
   IF ticket > 1 AND ticket IS DISTINCT FROM pg_sequence_last_value('cenotaph.post_taken') THEN
     bytes := (SELECT string_agg(int8send(pg_sequence_last_value(('cenotaph.post_' || part)::regclass)), '' ORDER BY part)
       FROM generate_series(0, 23) part);

@@ -61,7 +61,9 @@ class OpenBugsTest extends AttachedBank {
     assertFails("CE003", app, "INSERT INTO notes VALUES ('bo')");
     List<String> events = refusals();
 
-    expectedToFail("known-16", () -> assertThat(events).hasSize(2));
-    assertThat(events).containsExactly("bo UNVERIFIED 1 1");
+    assertThat(events).hasSize(2);
+    expectedToFail("known-16", () -> assertThat(events).containsOnly("bo UNVERIFIED 1 1"));
+    assertThat(refusals())
+        .containsExactlyInAnyOrder("bo UNVERIFIED 1 1", "(unknown) UNVERIFIED 1 0");
   }
 }
