@@ -19,9 +19,9 @@ class BeyondTheFenceTest extends AttachedBank {
         CREATE VIEW bodies AS SELECT body FROM notes; ALTER VIEW bodies OWNER TO viewer;
         GRANT SELECT ON bodies TO app; ALTER ROLE viewer BYPASSRLS""");
     fence("ann", 2);
-    assertThat(faultDetails()).anyMatch(fault -> fault.contains("bodies"));
 
     List<String> seen = sql(app, "TABLE bodies");
+    assertThat(faultDetails()).anyMatch(fault -> fault.contains("bodies"));
 
     expectedToFail("open-5", () -> assertThat(seen).doesNotContain("note on ann"));
   }
