@@ -10,6 +10,9 @@
  * majority with it. With BLOCKERS, a poll needs no leader if it hears one of every majority, once
  * those have left the terms in which the node may have acknowledged anything.
  *
+ * With BALLOTS, any vote may be one of Ballots.java. A restart then keeps its term but not whom it
+ * chose, and the node casts no other in that term.
+ *
  * Checked: no term has two leaders; leaders never commit both a log with X and a log without it;
  * and a node that restarts after X is committed has X when its gate opens.
  *
@@ -145,7 +148,7 @@ inline restart(i) {
 #define ENOUGH(n) (SIZE(n.heard) == N - 1 || BLOCKING(n.caught_up))
 #else
 #define ENOUGH(n) (SIZE(n.heard) == N - 1 || BLOCKING(n.blockers) \
-    || (n.caught_up >= MAJORITY && n.leader_term == n.floor_term))
+    || (BLOCKING(n.caught_up) && n.leader_term == n.floor_term))
 #endif
 
 #define RESTART_INTACT(i) :: d_step { restarts < RESTARTS -> restart(i) }
@@ -153,6 +156,15 @@ inline restart(i) {
 #define RESTART_OLD(i) :: d_step { restarts < RESTARTS && SIZE(recovering | BIT(i)) < MAJORITY -> \
     node[i].term = 1; node[i].log = WITHOUT_X; node[i].voted = true; \
     recovering = recovering | BIT(i); restart(i) }
+
+#ifdef BALLOT_TERM_UNSAVED
+#define SAVED_TERM(n) (n.log / 2)
+#else
+#define SAVED_TERM(n) n.term
+#endif
+
+#define RESTART_AFTER_BALLOT(i) :: d_step { restarts < RESTARTS && node[i].role == follower -> \
+    node[i].term = SAVED_TERM(node[i]); node[i].voted = true; restart(i) }
 
 #define HEAR(i, j) :: d_step { i != j && node[i].gate == polling && !HAS(node[i].heard | node[i].strangers, j) -> \
     bar_present_candidacies(j); \
@@ -255,6 +267,9 @@ end:
 #endif
 #ifdef BLOCKERS
   EACH(FIND_SPENT_TERM) PAIRS(LEAVE_TERM) EACH(POLL_BLOCKERS)
+#endif
+#ifdef BALLOTS
+  EACH(RESTART_AFTER_BALLOT)
 #endif
 #if RESTARTS == 1
   /* The followers are alike at first, so one of them stands for all. */

@@ -7,8 +7,7 @@ import java.io.IOException;
  * and every candidate if it started with a log that does not name the member itself. Raft needs
  * neither rule, and only a leader could bring that log up to date.
  *
- * <p>A vote is kept in memory. After a restart the member casts none in its saved term, and the
- * {@link StartupGate} covers a term that was not saved.
+ * <p>Only a vote's term is saved. After a restart the member casts none in that term.
  */
 final class Ballots {
   /** The member's part in Raft. */

@@ -46,6 +46,14 @@ final class LogFolder {
     }
   }
 
+  void saveBallot(long term) {
+    try {
+      new RaftMetaFiles(folder).saveBallot(term);
+    } catch (IOException e) {
+      Fatal.halt("Cannot save a vote in " + folder, e);
+    }
+  }
+
   /** To be called before telling anyone that this member is in a term. */
   void syncTerm(long term) {
     while (!trySyncTerm(term)) {

@@ -40,16 +40,44 @@ record RaftMetaFiles(Path folder) {
    * and a configuration that could not be applied is still in the log.
    */
   void mend(String self, Io.Call<Long> termOfLog) throws IOException {
-    if (Files.exists(termFile()) && !whole(termAndVote())) {
-      LOG.warn("{} was cut short, so the term comes from the log and the others", termFile());
-      String spentVote = "term=" + termOfLog.call() + "\nvotedFor=" + self + "\n";
-      DurableFiles.replace(termFile(), spentVote.getBytes(UTF_8));
+    if (Files.exists(termFile())) {
+      spendVote(self, termOfLog);
     }
     Path configuration = folder.resolve("raft-meta.conf");
     if (Files.exists(configuration) && !holdsConfiguration(configuration)) {
       LOG.warn("{} was cut short, so the configuration comes from the log", configuration);
       Files.delete(configuration);
     }
+  }
+
+  /**
+   * Gives the saved term's vote to the member itself. Ratis would otherwise ignore {@link
+   * RatisServer#followFrom} if the vote was unused, or had gone to a node that has since left.
+   */
+  private void spendVote(String self, Io.Call<Long> termOfLog) throws IOException {
+    Properties saved = termAndVote();
+    if (!whole(saved)) {
+      LOG.warn("{} was cut short, so the term comes from the log and the others", termFile());
+    }
+    String term =
+        Long.toString(Math.max(whole(saved) ? savedTerm() : termOfLog.call(), ballotTerm()));
+    if (!term.equals(saved.getProperty("term")) || !self.equals(saved.getProperty("votedFor"))) {
+      DurableFiles.replace(
+          termFile(), ("term=" + term + "\nvotedFor=" + self + "\n").getBytes(UTF_8));
+    }
+  }
+
+  /** Saves the term of a vote that Ratis knows nothing of. The next start enters that term. */
+  void saveBallot(long term) throws IOException {
+    DurableFiles.replace(ballotFile(), Long.toString(term).getBytes(UTF_8));
+  }
+
+  private long ballotTerm() throws IOException {
+    return Files.exists(ballotFile()) ? Long.parseLong(Files.readString(ballotFile())) : 0;
+  }
+
+  private Path ballotFile() {
+    return folder.resolve("ballot-term");
   }
 
   private static boolean holdsConfiguration(Path file) throws IOException {

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -165,7 +166,7 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
    * while the log leaves the member out of the group.
    */
   void followFrom(long term) throws IOException {
-    if (!running()) {
+    if (!mayVote()) {
       return;
     }
     RaftPeerId votedFor = division.getRaftLog().loadMetadata().getVotedFor();
@@ -213,7 +214,7 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
 
   /** Whether Ratis would consider this node's request for a vote. See {@link Ballots}. */
   boolean considers(String candidate) {
-    return running() && seated(candidate);
+    return mayVote() && seated(candidate);
   }
 
   @Override
@@ -221,8 +222,12 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
     if (term <= termAtStart) {
       return false;
     }
-    if (!running()) {
-      return term > term();
+    if (!mayVote() || !seated(server.getId().toString())) {
+      boolean later = term > term();
+      if (later) {
+        logFolder.saveBallot(term);
+      }
+      return later;
     }
     followFrom(term);
     RaftStorageMetadata saved = division.getRaftLog().loadMetadata();
@@ -251,6 +256,10 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
   /** Whether the member would stand in an election. */
   boolean stands() {
     return running() && !paused;
+  }
+
+  private boolean mayVote() {
+    return running() && !division.getInfo().isListener();
   }
 
   /** A server that starts outside its group has no timer and no vote until a leader lets it run. */
@@ -299,12 +308,18 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
             });
   }
 
-  /** Makes these the group's members, if this member leads and no other change is under way. */
-  CompletableFuture<Void> configure(List<RaftPeer> members) throws IOException {
+  /** The nodes that get the log, but count toward no majority. */
+  Set<String> listeners() {
+    return names(division.getRaftConf().getCurrentPeers(RaftPeerRole.LISTENER));
+  }
+
+  /** Makes these the group's nodes, if this member leads and no other change is under way. */
+  CompletableFuture<Void> configure(List<RaftPeer> voters, List<RaftPeer> listeners)
+      throws IOException {
     return server
         .setConfigurationAsync(
             new SetConfigurationRequest(
-                clientId, server.getId(), groupId, callIds.incrementAndGet(), members))
+                clientId, server.getId(), groupId, callIds.incrementAndGet(), voters, listeners))
         .thenAccept(RatisServer::requireSuccess);
   }
 

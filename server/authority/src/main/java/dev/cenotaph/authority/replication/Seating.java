@@ -1,11 +1,16 @@
 package dev.cenotaph.authority.replication;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.google.common.base.Throwables;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.MemberList;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -15,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A leader's part in changing who is in its group. The member list decides, and Ratis's own
- * configuration follows it. Ratis first brings a new node up to date, and then needs majorities of
- * both the old and the new configuration until the change is committed.
+ * configuration follows it. A node catches up as a listener, and votes only once the list counts
+ * it. Ratis needs majorities of both the old and the new voters until a change is committed.
  */
 final class Seating {
   private static final Logger LOG = LoggerFactory.getLogger(Seating.class);
@@ -45,7 +50,7 @@ final class Seating {
   }
 
   /**
-   * Makes a list's intended members the group's. The request may be a late one, so a majority must
+   * Makes a list's members the group's voters. The request may be a late one, so a majority must
    * first show that it knows no newer list and no later leader.
    */
   CompletableFuture<Void> seat(MemberList list) {
@@ -54,8 +59,7 @@ final class Seating {
     return joiner(list, Standing::getPolled, "started")
         .thenCompose(up -> readIndex.find())
         .thenComposeAsync(confirmed -> configure(new Membership(list), term), blocking)
-        .thenCompose(
-            done -> joiner(list, node -> node.getStands() && node.getCaughtUp(), "caught up"));
+        .thenCompose(done -> joiner(list, Standing::getCaughtUp, "caught up"));
   }
 
   private CompletableFuture<Void> configure(Membership list, long term) {
@@ -65,7 +69,25 @@ final class Seating {
       throw Deadlines.unavailable(
           "The " + memberConfig.group() + " group has a newer list or leader");
     }
-    return Io.call(() -> server.configure(memberConfig.raftPeers(list, list.intended())));
+    List<String> seated = List.copyOf(server.voters().get(0));
+    if (server.listeners().stream().anyMatch(list.names()::contains)) {
+      // Ratis never notes that a promoted listener has caught up, so it leaves and is added afresh.
+      return configure(list, seated, List.of())
+          .thenComposeAsync(left -> configure(list, term), blocking);
+    }
+    // A leader of release 0.4.0 gives a joining node its vote at once.
+    Map<Boolean, List<String>> votes =
+        list.intended().stream()
+            .collect(partitioningBy(node -> list.names().contains(node) || seated.contains(node)));
+    return configure(list, requireNonNull(votes.get(true)), requireNonNull(votes.get(false)));
+  }
+
+  private CompletableFuture<Void> configure(
+      Membership list, List<String> voters, List<String> listeners) {
+    return Io.call(
+        () ->
+            server.configure(
+                memberConfig.raftPeers(list, voters), memberConfig.raftPeers(list, listeners)));
   }
 
   private CompletableFuture<Void> joiner(MemberList list, Predicate<Standing> test, String what) {

@@ -138,7 +138,8 @@ public final class StartupGate {
    * The floor, if the reports suffice: those of all the others, or of a caught-up majority of the
    * membership that includes the leader of the highest term. Only that leader knows which entries
    * this member has acknowledged that are not yet committed, and it may still count them. Those of
-   * blockers who had left the spent term before the poll suffice too, as do those of its heirs.
+   * blockers suffice too, if they include that leader or had left the spent term before the poll,
+   * as do those of its heirs.
    *
    * <p>A report counts only if its sender was heard from, in the same boot, before the poll was
    * sent. Otherwise an entry could dodge the poll, as its holders lose and regain it in turn.
@@ -160,7 +161,7 @@ public final class StartupGate {
         new Floor(
             term, reports.stream().map(Report::last).reduce(poll.ownLast(), Comparators::max));
     if (counted.keySet().containsAll(polled.othersThan(self))
-        || (polled.isMajority(caughtUp.keySet()) && leader)
+        || ((polled.isMajority(caughtUp.keySet()) || block(caughtUp)) && leader)
         || block(Maps.filterValues(caughtUp, one -> poll.bootsBeyond().contains(one.bootId())))) {
       return Optional.of(found);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.AuthorityMember;
 import dev.cenotaph.protocol.v1.MemberList;
@@ -120,7 +119,8 @@ class SeatingTest {
 
   enum Step {
     ANNOUNCED,
-    SEATED,
+    LISTENING,
+    COUNTED,
     JOINED,
     LEAVING,
     UNSEATED
@@ -139,8 +139,9 @@ class SeatingTest {
           cluster.announce(list(0, 1, 2).setJoining(node(3)).build());
           cluster.start(3);
         }
-        case SEATED -> seat(0, list(0, 1, 2).setJoining(node(3)));
-        case JOINED -> cluster.announce(list(0, 1, 2, 3).build());
+        case LISTENING -> seat(0, list(0, 1, 2).setJoining(node(3)));
+        case COUNTED -> cluster.announce(list(0, 1, 2, 3).build());
+        case JOINED -> seat(0, list(0, 1, 2, 3));
         case LEAVING -> cluster.announce(list(0, 1, 3).setLeaving(node(2)).build());
         case UNSEATED -> seat(0, list(0, 1, 3).setLeaving(node(2)));
       }
@@ -174,7 +175,35 @@ class SeatingTest {
 
     Throwable failure =
         cluster.audit(0).submit(ByteString.copyFromUtf8("event")).handle((done, why) -> why).join();
-    KnownBug.expectedToFail("reports-3", () -> assertThat(failure).isNull());
+    assertThat(failure).isNull();
+
+    seat(0, list(0, 1, 2).setLeaving(node(3)));
+    cluster.commit(1, "given up");
+  }
+
+  @Test
+  void aNodeThatRestartedAsAListenerCanStand() throws Exception {
+    MemberList.Builder joining = list(0, 1, 2).setJoining(node(3));
+    cluster.announce(joining.build());
+    cluster.start(3);
+    seat(0, joining);
+    cluster.commit(0, "first");
+    cluster.read(3);
+    cluster.crash(3);
+    cluster.start(3);
+    cluster.awaitCaughtUp(3);
+    seat(0, list(0, 1, 2, 3));
+    cluster.read(3);
+
+    int leader = cluster.leader();
+    IntStream.range(0, 3)
+        .filter(member -> member != leader)
+        .forEach(member -> cluster.replication(member).handOver());
+    if (leader != 3) {
+      cluster.crash(leader);
+    }
+
+    Cluster.await("the new member to lead", () -> cluster.fence(3).leads());
   }
 
   /** As after a crash just before the entry that seats it has arrived. */
@@ -226,7 +255,7 @@ class SeatingTest {
     cluster.announce(members.setJoining(node(node)).build());
     cluster.start(node);
     seat(0, members);
-    cluster.announce(members.addMembers(node(node)).clearChange().setVersion(++version).build());
+    seat(0, members.addMembers(node(node)).clearChange().setVersion(++version));
   }
 
   private void seat(int through, MemberList.Builder list) throws InterruptedException {
