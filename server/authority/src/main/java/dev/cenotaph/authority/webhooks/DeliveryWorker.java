@@ -117,7 +117,7 @@ final class DeliveryWorker implements Runnable {
         unsent.clear();
       }
       recordOffers(round);
-      boolean delivered = deliver(dated(round.messages()), after);
+      boolean delivered = deliver(dated(witnessed(round.messages())), after);
       Deliveries next = withStatus(after);
       Deliveries saved = saved();
       if (!next.equals(saved)) {
@@ -155,6 +155,20 @@ final class DeliveryWorker implements Runnable {
                   .setOffered(fresh.toMessage())
                   .build())
           .get();
+    }
+  }
+
+  /** An acknowledgement waits for witnesses. The other messages, alerts among them, go on. */
+  private List<Message> witnessed(List<Message> messages) throws InterruptedException {
+    List<Message> others =
+        messages.stream().filter(one -> one.key().feed() != Feed.ACKNOWLEDGED).toList();
+    try {
+      if (others.size() < messages.size()) {
+        controls.onceWitnessed().get();
+      }
+      return messages;
+    } catch (ExecutionException unwitnessed) {
+      return others;
     }
   }
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
+import dev.cenotaph.authority.service.ArchiveLink;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.http.Node;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -41,6 +43,22 @@ class WebhookDeliveryTest extends ApiTest {
   void stopDelivering() {
     webhooks.close();
     receiver.stop(0);
+  }
+
+  @Test
+  void anErasureThatNobodyHasWitnessedIsNotCalledAcknowledged() throws Exception {
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 0));
+    api.authority.witnesses().archiveTo(ArchiveLink.NONE);
+    deliverSince(0);
+    assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(503);
+    api.post("/v1/holds", "{'subject': 'bob', 'reason': 'Case 1'}");
+    api.post("/v1/erasures", "{'subject': 'bob'}");
+    awaitAccepted("erasure.held bob");
+    assertThat(accepted).doesNotContain("erasure.acknowledged ann");
+
+    api.authority.witnesses().archiveTo(mark -> CompletableFuture.completedFuture(true));
+
+    awaitAccepted("erasure.acknowledged ann");
   }
 
   @Test
