@@ -22,7 +22,7 @@ Every personal row that a trigger inserts while a sweep clears columns is droppe
 A trigger can no longer leave a row for a live subject when a shared row is cleared, such as a notice. The first fix dropped
 what a delete's triggers insert too, which was [marks-5](marks-5-sweep-drops-a-live-subjects-row.md).
 
-A copy that 0.4.0 has made has no trace of the erased subject in its links, so no patrol can find it. The team must clear those.
+Only [some of the copies](rules-1-what-0.4.0-left-behind.md) that 0.4.0 has made can be found.
 
 ## What else was considered
 

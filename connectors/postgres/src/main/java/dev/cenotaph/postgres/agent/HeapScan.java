@@ -15,6 +15,8 @@ import dev.cenotaph.postgres.fence.Retention;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Template;
+import dev.cenotaph.postgres.online.Pages;
+import dev.cenotaph.postgres.sweep.LostOwners;
 import dev.cenotaph.postgres.sweep.Remnants;
 import dev.cenotaph.postgres.sweep.Sweeps;
 import dev.cenotaph.postgres.sweep.Unnameable;
@@ -107,6 +109,8 @@ final class HeapScan implements RowScan {
   private List<Row> rows(Sql sql, Schema schema, Table table, long page, long end)
       throws SQLException {
     PersonalTable root = table.root();
+    new LostOwners(sql, schema, root)
+        .restore(sql, "ONLY " + table.name(), Pages.between(page, end));
     Retention retention = Retention.of(schema);
     String query =
         Template.of(ROWS)

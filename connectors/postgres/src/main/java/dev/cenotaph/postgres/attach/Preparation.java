@@ -173,17 +173,20 @@ final class Preparation {
               Quote.list(more, column -> column.sql() + " = NULL"),
               Anonymized.undone(table));
     } else if (Anonymized.isMarked(table.rule)) {
-      rewriting =
-          BackFill.rewriting(
-              "Unmarking the rows of " + table.name + " that are not anonymized",
-              table,
-              Rule.ANONYMIZED.sql() + " = false",
-              Anonymized.undone(table));
+      rewriting = unmarking(table);
     } else {
       return List.of();
     }
     // Sweeps stop while it is noted, so none anonymizes a row behind this by the earlier rule.
     return List.of(Step.plain("Holding back sweeps of " + table.name, note()), rewriting);
+  }
+
+  static Step unmarking(PersonalTable table) {
+    return BackFill.rewriting(
+        "Unmarking the rows of " + table.name + " that are not anonymized",
+        table,
+        Rule.ANONYMIZED.sql() + " = false",
+        Anonymized.undone(table));
   }
 
   /** The server reads each table, and stops no write meanwhile. */

@@ -106,14 +106,15 @@ final class RowCheck {
           link.many() ? "true" : "NOT " + link.present("t"),
           added.stream().map(table::column).toList());
     }
-    if (was.rule().listed().anonymize() == null
-        ? table.mayShare()
-        : !Anonymized.isMarked(was.rule())) {
-      String marked = was.rule().listed().anonymize() == null ? "true" : Rule.ANONYMIZED.in("t");
+    boolean markTells = Anonymized.isMarked(was.rule());
+    if (table.mayShare() || (was.rule().listed().anonymize() != null && !markTells)) {
+      // A shared row has no mark if it lost its owner before the table's first "anonymize".
+      String mark = Rule.ANONYMIZED.in("t");
+      String inDoubt = !table.mayShare() ? mark : markTells ? "NOT " + mark : "true";
       boolean hasStamps =
           table.ownerColumns().stream().noneMatch(column -> missing.contains(column.name()));
       refuseLeftOver(
-          marked + " AND " + (hasStamps ? Anonymized.mayHaveLostAnOwner(table, "t") : "true"),
+          inDoubt + " AND " + (hasStamps ? Anonymized.mayHaveLostAnOwner(table, "t") : "true"),
           Anonymized.addedSince(was.rule(), table));
     }
   }

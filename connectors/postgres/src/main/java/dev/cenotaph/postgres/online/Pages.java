@@ -60,6 +60,11 @@ public final class Pages {
     return rows.stream().findAny();
   }
 
+  /** That the row {@code t} is on one of these pages, of which the last is left out. */
+  public static String between(long page, long end) {
+    return "t.ctid >= '(" + page + ",0)' AND t.ctid < '(" + end + ",0)'";
+  }
+
   /** It misses a row that an app moves to a page which it has passed, or to a new one. */
   public static void each(Session session, PersonalTable table, Batch batch) throws IOException {
     List<Part> parts = session.transaction(sql -> parts(sql, table.oid));
@@ -69,7 +74,7 @@ public final class Pages {
       int size = FIRST_BATCH;
       for (long page = 0; page < part.pages; ) {
         long end = Math.min(page + size, part.pages);
-        String condition = "t.ctid >= '(" + page + ",0)' AND t.ctid < '(" + end + ",0)'";
+        String condition = between(page, end);
         Stopwatch took = Stopwatch.createStarted();
         boolean committed =
             session

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.sweep;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.model.Anonymized;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
 import java.sql.SQLException;
@@ -10,7 +11,8 @@ import java.sql.SQLException;
 /**
  * Anonymized rows that have a value which should have gone, as a trigger or an earlier release may
  * have left. No stamp leads to them. They could be any erased subject's, so each count includes
- * them, and each sweep clears them.
+ * them, and each sweep clears them. A row that has an owner is never one, since its values may be
+ * theirs.
  */
 public final class Remnants {
   private static final int ROWS_PER_BATCH = 10_000;
@@ -37,7 +39,9 @@ public final class Remnants {
   private static String of(String statement, Table part) {
     return Template.of(statement)
         .with("table", part.name())
-        .with("undone", Anonymized.undone(part.root()))
+        .with(
+            "undone",
+            Anonymized.undone(part.root()) + " AND " + Owners.of(part.root(), "t") + " = '{}'")
         .with("nulls", Quote.list(part.root().anonymized(), column -> column.sql() + " = NULL"))
         .with("most", ROWS_PER_BATCH)
         .sql();

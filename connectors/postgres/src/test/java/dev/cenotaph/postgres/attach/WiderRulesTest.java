@@ -59,4 +59,15 @@ class WiderRulesTest extends AttachedBank {
     assertThatThrownBy(() -> add("", RULES.formatted(NOTHING, "\"owned\": {\"pot\": [\"card\"]}")))
         .hasMessageContainingAll("public.entries", "card", "accept");
   }
+
+  @Test
+  void norDoesALongerListIfTheRowLostItsOwnerBeforeTheFirst() throws Exception {
+    add(POTS + "; ALTER TABLE pots ADD memo text", RULES.formatted(NOTHING, NOTHING));
+    erase("ann");
+    add("", RULES.formatted("\"anonymize\": [\"memo\"]", NOTHING));
+
+    assertThatThrownBy(
+            () -> add("", RULES.formatted("\"anonymize\": [\"memo\", \"title\"]", NOTHING)))
+        .hasMessageContainingAll("public.pots", "title", "accept");
+  }
 }

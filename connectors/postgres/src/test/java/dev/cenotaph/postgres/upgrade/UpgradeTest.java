@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.upgrade;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.attach.Attachment;
@@ -175,5 +176,35 @@ class UpgradeTest extends OldShop {
     upgrade();
 
     assertThat(atFirst).isEqualTo(server.sql(checks));
+  }
+
+  @Test
+  void aRowThatFormat4LeftToNobodyGetsItsReferrersOwners() throws Exception {
+    load(4);
+    String right = stamps("addresses");
+    server.sql(
+        "BEGIN; SELECT cenotaph_private.hush(); UPDATE addresses SET cenotaph_owner = '{}' WHERE id IN (4, 5); COMMIT");
+    assertThat(stamps("addresses")).isNotEqualTo(right);
+
+    upgrade();
+
+    assertThat(stamps("addresses")).isEqualTo(right);
+  }
+
+  @Test
+  void theTeamDecidesOnAValueInARowThatFormat4HasMarked() throws Exception {
+    load(4);
+    server.sql(
+        "BEGIN; SELECT cenotaph_private.hush(); UPDATE receipts SET payer = 'A guest' WHERE id = 2; COMMIT");
+    assertThatThrownBy(this::upgrade).hasMessageContainingAll("public.receipts", "payer", "accept");
+
+    config =
+        new PostgresConfig(
+            config.url(), config.tables(), config.impersonal(), List.of("public.receipts"), false);
+    upgrade();
+    erase("stranger");
+
+    assertThat(server.sql("SELECT concat(payer) FROM receipts WHERE id = 2"))
+        .containsExactly("A guest");
   }
 }
