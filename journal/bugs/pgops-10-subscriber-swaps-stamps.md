@@ -20,10 +20,11 @@ by name.
 
 ## Cost
 
-Such a subscriber needs one more `attach`. Its table is open between the first copy and the agent's next survey, which is about a second.
+Such a subscriber needs one more `attach`. The table's policy compares the names too, so that it is closed before the agent's next survey, and while the names have yet to be copied.
+That costs each statement on a table with shared rows one call, which on a subscriber reads the rules.
 
 ## Test
 
 `PublishedLinksTest.theSubscribersTableIsClosedUntilAnAttachTakesThePublishersNames`.
 
-`itIsClosedEvenBeforeTheAgentsNextSurvey`, in the same class, shows the gap that remains, and is expected to fail.
+`itIsClosedEvenBeforeTheAgentsNextSurvey`, in the same class, covers the policy.

@@ -21,6 +21,7 @@ public final class SharedRowGuard {
       """
       ;
       CREATE POLICY cenotaph_shared ON ${member} AS RESTRICTIVE FOR SELECT USING (CASE
+        WHEN NOT (SELECT cenotaph_private.reads_stamps_rightly(${id})) THEN false
         WHEN ${owes} IS NOT TRUE THEN true
         WHEN ${kept} OR ${validating} THEN true
         ELSE cenotaph_private.not_yet_cleared(${member}.tableoid) END)""";

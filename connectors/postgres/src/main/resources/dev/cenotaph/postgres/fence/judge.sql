@@ -76,6 +76,10 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.fenced_since_snapshot() RETURNS jsonb STABLE
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  -- An attach that changes stamps makes this schema anew. The earlier stamps may not name the subject of a new fence.
+  IF NOT EXISTS (SELECT FROM pg_namespace WHERE oid = to_regnamespace('cenotaph_rules')) THEN
+    RAISE 'cenotaph: the rules have changed since this transaction began' USING ERRCODE = 'serialization_failure';
+  END IF;
   -- A member of this role can call unseen() by name.
   IF cenotaph.leased() AND NOT pg_has_role(session_user, 'pg_read_all_data', 'MEMBER') THEN
     RETURN cenotaph_private.newest('fenced after', to_jsonb((SELECT max(position) FROM cenotaph.fence)));

@@ -58,3 +58,18 @@ WHERE EXISTS (SELECT FROM cenotaph.member m JOIN pg_subscription_rel ON srrelid 
 -- The generation that a subject was at where the subscriptions have got to. See UnjudgedRows.java.
 CREATE OR REPLACE FUNCTION cenotaph_private.generation_heard(subject text) RETURNS bigint STABLE
 RETURN (SELECT coalesce(max(generation) + 1, 1) FROM cenotaph.heard WHERE marker = cenotaph_private.marker(subject));
+
+-- Asked once for each statement on a table whose links differ in what they mean. On a subscriber, it fails until the
+-- publisher's names for the stamps have arrived, and are this database's too.
+CREATE OR REPLACE FUNCTION cenotaph_private.reads_stamps_rightly(table_id integer) RETURNS boolean STABLE LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_subscription_rel) THEN
+    PERFORM cenotaph_private.refuse_unfenced(relation) FROM (
+      SELECT relation FROM cenotaph_private.misread_stamp WHERE id = table_id
+      UNION ALL
+      SELECT m.root FROM pg_subscription_rel markers JOIN pg_subscription_rel fed USING (srsubid) JOIN cenotaph.member m ON m.relation = fed.srrelid
+      WHERE markers.srrelid = 'cenotaph.swept'::regclass AND markers.srsubstate IN ('i', 'd') AND m.id = table_id) doubtful;
+  END IF;
+  RETURN true;
+END $$;

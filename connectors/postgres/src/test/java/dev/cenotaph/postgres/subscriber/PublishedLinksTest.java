@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres.subscriber;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -57,8 +56,7 @@ class PublishedLinksTest extends AttachedBank {
   void itIsClosedEvenBeforeTheAgentsNextSurvey() throws Exception {
     copy.fence("cy", 2);
 
-    expectedToFail("pgops-10", () -> assertFails("CE002", copy.app, "TABLE gifts"));
-    assertThat(sql(copy.app, "SELECT id FROM gifts")).as("cy's gift shows").contains("1");
+    assertFails("CE002", copy.app, "TABLE gifts");
   }
 
   @Test
