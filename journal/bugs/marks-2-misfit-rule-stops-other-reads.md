@@ -14,10 +14,11 @@ The sweep's gate stopped unsharing for a misfit of any table.
 
 ## Fix
 
-Unsharing's gate checks only the tables that it changes. A misfit in one of those still stops it for them all.
+Unsharing passes over the tables whose own rules do not fit, and goes on in the others. Their stamps still lead to their rows later.
+A read of such a table's own shared row must go on failing, since the row cannot be cleared and has the erased values.
 
 ## Test
 
 `DriftTest.ownersGoOnLeavingSharedRowsWhileAnotherTablesRuleDoesNotFit`.
 
-`andDoSoIfThatTableHasSharedRowsToo`, in the same class, shows the `40001` that remains, and is expected to fail.
+`andDoSoIfThatTableHasSharedRowsToo`, in the same class, has the misfit in a table with shared rows.

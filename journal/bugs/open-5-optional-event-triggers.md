@@ -14,8 +14,8 @@ Only a `keep` rule required the triggers, and only `attach` bound views.
 
 ## Fix
 
-No attach finishes without them, and their loss is a fault. The agent sets `security_invoker` on such a view if it may, and if no reader
-loses access.
+No attach finishes without them, and their loss is a fault. The agent sets `security_invoker` on such a view if it may. If readers
+lose access by that, the view stays a fault, and gets its owner's rights back once the fence binds that owner.
 
 ## Cost
 
@@ -24,9 +24,10 @@ A server that allows no event triggers cannot be attached.
 ## What is still open
 
 A superuser can turn the triggers off, or change a role, for which none fires. The server then runs no code of the fence's, either in that
-statement or in the read. A view that the agent cannot bind stays a fault.
+statement or in the read. A view that the agent has no right to alter stays open, as a fault.
 
 ## Test
 
 `DriftTest.theEventTriggersAreRequiredThoughNoTableKeepsRows` and `theAgentBindsAViewWhoseOwnerHasComeToBypassTheFence`.
+`ViewsTest.theAgentClosesSuchAViewUntilItsOwnerIsBoundAgain` covers a view whose readers lose access.
 `BeyondTheFenceTest.aViewShowsNoErasedRowOnceItsOwnerBypassesRowLevelSecurity` is expected to fail.

@@ -25,7 +25,12 @@ Such a restore needs an `attach` before apps work again. It must be loaded by a 
 ## What is still open
 
 The restored database has none of the fence's code, so it is open until an agent reaches it. A cursor `WITH HOLD` has copied its rows at its
-commit. No policy runs when they are fetched, and no other session can see that it exists.
+commit. No policy runs when they are fetched, and no other session can see that it exists. The same goes for any cursor whose plan
+has sorted or hashed its rows. Such a cursor is a read that began before the acknowledgement, like a result in a client's buffer.
+
+Two ways round that were weighed. The policy could refuse to run for a cursor, but Django's `iterator()` uses one `WITH HOLD`. Or it could take
+a session's lock by which the agent finds and ends that session. Nothing runs at `CLOSE` to release it, so every erasure would end every
+session that had ever had a cursor. Both break other subjects' work.
 
 ## Test
 

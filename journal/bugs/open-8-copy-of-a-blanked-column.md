@@ -26,6 +26,10 @@ copies.
 
 Leaving the triggers on would let one keep the old name in a list of former names, or block the erasure.
 
+`BlankCheck` also refuses a rule that leaves out a column which a trigger's text fills in. Keeping only one of the two was considered, and
+either choice leaves erased values. The trial sees nothing of a trigger that runs only for inserts or that refuses the update, nor of a row that
+0.4.0 has blanked. The text shows nothing of a copy by way of a variable or another function.
+
 ## Test
 
 `OutcomesTest.aTriggersCopyOfABlankedColumnGoesAndNoNewOneIsMade`

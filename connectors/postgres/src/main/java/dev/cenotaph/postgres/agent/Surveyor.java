@@ -93,7 +93,9 @@ final class Surveyor {
     if (unchanged.isPresent()) {
       return unchanged.get();
     }
-    follow(mended, "SELECT cenotaph_private.mend(), cenotaph_private.bind_views()");
+    follow(
+        mended,
+        "SELECT cenotaph_private.mend(), cenotaph_private.bind_views(), cenotaph_private.close_views()");
     for (String table : follow(repaired, "SELECT cenotaph_private.repair_all()::text")) {
       LOG.warn("The fence of {} was broken, and has been repaired", table);
     }

@@ -3,13 +3,16 @@ package dev.cenotaph.postgres.agent;
 import dev.cenotaph.postgres.attach.Drift;
 import dev.cenotaph.postgres.attach.SweepHold;
 import dev.cenotaph.postgres.catalog.CatalogCache;
+import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -24,13 +27,20 @@ final class SweepGate {
       "SELECT format('%s has a new column in the place of %I', relation, name) FROM cenotaph_private.rule_column WHERE replaced";
 
   private final Database.Link link;
-  private final Predicate<PersonalTable> reaches;
+  private final Predicate<PersonalTable> mustFit;
   private final CatalogCache<List<String>> obstacles = new CatalogCache<>();
 
-  /** Its batches change only the tables that pass the test. */
-  SweepGate(Database.Link link, Predicate<PersonalTable> reaches) {
-    this.reaches = reaches;
+  /** The ids of the tables whose own rules do not fit, as of the last look. */
+  private volatile Set<Integer> misfits = Set.of();
+
+  /** A misfit of a table that passes the test stops every batch. A batch must skip any other. */
+  SweepGate(Database.Link link, Predicate<PersonalTable> mustFit) {
+    this.mustFit = mustFit;
     this.link = link;
+  }
+
+  boolean fits(PersonalTable table) {
+    return !misfits.contains(table.id);
   }
 
   boolean isOpen() throws IOException {
@@ -51,7 +61,14 @@ final class SweepGate {
 
   private List<String> find(Sql sql) throws SQLException {
     List<String> found = new ArrayList<>(sql.texts(PREPARING + " UNION ALL " + REPLACED));
-    Drift.misfit(sql, reaches).map(StoreFault::getDetail).ifPresent(found::add);
+    Set<Integer> ids = new HashSet<>();
+    if (Drift.misfit(sql, table -> true).isPresent()) {
+      Drift.misfit(sql, mustFit).map(StoreFault::getDetail).ifPresent(found::add);
+      for (Schema.Entry entry : found.isEmpty() ? Schema.entries(sql) : List.<Schema.Entry>of()) {
+        Drift.misfit(sql, table -> table.id == entry.id()).ifPresent(fault -> ids.add(entry.id()));
+      }
+    }
+    misfits = ids;
     return found;
   }
 }

@@ -132,7 +132,7 @@ final class Unsharing implements Closeable {
     this.link = link;
     this.drain = drain;
     this.gate = gate;
-    sweeps = new Sweeps(gate::batch, Sweeps.Reach.SHARED);
+    sweeps = new Sweeps(gate::batch, Sweeps.Reach.SHARED, gate::fits);
     this.inspector = inspector;
     this.unswept = unswept;
   }

@@ -61,8 +61,11 @@ final class WriteJudge {
             .with("mark_new_row", markNewRow())
             .with("leave_nothing_behind", Quote.join(table.links, "", this::leaveNothingBehind))
             .with("keep_mark", keepMark())
+            .with("drop_spent_mark", dropSpentMark())
             .with("flag_move", flagMove())
             .with("keep_cleared", keepCleared())
+            .with("stays", table.anonymizes() ? "true" : Owners.shows(table, "OLD"))
+            .with("pin_no_hidden_row", HiddenParents.checks(schema, table))
             .with("links", Scripts.links(table))
             .with(
                 "is_a_parent",
@@ -297,6 +300,17 @@ final class WriteJudge {
         column ->
             "IF %s AND num_nulls(%s) = 1 THEN %s := NULL; END IF;"
                 .formatted(Scripts.marked(table, "OLD"), column.in("OLD"), column.in("NEW")));
+  }
+
+  /** Once a row has all its owners again, its values are theirs, even after one of them leaves. */
+  private String dropSpentMark() {
+    return !Anonymized.isMarked(table.rule)
+        ? ""
+        : "IF %s AND NOT (%s OR cenotaph.sweeping()) THEN %s := false; END IF;"
+            .formatted(
+                Rule.ANONYMIZED.in("OLD"),
+                Anonymized.mayHaveLostAnOwner(table, "OLD"),
+                Rule.ANONYMIZED.in("NEW"));
   }
 
   private String flagMove() {

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -76,11 +77,13 @@ final class Sweeper {
    *
    * @param resumed each target's last batch was full
    */
-  Map<Target, Long> sweep(Sweeps.Reach reach, boolean resumed) throws SQLException {
+  Map<Target, Long> sweep(Sweeps.Reach reach, Predicate<PersonalTable> fits, boolean resumed)
+      throws SQLException {
     sql.run("SELECT cenotaph_private.begin_sweep()");
     dropTriggersInserts(true);
     for (PersonalTable table : own) {
-      if (reach == Sweeps.Reach.ALL ? table.mayStay() : SharedRows.canExist(table)) {
+      if (fits.test(table)
+          && (reach == Sweeps.Reach.ALL ? table.mayStay() : SharedRows.canExist(table))) {
         for (OwnedRows.Way way : ways(table)) {
           cut(way, reach);
         }
@@ -135,7 +138,7 @@ final class Sweeper {
     do {
       locked = lockDue(way, stays, Fates.changes(table, going), this::room);
       distinct = LockedRow.distinct(locked);
-      SweptKeys.record(sql, schema, distinct);
+      beforeTheyGo(distinct);
       Clearing.clear(sql, distinct);
       clearedColumns |= distinct.stream().anyMatch(LockedRow::loud);
       distinct.forEach(this::count);
@@ -187,7 +190,7 @@ final class Sweeper {
   private void delete(OwnedRows.Way way) throws SQLException {
     String free = Blockers.absent(schema, way.link().table());
     List<LockedRow> locked = lockDue(way, goes(way) + " AND " + free, "true", this::room);
-    SweptKeys.record(sql, schema, locked);
+    beforeTheyGo(locked);
     for (var part : LockedRow.byTable(locked).entrySet()) {
       String delete =
           "DELETE FROM ONLY %s t WHERE %s AND %s RETURNING t.ctid::text"
@@ -205,7 +208,7 @@ final class Sweeper {
   private void deleteUnlocked(OwnedRows.Way way) throws SQLException {
     PersonalTable table = way.link().table();
     for (Table part : tables.values()) {
-      if (part.root() != table) {
+      if (part.root() != table || !GoingValues.watched(sql, schema, part).isEmpty()) {
         continue;
       }
       Targets open = open(this::room);
@@ -232,13 +235,18 @@ final class Sweeper {
       String free = Blockers.noStrayChild(schema, way.link().table());
       rows.addAll(lockDue(way, goes(way) + " AND " + free, "true", target -> Long.MAX_VALUE));
     }
-    SweptKeys.record(sql, schema, rows);
+    beforeTheyGo(rows);
     List<LockedRow> gone = CycleRemoval.delete(sql, schema, rows);
     gone.forEach(this::count);
     Set<String> goneIds = gone.stream().map(LockedRow::id).collect(Collectors.toSet());
     inTheWay.addAll(
         CycleRemoval.erasedReferrers(
             sql, schema, rows.stream().filter(row -> !goneIds.contains(row.id())).toList()));
+  }
+
+  private void beforeTheyGo(List<LockedRow> rows) throws SQLException {
+    SweptKeys.record(sql, schema, rows);
+    GoingValues.note(sql, schema, rows);
   }
 
   private static String goes(OwnedRows.Way way) {

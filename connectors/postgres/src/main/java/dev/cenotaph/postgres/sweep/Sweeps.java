@@ -5,6 +5,7 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.UndatedRows;
+import dev.cenotaph.postgres.model.PersonalTable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +58,7 @@ public final class Sweeps {
 
   private final Transactions transactions;
   private final Reach reach;
+  private final Predicate<PersonalTable> fits;
 
   /** Those whose last batch was full. */
   private final Set<Target> underWay = new HashSet<>();
@@ -69,6 +72,12 @@ public final class Sweeps {
   private boolean wasWatched;
 
   public Sweeps(Transactions transactions, Reach reach) {
+    this(transactions, reach, table -> true);
+  }
+
+  /** A batch changes only the tables that pass the test once its transaction has begun. */
+  public Sweeps(Transactions transactions, Reach reach, Predicate<PersonalTable> fits) {
+    this.fits = fits;
     this.transactions = transactions;
     this.reach = reach;
   }
@@ -158,7 +167,7 @@ public final class Sweeps {
     lastRead = schema;
     Map<String, Long> before = insertedElsewhere(sql);
     Sweeper sweeper = new Sweeper(sql, schema, targets, limit);
-    Map<Target, Long> changed = sweeper.sweep(reach, resumed);
+    Map<Target, Long> changed = sweeper.sweep(reach, fits, resumed);
     inTheWay = sweeper.inTheWay;
     Credits.add(sql, Maps.filterKeys(changed, guests::contains));
     if (!targets.byPlace() && reach == Reach.ALL && guests.isEmpty()) {

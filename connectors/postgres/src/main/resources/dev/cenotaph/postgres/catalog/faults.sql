@@ -122,7 +122,7 @@ SELECT 'cenotaph', 'lacks an event trigger, or has it disabled, so nothing keeps
 WHERE NOT cenotaph_private.watches_ddl()
 UNION ALL
 SELECT DISTINCT relation::text, 'shows erased rows, because its owner bypasses row-level security; '
-  'attach again, set security_invoker on it, or change its owner', false
+  'the agent closes it if it may; change its owner, or grant its readers its tables and set security_invoker on it', false
 FROM cenotaph_private.open_view WHERE privilege = 'SELECT'
 UNION ALL
 SELECT relation::text, 'is being attached; if no attach is running, attach again', false

@@ -68,7 +68,10 @@ DECLARE
   statements text;
   item record;
 BEGIN
-  IF current_setting('cenotaph.changing', true) = 'on' THEN
+  -- The function is missing only while the fence is being replaced or taken out.
+  IF to_regproc('cenotaph.changing') IS NULL THEN
+    RETURN;
+  ELSIF cenotaph.changing() THEN
     RETURN;
   ELSIF TG_EVENT = 'sql_drop' THEN
     PERFORM cenotaph_private.require_kept();

@@ -52,7 +52,7 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.require_judge(relation regclass, owners text[]) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF current_setting('cenotaph.changing', true) = 'on'
+  IF cenotaph.changing()
       OR (SELECT cenotaph_private.has_judge(oid) FROM pg_class WHERE oid = relation) THEN
     RETURN true;
   END IF;

@@ -181,6 +181,13 @@ BEGIN
   RETURN cenotaph_private.minus(was, CASE WHEN moves AND pg_trigger_depth() = 1 THEN cenotaph_private.live(was) ELSE '{?}' END);
 END $$;
 
+CREATE OR REPLACE FUNCTION cenotaph_private.refuse_referrer(owner text, attached integer) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM cenotaph_private.audit_owner(owner, 'key_in_use', attached);
+  RAISE 'cenotaph: this row refers to one that is an erased subject''s' USING ERRCODE = 'CE004',
+    HINT = 'Write a new row to refer to. The erased one goes with its sweep, unless it is kept.';
+END $$;
+
 -- The stamp of a row that its referrers own: their live owners, and the erased ones that it has yet to be swept for.
 -- With no referrer, it keeps its last owners. "gained" are those of the referrer that has just come.
 -- "held" are the row's owners by all such links.
@@ -195,9 +202,7 @@ BEGIN
     RETURN nullif(cenotaph_private.minus(referrers, '{?}'), '{}');
   ELSIF erased = was AND (erased <> '{}' OR (held <> '{}' AND cenotaph_private.live(held) = '{}'))
       AND cenotaph_private.minus(cenotaph_private.live(gained), '{?}') <> '{}' THEN
-    PERFORM cenotaph_private.audit_owner(live[1], 'key_in_use', attached);
-    RAISE 'cenotaph: this row refers to one that is an erased subject''s' USING ERRCODE = 'CE004',
-      HINT = 'Write a new row to refer to. The erased one goes with its sweep, unless it is kept.';
+    PERFORM cenotaph_private.refuse_referrer(live[1], attached);
   END IF;
   -- A referrer whose owner was erased after it was judged still takes a row of nobody's along.
   RETURN CASE WHEN live IS NOT NULL THEN cenotaph_private.tidy(erased || live)

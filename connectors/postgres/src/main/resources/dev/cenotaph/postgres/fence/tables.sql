@@ -18,8 +18,11 @@ CREATE OR REPLACE VIEW cenotaph_private.new_owner AS
 SELECT polrelid::regclass AS relation, relowner::regrole AS owner FROM pg_policy JOIN pg_class c ON c.oid = polrelid
 WHERE polname = 'cenotaph_owner' AND polroles <> ARRAY[relowner];
 
+-- The views that the agent has given security_invoker at their readers' cost, until their owners are bound again.
+CREATE TABLE IF NOT EXISTS cenotaph.closed_view (relation regclass PRIMARY KEY);
+
 -- Views that read fenced rows with the rights of an owner who bypasses row-level security, and the
--- roles which it binds that can use them, directly or through other views.
+-- roles which it binds that can use them, directly or through other views. A closed one still counts.
 CREATE OR REPLACE VIEW cenotaph_private.open_view AS
 WITH RECURSIVE reads AS NOT MATERIALIZED (
   SELECT v.oid, v.relowner, v.relnamespace, v.reloptions, d.refobjid AS source
@@ -29,9 +32,9 @@ WITH RECURSIVE reads AS NOT MATERIALIZED (
 entrance (open, entrance) AS (
   SELECT v.oid, v.oid FROM cenotaph_private.hiding m JOIN reads v ON v.source = m.relation
   JOIN pg_roles o ON o.oid = v.relowner AND (rolsuper OR rolbypassrls)
-  WHERE v.relnamespace::regnamespace::text <> 'cenotaph_rules' AND NOT EXISTS (
+  WHERE v.relnamespace::regnamespace::text <> 'cenotaph_rules' AND (v.oid IN (TABLE cenotaph.closed_view) OR NOT EXISTS (
     SELECT FROM pg_options_to_table(v.reloptions)
-    WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END)
+    WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END))
   UNION
   SELECT open, v.oid FROM entrance JOIN reads v ON v.source = entrance)
 SELECT DISTINCT open::regclass AS relation, u.oid AS role, privilege,
@@ -56,7 +59,41 @@ BEGIN
       WHERE pg_has_role(relowner, 'USAGE') LOOP
     EXECUTE format('ALTER VIEW %s SET (security_invoker)', open);
     INSERT INTO cenotaph.bound_view VALUES (open) ON CONFLICT DO NOTHING;
+    DELETE FROM cenotaph.closed_view WHERE relation = open;
   END LOOP;
+END $$;
+
+-- For the agent, once it has bound those that it can.
+CREATE OR REPLACE FUNCTION cenotaph_private.close_views() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  item record;
+BEGIN
+  DELETE FROM cenotaph.closed_view WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation);
+  FOR item IN WITH open AS (SELECT relation FROM cenotaph_private.open_view WHERE privilege = 'SELECT')
+      SELECT relation, relation IN (TABLE open) AS is_open, 'security_invoker=true' = ANY (reloptions) AS is_closed
+      FROM (TABLE open UNION TABLE cenotaph.closed_view) v JOIN pg_class c ON c.oid = relation WHERE pg_has_role(relowner, 'USAGE') LOOP
+    IF NOT item.is_open THEN
+      PERFORM cenotaph_private.change(format('ALTER VIEW %s RESET (security_invoker)', item.relation));
+      DELETE FROM cenotaph.closed_view WHERE relation = item.relation;
+    ELSIF item.is_closed IS NOT TRUE THEN
+      PERFORM cenotaph_private.change(format('ALTER VIEW %s SET (security_invoker = true)', item.relation));
+      INSERT INTO cenotaph.closed_view VALUES (item.relation) ON CONFLICT DO NOTHING;
+    END IF;
+  END LOOP;
+END $$;
+
+-- Whether the running statement is the fence's own. Anyone can change the setting, so it counts only for the agent's
+-- role, or inside one of the event triggers.
+CREATE OR REPLACE FUNCTION cenotaph.changing() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  context text;
+BEGIN
+  IF current_setting('cenotaph.changing', true) IS DISTINCT FROM 'on' THEN
+    RETURN false;
+  END IF;
+  GET DIAGNOSTICS context = PG_CONTEXT;
+  RETURN (SELECT pg_has_role(session_user, nspowner, 'MEMBER') FROM pg_namespace WHERE nspname = 'cenotaph')
+    OR regexp_count(context, 'cenotaph_private[.]follow_(ddl|views)[(]') > 1;
 END $$;
 
 -- Runs statements that the event trigger must not take for the team's.
@@ -250,6 +287,53 @@ BEGIN
   PERFORM set_config('cenotaph.sweeping', 'on', true), set_config('row_security', 'on', true),
     set_config('cenotaph.ruled', cenotaph_private.has_rules()::text, true);
   PERFORM cenotaph_private.use_teams_path();
+END $$;
+
+-- A text as it is compared with others: its words in lower case, each between spaces.
+CREATE OR REPLACE FUNCTION cenotaph_private.words(value text) RETURNS text IMMUTABLE
+RETURN regexp_replace(' ' || lower(coalesce(value, '') COLLATE "default") || ' ', '[[:space:][:punct:]]+', ' ', 'g');
+
+-- Adds to the texts that this batch erases. Their beginnings tell them apart, and very short ones prove nothing.
+CREATE OR REPLACE FUNCTION cenotaph_private.note_going(texts text[]) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM set_config('cenotaph.going', concat(current_setting('cenotaph.going', true), string_agg(DISTINCT '|' || left(words, 64), '')), true)
+  FROM unnest(texts) value, cenotaph_private.words(left(value, 1000)) words WHERE octet_length(words) > 5;
+END $$;
+
+-- Whether a change from one text to another brings in one of those.
+CREATE OR REPLACE FUNCTION cenotaph_private.gains_going(was text, now text) RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+DECLARE
+  going text COLLATE "C" := current_setting('cenotaph.going');
+  old_words text COLLATE "C" := cenotaph_private.words(was);
+  new_words text COLLATE "C" := cenotaph_private.words(now);
+BEGIN
+  -- The first test is the cheap one.
+  RETURN EXISTS (SELECT FROM string_to_table(new_words, ' ') word
+      WHERE CASE WHEN strpos(old_words, ' ' || word || ' ') = 0 AND word <> '' THEN strpos(going, ' ' || word || ' ') > 0 END)
+    AND EXISTS (SELECT FROM string_to_table(going, '|') value WHERE strpos(new_words, value) > 0 AND strpos(old_words, value) = 0);
+END $$;
+
+-- For a row that stays. Fails a sweep whose trigger has put an erased text in a column that no rule would clear.
+-- A value that other rows have there, such as a state, says nothing of the subject.
+CREATE OR REPLACE FUNCTION cenotaph_private.require_no_copy(table_id integer, part regclass, was anyelement, now anyelement)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  name name;
+  copied boolean;
+BEGIN
+  FOR name IN SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid, cenotaph.attached a
+      WHERE attrelid = part AND attnum > 0 AND attgenerated = '' AND typcategory IN ('S', 'U', 'A', 'C')
+        AND a.id = table_id AND attname <> ALL (a.columns) AND a.relation::text NOT IN (TABLE cenotaph.accepted) LOOP
+    EXECUTE format('SELECT CASE WHEN record_image_eq(ROW(($1).%1$I), ROW(($2).%1$I)) THEN false
+      WHEN cenotaph_private.gains_going(($1).%1$I::text, ($2).%1$I::text) THEN NOT EXISTS (
+        SELECT FROM (SELECT %1$I FROM %2$s LIMIT 10000) t WHERE record_image_eq(ROW(t.%1$I), ROW(($2).%1$I))) END', name, part)
+      INTO copied USING was, now;
+    IF copied THEN
+      RAISE 'a trigger would copy an erased value into the column % of %. Change the trigger. Or list the column in "anonymize" or "owned", or the table in "accept" if that value is not personal, and attach again',
+        quote_ident(name), part;
+    END IF;
+  END LOOP;
 END $$;
 
 -- Asked at the end of a batch, whose locks keep triggers and rules from being added to its tables.

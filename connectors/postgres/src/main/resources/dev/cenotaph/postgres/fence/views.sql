@@ -30,7 +30,10 @@ SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   opened regclass;
 BEGIN
-  IF current_setting('cenotaph.changing', true) = 'on' THEN
+  -- The function is missing only while the fence is being replaced or taken out.
+  IF to_regproc('cenotaph.changing') IS NULL THEN
+    RETURN;
+  ELSIF cenotaph.changing() THEN
     RETURN;
   END IF;
   PERFORM set_config('cenotaph.changing', 'on', true);

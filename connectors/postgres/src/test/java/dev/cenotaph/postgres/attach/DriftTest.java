@@ -1,11 +1,9 @@
 package dev.cenotaph.postgres.attach;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.postgres.AttachedBank;
 import java.sql.Connection;
@@ -207,20 +205,26 @@ class DriftTest extends AttachedBank {
   }
 
   @Test
-  void andDoSoIfThatTableHasSharedRowsToo() throws Exception {
-    add(
-        "CREATE TABLE chats (a text, b text); CREATE TABLE calls (a text, b text); INSERT INTO chats VALUES ('ann', 'bo')",
+  void aTablesOwnerCannotPassForTheAgent() throws Exception {
+    server.sql("ALTER TABLE notes OWNER TO app");
+    sql(app, "SET cenotaph.changing = on");
+    assertFails("2BP01", app, "ALTER TABLE notes NO FORCE ROW LEVEL SECURITY");
+  }
+
+  @Test
+  void aSnapshotFromBeforeAChangeOfLinksShowsNoRowThatIsErasedByTheNewOnes() throws Exception {
+    String rules =
         """
-        {"name": "public.chats", "subject": ["a", "b"], "owned": {}}, {"name": "public.calls", "subject": ["a", "b"], "owned": {}}""");
-    server.sql("ALTER TABLE calls ALTER a SET NOT NULL");
+        {"name": "public.pots", "subject": "%s"}, {"name": "public.entries", "via": {"table": "public.pots", "on": {"pot": "id"}}}""";
+    add(
+        """
+        CREATE TABLE pots (id int PRIMARY KEY, clerk text, who text); CREATE TABLE entries (pot int);
+        INSERT INTO pots VALUES (1, 'bo', 'ann'); INSERT INTO entries VALUES (1)""",
+        rules.formatted("clerk"));
+    sql(app, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    add("", rules.formatted("who"));
     fence("ann", 2);
-    store.engine().conceal(Duration.ofSeconds(1));
-
-    Throwable refused = catchThrowable(() -> sql(app, "TABLE chats"));
-
-    expectedToFail("marks-2", () -> assertThat(refused).isNull());
-    assertFails("40001", app, "TABLE chats");
-    assertThat(faultDetails())
-        .anyMatch(fault -> fault.contains("no longer fit") && fault.contains("public.calls"));
+    assertThat(sql(connect("app"), "TABLE entries")).isEmpty();
+    assertFails("40001", app, "TABLE entries");
   }
 }

@@ -44,4 +44,19 @@ class ViewsTest extends AttachedBank {
 
     assertThat(faultDetails()).singleElement().asString().contains("jotter shows erased rows");
   }
+
+  @Test
+  void theAgentClosesSuchAViewUntilItsOwnerIsBoundAgain() throws Exception {
+    server.sql(
+        "CREATE ROLE viewer; GRANT SELECT ON notes TO viewer; REVOKE ALL ON notes FROM app;"
+            + OPEN.replace(";", "; ALTER VIEW jotter OWNER TO viewer;")
+            + "; ALTER ROLE viewer BYPASSRLS");
+    fence("ann", 2);
+    assertThat(faultDetails()).anyMatch(fault -> fault.contains("jotter"));
+    assertFails("42501", app, "TABLE jotter");
+
+    server.sql("ALTER ROLE viewer NOBYPASSRLS");
+    assertThat(faultDetails()).isEmpty();
+    assertThat(sql(app, "TABLE jotter")).containsExactly("note on bo");
+  }
 }

@@ -137,6 +137,7 @@ final class OwnershipModel {
       }
     }
     mention(row);
+    row.values.keySet().forEach(column -> pinNoHiddenRow(row, column));
     rows.add(row);
     awaitingReferrers.add(row);
     claimWhatItPointsAt(row);
@@ -169,6 +170,9 @@ final class OwnershipModel {
     if (column.equals("friend")) {
       mention(row);
     }
+    if (!Objects.equals(value, before.values.get(column))) {
+      pinNoHiddenRow(row, column);
+    }
     followChange(before, row);
   }
 
@@ -195,6 +199,38 @@ final class OwnershipModel {
       }
     }
     leaveWhatItPointedAt(row);
+  }
+
+  /** A migration gives a live subject an unused id, in every column that names them. */
+  void changeId(int subject, int newId) {
+    Owner from = new Owner(subject, generation(subject));
+    Owner to = new Owner(newId, 1);
+    for (Row row : rows) {
+      for (Link link : row.table.links) {
+        if (row.owners(link).contains(from)) {
+          row.stamp(link, union(difference(row.owners(link), Set.of(from)), Set.of(to)));
+          if (link.kind() == Kind.SUBJECT && row.key(link) != null) {
+            row.values.put(link.column(), newId);
+          }
+        }
+      }
+      if (from.equals(row.mentioned)) {
+        row.values.put("friend", newId);
+        row.mentioned = to;
+      }
+    }
+  }
+
+  /** A reopened subject's id may not lead to their erased row. */
+  private void pinNoHiddenRow(Row row, String column) {
+    for (ForeignKey key : schema.foreignKeys) {
+      objectIf(
+          key.key().equals("s0")
+              && key.column().equals(column)
+              && !rows(parent -> row.refersTo(key, parent) && !visible(parent)).isEmpty()
+              && generation(requireNonNull(row.values.get(column))) > 1,
+          KEY_IN_USE);
+    }
   }
 
   private void relink(Row row, Link link, boolean hadAKey) {

@@ -41,6 +41,10 @@ final class RandomWrites {
     return subjects;
   }
 
+  int newSubject() {
+    return ++subjects;
+  }
+
   Write next(OwnershipModel model) {
     while (true) {
       Write write = draw(model);

@@ -168,4 +168,21 @@ class OutcomesTest extends AttachedBank {
     assertThat(server.sql("SELECT concat(name, words, names) FROM users"))
         .containsExactly("erased'erased':1");
   }
+
+  @Test
+  void aStrangersSweepLeavesWhatLiveOwnersWroteInARowThatWasOnceAnonymized() throws Exception {
+    add(
+        "CREATE TABLE chats (n int, a text, b text, topic text); INSERT INTO chats VALUES (1, 'ann', 'bo', 'old'), (2, 'ann', 'bo', 'old')",
+        """
+        {"name": "public.chats", "subject": ["a", "b"], "anonymize": ["topic"], "moves": true}""");
+    erase("ann");
+    for (String change :
+        List.of("a = 'cy'", "topic = 'live'", "a = NULL", "b = NULL WHERE n = 2")) {
+      sql(app, "UPDATE chats SET " + change);
+    }
+
+    erase("dee");
+
+    assertThat(sql(app, "SELECT concat(topic) FROM chats")).containsExactly("live", "live");
+  }
 }

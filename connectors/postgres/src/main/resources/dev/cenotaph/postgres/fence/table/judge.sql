@@ -17,6 +17,7 @@ BEGIN
       END IF;
       IF TG_OP = 'UPDATE' THEN
         ${leave_nothing_behind}
+        ${drop_spent_mark}
         ${flag_move}
       END IF;
       RETURN NEW;
@@ -74,6 +75,7 @@ BEGIN
     IF cenotaph.sweeping() AND ${may_be_a_copy} THEN
       RETURN NULL;
     END IF;
+    ${pin_no_hidden_row}
     ${mark_new_row}
     RETURN NEW;
   END IF;
@@ -81,6 +83,9 @@ BEGIN
   -- A sweep's own update is not judged. What its triggers may change is decided by the trigger zzz_cen_sweep.
   IF cenotaph.sweeping() AND (pg_trigger_depth() = 1 OR ${unchanged}) THEN
     ${keep_cleared}
+    IF current_setting('cenotaph.going', true) <> '' AND ${stays} THEN
+      PERFORM cenotaph_private.require_no_copy(${id}, TG_RELID, OLD, NEW);
+    END IF;
     PERFORM cenotaph_private.note_move(${id}, TG_RELID, ${links}, NULL);
     RETURN NEW;
   END IF;
@@ -91,7 +96,9 @@ BEGIN
     RETURN NULL;
   END IF;
   ${update_steps}
+  ${pin_no_hidden_row}
   ${keep_mark}
+  ${drop_spent_mark}
   ${leave_nothing_behind}
   ${flag_move}
   PERFORM cenotaph_private.note_move(${id}, TG_RELID, ${links}, CASE
