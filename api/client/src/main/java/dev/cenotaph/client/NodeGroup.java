@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import java.util.Objects;
 import static dev.cenotaph.client.Connection.RECONNECT_GAP;
 
 import dev.cenotaph.protocol.Failover;
@@ -108,6 +109,9 @@ final class NodeGroup implements AutoCloseable {
     private final Q request;
     private final long endNanos;
 
+    /** The last failure that was not the deadline's, which says nothing of the cause. */
+    private volatile @Nullable Throwable reason;
+
     Call(MethodDescriptor<Q, R> method, Q request, Duration expected) {
       this.method = method;
       this.request = request;
@@ -128,8 +132,10 @@ final class NodeGroup implements AutoCloseable {
         answer.completeExceptionally(failure);
       } else if (closed() || endNanos - System.nanoTime() <= RECONNECT_GAP.toNanos()) {
         attempt.giveUp();
-        answer.completeExceptionally(unanswered(failure));
+        boolean timedOut = Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
+        answer.completeExceptionally(unanswered(timedOut ? Objects.requireNonNullElse(reason, failure) : failure));
       } else {
+        reason = failure;
         attempt.failed();
       }
     }

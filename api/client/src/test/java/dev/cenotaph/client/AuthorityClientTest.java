@@ -207,6 +207,15 @@ class AuthorityClientTest {
   }
 
   @Test
+  void aCallThatTimesOutGivesTheLastReasonThatANodeGave() {
+    members.forEach(member -> member.paused = true);
+    members.get(0).excuses.add("in force, but not confirmed");
+    AuthorityClient impatient =
+        cluster.client(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(5))).authority();
+    assertThatThrownBy(() -> impatient.erase("ann").get()).hasMessageContaining("in force");
+  }
+
+  @Test
   void aBadTokenOrIdIsNotRetried() {
     AuthorityClient stranger = cluster.client("wrong", ClientOptions.DEFAULT).authority();
     assertThatThrownBy(() -> stranger.erase("ann").get()).hasMessageContaining("UNAUTHENTICATED");
@@ -220,6 +229,7 @@ class AuthorityClientTest {
   /** One node over the shared state. While paused it keeps the calls that it is sent. */
   private final class Member extends ErasuresGrpc.ErasuresImplBase {
     private final Queue<Supplier<?>> held = new ConcurrentLinkedQueue<>();
+    private final Queue<String> excuses = new ConcurrentLinkedQueue<>();
     private volatile boolean paused;
 
     @Override
@@ -303,6 +313,11 @@ class AuthorityClientTest {
     }
 
     private <T> void serve(StreamObserver<T> replies, Supplier<T> work) {
+      String excuse = excuses.poll();
+      if (excuse != null) {
+        replies.onError(Status.UNAVAILABLE.withDescription(excuse).asException());
+        return;
+      }
       if (paused) {
         held.add(work);
         return;
