@@ -18,17 +18,19 @@ A store's fence log has no times. Only the authority's disks had the public keys
 
 - `requested_at` and `due_at` are null if no source has them.
 - Each mark carries the six newest public keys under a seal, and a recovery lists them. A rotation waits for the store nodes to have its key.
-- A copy saves its own log id in its spool, or that it has none, and a recovery goes by that if no in-sync set names the copy.
+- A copy saves its own log id in its spool, and a recovery goes by that if no in-sync set names the copy.
 
 A key, revocation or written-off disk of which no copy survives cannot be known. Certificates then name the store in `stores_with_unlisted_disks`. Revocations are in [known-25](known-25-a-store-that-lies.md).
 
 ## Cost
 
-A certificate's `requested_at` can be null. A mark grows by up to 310 bytes. A document whose record was lost is `UNCONFIRMED`, though its key is listed. A copy that had no log yet, and restarts again between the recovery and the election, still stops its shard.
+A certificate's `requested_at` can be null. A mark grows by up to 310 bytes. A document whose record was lost is `UNCONFIRMED`, though its key is listed. A copy that dies just as it begins a new log, before it has saved the id, still stops its shard.
 
 ## What failed
 
 Dating such an erasure from the last thing known was rejected. A certificate would state a false date, and kept rows would be deleted early.
+
+The first version saved no log id on a real node. The call had a default that did nothing, and a wrapper inherited it. A run on a cluster showed that, and the call now has no default.
 
 ## Test
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.client;
 
-import java.util.Objects;
 import static dev.cenotaph.client.Connection.RECONNECT_GAP;
 
 import dev.cenotaph.protocol.Failover;
@@ -9,6 +8,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -133,7 +133,8 @@ final class NodeGroup implements AutoCloseable {
       } else if (closed() || endNanos - System.nanoTime() <= RECONNECT_GAP.toNanos()) {
         attempt.giveUp();
         boolean timedOut = Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
-        answer.completeExceptionally(unanswered(timedOut ? Objects.requireNonNullElse(reason, failure) : failure));
+        answer.completeExceptionally(
+            unanswered(timedOut ? Objects.requireNonNullElse(reason, failure) : failure));
       } else {
         reason = failure;
         attempt.failed();

@@ -99,9 +99,8 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
   }
 
   /**
-   * A copy that no known set names goes by its own record. If that has a log, an election needs the
-   * same log. If it has none, the process that showed the record must have none either. An only
-   * copy's move and a new child have rules of their own, which need no ids.
+   * A copy that no known set names goes by its own record of its log. An only copy's move and a new
+   * child have rules of their own, which need no ids.
    */
   private CopyProcess newcomer(String node, ShardState held, List<CopyProcess> listed) {
     CopyProcess.Builder member = CopyProcess.newBuilder().setNode(node);
@@ -110,10 +109,8 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
         && held.getCopiesCount() > 2
         && held.getSplit() != SplitPhase.CUTTING) {
       for (FenceCopyReply answer : running) {
-        if (answer.getKnown().hasOwn()
-            && CopyId.of(answer.getFrom()).equals(new CopyId(node, held.getShard()))) {
-          long logId = answer.getKnown().getOwn().getLogId();
-          member.setLogId(logId).setBootId(logId == 0 ? answer.getBootId() : 0);
+        if (CopyId.of(answer.getFrom()).equals(new CopyId(node, held.getShard()))) {
+          member.setLogId(answer.getKnown().getOwn().getLogId());
         }
       }
     }

@@ -148,7 +148,7 @@ class ShardRecoveryTest {
         .containsExactly(
             process("bank-0", 1),
             CopyProcess.newBuilder().setNode("bank-1").setLogId(7).build(),
-            CopyProcess.newBuilder().setNode("bank-2").setBootId(9).build());
+            process("bank-2", 0));
   }
 
   @Test
