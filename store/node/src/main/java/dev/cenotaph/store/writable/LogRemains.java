@@ -1,6 +1,5 @@
 package dev.cenotaph.store.writable;
 
-import com.google.common.collect.Iterables;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LogRemains(List<RepairReport.Stretch> added, Lineage lineage) {
   long end() {
-    return Iterables.getLast(added).through();
+    return added.get(added.size() - 1).through();
   }
 
   /**
