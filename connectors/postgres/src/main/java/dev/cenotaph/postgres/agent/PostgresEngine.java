@@ -125,8 +125,7 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
         new Unsharing(
             link,
             new Drain(link, published::get),
-            new SweepGate(
-                link, table -> table.mayShare() || !table.owningLinks().equals(table.links)),
+            new SweepGate(link, table -> false),
             inspector,
             () -> Positions.range(1, published.get()).minus(progress));
   }
