@@ -30,7 +30,7 @@ public interface ShardChannel {
   Duration authoritySilence();
 
   /** Notes which log the copy has, if any, for a recovery that finds it in no in-sync set. */
-  default void remember(CopyProcess self) {}
+  void remember(CopyProcess self);
 
   /**
    * Completes once the node's fences include every erasure that this copy has ever purged. It needs

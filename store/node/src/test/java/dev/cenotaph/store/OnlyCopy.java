@@ -36,6 +36,9 @@ record OnlyCopy(String node, boolean reachable) implements ShardChannel {
   }
 
   @Override
+  public void remember(CopyProcess self) {}
+
+  @Override
   public Duration authoritySilence() {
     return Duration.ZERO;
   }

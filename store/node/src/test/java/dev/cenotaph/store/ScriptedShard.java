@@ -3,6 +3,7 @@ package dev.cenotaph.store;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.protocol.v1.CopyPlace;
+import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.time.Duration;
@@ -74,6 +75,9 @@ final class ScriptedShard {
       public CompletableFuture<ShardState> change(ShardChange change) {
         return CompletableFuture.completedFuture(apply(node, change));
       }
+
+      @Override
+      public void remember(CopyProcess self) {}
 
       @Override
       public Duration authoritySilence() {

@@ -3,6 +3,7 @@ package dev.cenotaph.store.writable;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardState;
 import java.time.Duration;
@@ -95,6 +96,11 @@ final class CheckedShard implements ShardChannel {
   @Override
   public long bootId() {
     return authority.bootId();
+  }
+
+  @Override
+  public void remember(CopyProcess self) {
+    authority.remember(self);
   }
 
   @Override

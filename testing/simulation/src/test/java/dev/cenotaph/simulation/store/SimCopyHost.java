@@ -4,6 +4,7 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.ShardChannel;
 import dev.cenotaph.participant.Tombstones;
+import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardChange;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.simulation.store.SimShard.Step;
@@ -116,6 +117,11 @@ final class SimCopyHost implements CopyHost, CopyLink {
                     .change(change)
                     .thenAccept(state -> pass(null, host, () -> outcome.complete(state))));
         return outcome;
+      }
+
+      @Override
+      public void remember(CopyProcess self) {
+        channel.remember(self);
       }
 
       @Override
