@@ -15,7 +15,7 @@ No surviving source had those erasures, and the stores served as soon as the aut
 ## Fix
 
 - An operator's change waits for a shipment to the answering node's archive (`Flushes`).
-- If a recovery may be behind, and most store nodes have lost their marks, no store node is started until `hold confirm`. `hold confirm --holds-only` lets erasures in before that. This needs feature level 5.
+- If the store nodes that keep their marks through a recovery are too few to vouch, no store node is started until `hold confirm`. `hold confirm --holds-only` lets erasures in before that. This needs feature level 5.
 - `init` takes `--archive` or `--no-archive`. A new cluster whose hosts have a `backup_dir` must give one.
 - A node records where it has archived, and does not begin again there if the cluster's folder is missing (`ArchivePlace`). `archive set` refuses a missing folder on one machine.
 

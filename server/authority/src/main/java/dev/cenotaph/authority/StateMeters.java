@@ -44,6 +44,10 @@ final class StateMeters {
         "1 from a recovery until an operator confirms the holds; nobody is erased meanwhile",
         view -> view.controls().holds().unconfirmed() ? 1 : 0);
     all.gauge(
+        "cenotaph.stores.closed",
+        "1 while no store may serve, because a recovery may lack erasures",
+        view -> view.controls().holds().storesClosed().isPresent() ? 1 : 0);
+    all.gauge(
         "cenotaph.authority.rolled.back",
         "1 once a store node has shown that the authority's disks are old, until a recovery",
         view -> view.controls().holds().rollback().isPresent() ? 1 : 0);

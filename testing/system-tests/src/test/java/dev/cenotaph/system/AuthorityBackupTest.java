@@ -124,6 +124,7 @@ class AuthorityBackupTest extends RecoveryFixture {
 
     has(cluster.erasure(id), "state", "partial");
     cluster.look("/v1/erasures/" + id + "/certificate").expect(409);
+    run(0, "hold", "confirm");
     soon().until(() -> cluster.erasure(id).get("pending_stores").toString(), "[\"copy\"]"::equals);
     cluster.restart(COPY);
     JsonNode stores = cluster.awaitComplete(id).get("stores");

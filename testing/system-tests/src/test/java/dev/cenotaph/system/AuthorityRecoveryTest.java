@@ -63,6 +63,7 @@ class AuthorityRecoveryTest extends RecoveryFixture {
 
     run(0, "recover", "authority-0", "--lost", COPY);
     assertThat(recoveries()).hasSize(2).allSatisfy(event -> has(event, "lost", COPY));
+    run(0, "hold", "confirm");
     soon().until(() -> cluster.erasure(id).get("pending_stores").toString(), "[\"copy\"]"::equals);
     cluster.restart(COPY);
     cluster.awaitComplete(id);

@@ -55,7 +55,8 @@ class OldAuthorityDisksTest extends RecoveryFixture {
         .contains("cenotaph recover");
 
     bringToGates();
-    run(0, "recover", "authority-0");
+    assertThat(run(0, "recover", "authority-0")).contains("no store serves");
+    run(0, "hold", "confirm");
     assertErased("ann");
     cluster.awaitCount(COPY, "bo", 1);
   }
@@ -71,7 +72,15 @@ class OldAuthorityDisksTest extends RecoveryFixture {
         });
     // Only an operator's word, with no store to gainsay it, lets old disks take an erasure.
     cluster.operate("POST", "/v1/holds/confirm", Map.of()).expect(200);
-    assertThat(cluster.erase("bo")).isEqualTo("2");
+    String bo = "{\"subject\": \"bo\"}";
+    soon()
+        .until(
+            () ->
+                cluster
+                    .send(AUTHORITY.get(0), cluster.tokens.operator(), "POST", "/v1/erasures", bo)
+                    .body()
+                    .contains("in force, but not confirmed"));
+    has(cluster.erasure("2"), "subject", "bo");
     cluster.processes.startAll();
     awaitDiverged();
 

@@ -118,6 +118,7 @@ class UnnoticedOldDisksTest extends RecoveryFixture {
     awaitListening(COPY);
     bringToGates();
     run(0, "recover", "authority-0");
+    run(0, "hold", "confirm");
     soon().until(() -> cluster.count(LEDGER, "ann") >= 0 || acceptsLoss());
 
     return cluster.firstCount(LEDGER, "ann");

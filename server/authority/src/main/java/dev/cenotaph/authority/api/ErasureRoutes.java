@@ -251,6 +251,10 @@ final class ErasureRoutes {
   private CompletableFuture<Outcome> changeOrRefuse(
       DueDateChange change, ErasureView erasure, Requester caller) {
     Control.Builder control = Control.newBuilder().setDueDate(change);
+    if (erasure.dueAt() == null && change.getDueAtMs() > 0) {
+      // A recovery has lost the date, which may well have passed.
+      return controls.change(control, caller);
+    }
     if (change.getDueAtMs() <= System.currentTimeMillis()) {
       return controls.refuse(control, caller, DUE_IN_THE_PAST);
     }

@@ -12,6 +12,7 @@ import dev.cenotaph.authority.audit.AuditMerge;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
+import dev.cenotaph.authority.service.Quorums;
 import dev.cenotaph.authority.state.ForgottenMove;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Change;
@@ -170,7 +171,13 @@ public final class AuthorityRecovery implements Closeable {
             .collect(toSet());
     Chain longest =
         rebuild.merge(
-            era(survey).setRevision(number).addAllKnownShards(shards), order.ruling, external, by);
+            era(survey)
+                .setRevision(number)
+                .addAllKnownShards(shards)
+                .setTotalLoss(lostUnknownWitnesses(state)),
+            order.ruling,
+            external,
+            by);
     ofStores.addAll(hosting.settle(state, behind, by));
     layout.writtenOff().forEach(rebuild::writeOff);
     survivingTokens.mergeInto(state);
@@ -294,6 +301,16 @@ public final class AuthorityRecovery implements Closeable {
         .filter(level -> level <= Levels.NEWEST)
         .max()
         .orElse(0);
+  }
+
+  /** A state that knows no store node cannot miss those that are named as lost. */
+  private boolean lostUnknownWitnesses(Image state) {
+    Set<String> nodes =
+        config.cluster().nodes().stream()
+            .filter(node -> node.store() != null)
+            .map(NodeSpec::identity)
+            .collect(toSet());
+    return state.asLoaded().startedNodes().isEmpty() && !Quorums.vouch(nodes, order.lost);
   }
 
   /** A node of 0.4.0 does not say. */

@@ -3,11 +3,11 @@ package dev.cenotaph.authority.recovery;
 import static java.util.Comparator.comparing;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.recovery.Steps.Step;
 import dev.cenotaph.authority.replication.LogPosition;
+import dev.cenotaph.authority.service.Quorums;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.RegistryLines;
@@ -213,23 +213,35 @@ record Histories(
   }
 
   /**
-   * Whether erasures may have been acknowledged that neither an image nor the stores have, because
-   * most store nodes are lost or have started on empty disks.
+   * Whether every witness of an acknowledged erasure may be lost, or have started on an empty disk.
+   * The authority's own disks cannot rule that out, since they may have been put back.
    */
   boolean mayLackErasures(Image image) {
     View loaded = image.asLoaded();
-    Set<String> survivors = new HashSet<>();
+    Set<String> nodes = loaded.startedNodes();
+    if (nodes.isEmpty()) {
+      stores.forEach(store -> nodes.add(store.name()));
+    }
+    Set<String> silent = new HashSet<>(nodes);
     Streams.forEachPair(
         stores.stream(),
         witnessed.stream(),
         (store, mark) -> {
-          if (mark.getNumber() > 0 && (store.length() > 0 || loaded.position() == 0)) {
-            survivors.add(store.name());
+          if (mark.getNumber() > 0
+              && !isOfAnotherFounding(mark, image)
+              && (store.length() > 0 || loaded.position() == 0)) {
+            silent.remove(store.name());
           }
         });
-    return mayBeBehind(image)
-        && (survivors.isEmpty()
-            || Sets.difference(loaded.startedNodes(), survivors).size() > survivors.size());
+    return !Quorums.vouch(nodes, silent);
+  }
+
+  /** An authority that is started empty gives marks to nodes that have lost their own. */
+  private boolean isOfAnotherFounding(Mark mark, Image base) {
+    return foundedAtMs(base).isPresent()
+        && images.stream()
+            .filter(other -> !other.isBackup() && other.era() == 0 && applied(other, mark))
+            .anyMatch(other -> !foundedAtMs(other).equals(foundedAtMs(base)));
   }
 
   /**

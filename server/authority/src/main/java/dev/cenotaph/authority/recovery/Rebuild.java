@@ -64,7 +64,7 @@ final class Rebuild {
 
     Histories histories = sources.histories();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
-    recover.setTotalLoss(histories.mayLackErasures(state));
+    recover.setTotalLoss(recover.getTotalLoss() || histories.mayLackErasures(state));
     SurvivingOrders orders = new SurvivingOrders(state, sources.forks(), histories.stores(), notes);
     recover.addAllKnownDisks(orders.disks());
     if (recover.getBehind()) {

@@ -104,7 +104,8 @@ public final class EraseJudge {
     return now.getErasureId() == 0 || call.getDueAtMs() == 0
         ? now
         : keeping(
-            now.toBuilder(), RequestTerms.dueAtMs(desk.host.intents().apply(now.getErasureId())));
+            now.toBuilder(),
+            RequestTerms.knownDueAtMs(desk.host.intents().apply(now.getErasureId())));
   }
 
   /** Answers for the subjects that have a request of this token's waiting, and gives the others. */

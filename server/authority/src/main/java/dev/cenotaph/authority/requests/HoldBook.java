@@ -106,7 +106,7 @@ public final class HoldBook {
   public Optional<String> storesClosed() {
     return storesClosed
         ? Optional.of(
-            "The authority was recovered from a total loss and may lack its last erasures, so no store serves. "
+            "The authority was recovered with too few store nodes left, and may lack its last erasures, so no store serves. "
                 + (unconfirmed
                     ? "Place the lost holds again, and run \"cenotaph hold confirm --holds-only\". "
                     : "")

@@ -11,7 +11,7 @@ import java.util.function.ToLongFunction;
  * The sets of store nodes that may witness a change, and those that may vouch for a restart. Each
  * of the first kind shares a node with each of the second, unless there is only one store.
  */
-final class Quorums {
+public final class Quorums {
   private Quorums() {}
 
   /** The highest mark that half of the nodes hold. */
@@ -33,7 +33,7 @@ final class Quorums {
   }
 
   /** Whether more than half of the nodes vouch, and not all for one of several stores. */
-  static boolean vouch(Set<String> nodes, Set<String> silent) {
+  public static boolean vouch(Set<String> nodes, Set<String> silent) {
     Set<String> vouching = Sets.difference(nodes, silent);
     return 2 * vouching.size() > nodes.size() && stores(vouching) >= Math.min(2, stores(nodes));
   }

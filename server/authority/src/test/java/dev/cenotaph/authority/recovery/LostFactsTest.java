@@ -16,12 +16,14 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a recovery does when no source has a fact. */
 class LostFactsTest {
   private Timeline now;
+  private Timeline before;
   private Survivors found;
 
   @BeforeEach
   void open(@TempDir Path dir) throws IOException {
     now = new Timeline(dir).register("ledger");
-    found = new Survivors(dir).backup(now.copy());
+    before = now.copy();
+    found = new Survivors(dir).backup(before);
     now.erase("ann");
   }
 
@@ -48,6 +50,23 @@ class LostFactsTest {
   void aSecondRecoveryDoesNotOpenThem() throws IOException {
     found.disk("a", found.recover()).store("ledger-0", now);
     assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+  }
+
+  @Test
+  void theyAreClosedTooIfOnlyAStoreThatMissedTheErasureSurvives(@TempDir Path dir) {
+    try (Timeline emptied = new Timeline(dir)) {
+      found.store("ledger-0", before).store("ledger-1", before).store("notes-0", emptied);
+      assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+    }
+  }
+
+  @Test
+  void marksFromAnAuthorityThatWasStartedEmptyDoNotKeepThemOpen(@TempDir Path dir)
+      throws IOException {
+    try (Timeline mistake = new Timeline(dir)) {
+      found.disk("a", mistake.refuse("bo").register("ledger")).store("ledger-0", mistake);
+      assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+    }
   }
 
   @Test
