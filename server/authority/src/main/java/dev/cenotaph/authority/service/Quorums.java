@@ -34,8 +34,12 @@ public final class Quorums {
 
   /** Whether more than half of the nodes vouch, and not all for one of several stores. */
   public static boolean vouch(Set<String> nodes, Set<String> silent) {
-    Set<String> vouching = Sets.difference(nodes, silent);
-    return 2 * vouching.size() > nodes.size() && stores(vouching) >= Math.min(2, stores(nodes));
+    return mostVouch(nodes, silent)
+        && stores(Sets.difference(nodes, silent)) >= Math.min(2, stores(nodes));
+  }
+
+  static boolean mostVouch(Set<String> nodes, Set<String> silent) {
+    return 2 * Sets.difference(nodes, silent).size() > nodes.size();
   }
 
   private static long stores(Set<String> nodes) {

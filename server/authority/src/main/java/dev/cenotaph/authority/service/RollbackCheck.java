@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -242,8 +243,15 @@ final class RollbackCheck {
         silent.add(copy.node());
       }
     }
-    return Quorums.vouch(started, silent)
-        && (electors.isEmpty() || Quorums.vouch(electors, silent));
+    BiPredicate<Set<String>, Set<String>> enough =
+        resumedBesideCleared() ? Quorums::mostVouch : Quorums::vouch;
+    return enough.test(started, silent) && (electors.isEmpty() || enough.test(electors, silent));
+  }
+
+  /** Such a majority has forgotten nothing, so one dead store need not stop it. */
+  private boolean resumedBesideCleared() {
+    return replica.group().resumed()
+        && links.known().isMajority(Sets.union(clearedMembers, Set.of(links.self())));
   }
 
   private boolean enoughAreCleared() {

@@ -83,6 +83,8 @@ final class MemoryCluster implements AutoCloseable {
   final class Member implements Group, Peer {
     AuthorityNode node;
     boolean caughtUp = true;
+    boolean resumed;
+    boolean dead;
 
     /** How far its clock is behind the leader's. */
     long behindMs;
@@ -151,7 +153,9 @@ final class MemoryCluster implements AutoCloseable {
 
     @Override
     public CompletableFuture<Boolean> cleared() {
-      return CompletableFuture.completedFuture(node.witnesses().cleared());
+      return !dead
+          ? CompletableFuture.completedFuture(node.witnesses().cleared())
+          : CompletableFuture.failedFuture(new UnavailableException("It is down"));
     }
 
     @Override
@@ -162,6 +166,11 @@ final class MemoryCluster implements AutoCloseable {
     @Override
     public boolean caughtUp() {
       return caughtUp;
+    }
+
+    @Override
+    public boolean resumed() {
+      return resumed;
     }
 
     @Override

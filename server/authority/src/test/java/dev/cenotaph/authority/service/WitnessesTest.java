@@ -90,6 +90,22 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
+  void oneDeadStoreDoesNotStopAMemberThatResumesBesideARunningOne() {
+    Mark mark = attend();
+    loop.pass(Duration.ofSeconds(1));
+    cluster.members.get(2).dead = true;
+    for (boolean stoppedCleanly : List.of(false, true)) {
+      cluster.members.get(0).resumed = stoppedCleanly;
+      cluster.members.get(0).start(MAP);
+      loop.pass(Duration.ofSeconds(1));
+      cluster.vouch(mark, "ledger-0", "ledger-1");
+      loop.pass(Duration.ofSeconds(1));
+
+      assertThat(node(0).notServing().isEmpty()).isEqualTo(stoppedCleanly);
+    }
+  }
+
+  @Test
   void aNodeThatHasLostItsMarkDoesNotVouch() {
     Mark mark = restartWithElectors();
     cluster.vouch(mark, "ledger-0");
