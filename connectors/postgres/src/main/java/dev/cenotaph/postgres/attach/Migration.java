@@ -46,12 +46,13 @@ final class Migration {
 
   /**
    * A row follows its parent, unless it is hidden or its key has passed to a stranger. Its erased
-   * owners stay for their sweeps.
+   * owners stay for their sweeps, and so do its last ones if no live owner points at it.
    */
   private static final String FOLLOWED =
       """
       (SELECT CASE WHEN NOT ${applies} THEN '{}'
           WHEN now IS NULL OR erased = was AND was <> '{}' THEN was
+          WHEN ${is_referred_to} AND now <@ erased THEN was
           WHEN NOT (${is_for_ever} OR was = '{}' OR was && now) THEN was
           WHEN cenotaph_private.erased(now) = now THEN cenotaph_private.tidy(erased || now)
           ELSE cenotaph_private.tidy(erased || cenotaph_private.minus(now, cenotaph_private.erased(now))) END
@@ -194,6 +195,7 @@ final class Migration {
       String stamp =
           Template.of(FOLLOWED)
               .with("applies", link.applies("t"))
+              .with("is_referred_to", link instanceof Link.Referrer)
               .with("is_for_ever", link.choice().reuse() == Reuse.NEVER)
               .with("stamp", link.stamp().in("t"))
               .with("parent", Owners.peek(link, "t"))

@@ -84,4 +84,21 @@ class ChangedIdsTest extends AttachedBank {
     assertThat(sql(app, "SELECT email FROM mails")).contains("d@x");
     assertThat(erase("dee")).isEqualTo(2);
   }
+
+  @Test
+  void aRowWhoseReferrerIsNobodysKeepsItsLastOwnerThroughAMigration() throws Exception {
+    add(
+        """
+        CREATE TABLE homes (id int PRIMARY KEY); CREATE TABLE leases (who text, home int REFERENCES homes);
+        INSERT INTO homes VALUES (1), (2); INSERT INTO leases VALUES ('cy', 1), ('di', 2)""",
+        """
+        {"name": "public.leases", "subject": "who", "moves": true},
+        {"name": "public.homes", "via": {"table": "public.leases", "on": {"id": "home"}}, "owned": {}}""");
+    sql(app, "UPDATE leases SET who = NULL WHERE who = 'cy'");
+
+    new Attachment(config).attachAfter("UPDATE leases SET who = 'ed' WHERE who = 'di'");
+
+    erase("cy");
+    assertThat(server.sql("SELECT id FROM homes")).containsExactly("2");
+  }
 }

@@ -3,9 +3,12 @@ package dev.cenotaph.postgres.random;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.postgres.attach.Attachment;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,45 @@ class RandomHistoryTest extends RandomHistory {
           eraseEveryone();
           System.out.println("Seed " + seed + ": " + outcomes);
         });
+  }
+
+  static LongStream fewSeeds() {
+    return seeds(3);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("fewSeeds")
+  void rowsFollowTheIdsThatMigrationsChange(long seed) throws SQLException {
+    run(
+        seed,
+        () -> {
+          for (int step = 1; step <= 75; step++) {
+            step();
+            if (step % 25 == 0) {
+              changeAnId();
+            }
+          }
+          eraseEveryone();
+        });
+  }
+
+  private void changeAnId() throws Exception {
+    List<Row> before = model.rows.stream().map(Row::copy).toList();
+    model.changeId(any(liveSubjects()), writes.newSubject());
+    StringBuilder statements = new StringBuilder();
+    // Foreign keys to a subject's id lead to the first table.
+    for (Row was : before.stream().sorted(Comparator.comparing(row -> row.table.name)).toList()) {
+      for (var now : model.row(was.id()).values.entrySet()) {
+        if (!Objects.equals(now.getValue(), was.values.get(now.getKey()))) {
+          statements.append(schemaSql.update(was, now.getKey(), now.getValue())).append("; ");
+        }
+      }
+    }
+    log.add("-- attach after " + statements);
+    new Attachment(config).attachAfter(statements.toString());
+    server.sql("SELECT cenotaph.rows_are_old(relation, subject) FROM cenotaph.undated");
+    conceal();
+    checkEverything();
   }
 
   private void step() throws Exception {
