@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.postgres.AttachedBank;
 import java.sql.Connection;
@@ -202,6 +203,24 @@ class DriftTest extends AttachedBank {
     store.engine().conceal(Duration.ofMinutes(1));
 
     assertThat(sql(app, "SELECT concat(a, b) FROM chats")).containsExactly("bo");
+  }
+
+  @Test
+  void andDoSoIfThatTableHasSharedRowsToo() throws Exception {
+    add(
+        "CREATE TABLE chats (a text, b text); CREATE TABLE calls (a text, b text); INSERT INTO chats VALUES ('ann', 'bo')",
+        """
+        {"name": "public.chats", "subject": ["a", "b"], "owned": {}}, {"name": "public.calls", "subject": ["a", "b"], "owned": {}}""");
+    server.sql("ALTER TABLE calls ALTER a SET NOT NULL");
+    fence("ann", 2);
+    store.engine().conceal(Duration.ofSeconds(1));
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> sql(app, "SELECT concat(a, b) FROM chats").equals(List.of("bo")));
+    assertThat(faultDetails())
+        .anyMatch(fault -> fault.contains("no longer fit") && fault.contains("public.calls"));
   }
 
   @Test
