@@ -6,8 +6,8 @@ The random test of owners, once it changed ids again.
 
 ## How it showed
 
-Cy's lease had become nobody's, and her home stayed hers. A migration then changed someone else's lease. The home was missing from her
-export, and her erasure left it.
+A row's referrer had become nobody's, and the row had stayed its last owner's. A migration then changed someone else's id. The row, which had
+other owners too, was missing from that subject's export. If it had no others, the migration was refused instead.
 
 ## Cause
 

@@ -18,7 +18,10 @@ final class HiddenParents {
   private static final String CHECK =
       """
       IF NEW.${generation} > 1 AND NEW.${column}::text IS DISTINCT FROM OLD.${column}::text THEN
-          PERFORM cenotaph_private.refuse_referrer(${owner}, ${id}) FROM ${parent} p WHERE ${refers} AND NOT ${shows};
+          -- A parent that is still being attached may lack its stamps.
+          IF EXISTS (SELECT FROM cenotaph.attached a WHERE a.id = ${parent_id}) THEN
+            PERFORM cenotaph_private.refuse_referrer(${owner}, ${id}) FROM ${parent} p WHERE ${refers} AND NOT ${shows};
+          END IF;
         END IF;
       """;
 
@@ -46,6 +49,7 @@ final class HiddenParents {
         .with("generation", link.generation().sql())
         .with("column", link.column().sql())
         .with("owner", Owners.named(link, "NEW"))
+        .with("parent_id", key.parent().id)
         .with("parent", key.parent().tracked())
         .with("refers", key.refers("NEW", "p"))
         .with("shows", Owners.shows(key.parent(), "p"))

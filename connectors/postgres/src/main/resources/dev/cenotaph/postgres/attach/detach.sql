@@ -16,7 +16,7 @@ BEGIN
       WHERE attrelid = ANY (tables) AND attname ~ '^cenotaph_(generation(_.*)?|owner(_[0-9]+)?|anonymized)$' LOOP
     EXECUTE format('ALTER TABLE %s DROP COLUMN %I', item.relation, item.attname);
   END LOOP;
-  FOR item IN SELECT relation FROM cenotaph.bound_view JOIN pg_class ON oid = relation LOOP
+  FOR item IN SELECT relation FROM (TABLE cenotaph.bound_view UNION TABLE cenotaph.closed_view) v JOIN pg_class ON oid = relation LOOP
     EXECUTE format('ALTER VIEW %s RESET (security_invoker)', item.relation);
   END LOOP;
   FOR item IN SELECT rolname FROM pg_roles, pg_database d

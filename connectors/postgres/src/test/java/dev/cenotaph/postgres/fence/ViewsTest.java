@@ -4,6 +4,7 @@ import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.attach.Attachment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -58,5 +59,15 @@ class ViewsTest extends AttachedBank {
     server.sql("ALTER ROLE viewer NOBYPASSRLS");
     assertThat(faultDetails()).isEmpty();
     assertThat(sql(app, "TABLE jotter")).containsExactly("note on bo");
+  }
+
+  @Test
+  void aDetachOpensIt() throws Exception {
+    unwatched("REVOKE ALL ON notes FROM app;" + OPEN);
+    assertThat(faultDetails()).hasSize(1);
+
+    new Attachment(config).detach();
+
+    assertThat(sql(app, "TABLE jotter")).hasSize(2);
   }
 }

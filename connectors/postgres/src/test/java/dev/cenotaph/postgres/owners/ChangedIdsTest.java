@@ -98,7 +98,6 @@ class ChangedIdsTest extends AttachedBank {
 
     new Attachment(config).attachAfter("UPDATE leases SET who = 'ed' WHERE who = 'di'");
 
-    erase("cy");
-    assertThat(server.sql("SELECT id FROM homes")).containsExactly("2");
+    assertThat(export("cy")).contains("{\"id\": 1}");
   }
 }

@@ -67,4 +67,17 @@ class PublishedLinksTest extends AttachedBank {
           .withMessageContaining("subscribe again");
     }
   }
+
+  @Test
+  void itIsClosedWhileThePublishersNamesHaveYetToBeCopied() throws Exception {
+    copy.add("", "");
+    String read = "SET LOCAL ROLE app; TABLE gifts";
+    assertThat(sql(copy.app, "TABLE gifts")).hasSize(2);
+
+    assertFails(
+        "CE002",
+        copy.connect("postgres"),
+        "UPDATE pg_subscription_rel SET srsubstate = 'd' WHERE srrelid = 'cenotaph.swept'::regclass;"
+            + read);
+  }
 }
