@@ -92,7 +92,7 @@ class Gate:
         return verdicts, subjects
 
     def _hand_in(self) -> None:
-        """Puts the writes that got no verdict on record, now that a hub answers."""
+        """Puts the writes that got no verdict on record, in one try, since a caller waits."""
         claims: list[object] = []
         with suppress(IndexError):
             while len(claims) < _MOST_UNANSWERED:
@@ -100,6 +100,6 @@ class Gate:
         if claims:
             request = Request.post(f"{self._path}?unanswered=true", {"writes": claims})
             try:
-                self._transport.call(lambda failed: self._hubs, request)
+                self._transport.once(self._hubs, request)
             except Unavailable:
                 self._unanswered.extend(claims)

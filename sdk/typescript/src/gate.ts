@@ -60,7 +60,7 @@ export class Gate {
     const response = await this.#send(path, body);
     if (this.#unanswered.length > 0) {
       const late = { writes: this.#unanswered.splice(0) };
-      await this.#send(`${this.#path}?unanswered=true`, late).catch(() => {});
+      void this.#send(`${this.#path}?unanswered=true`, late).catch(() => {});
     }
     try {
       const answer = response.json<{ writes: Verdict[]; reads: ReadVerdict[] }>();

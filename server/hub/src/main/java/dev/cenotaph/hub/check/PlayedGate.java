@@ -60,6 +60,10 @@ final class PlayedGate implements AutoCloseable {
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
       JsonNode request = Json.MAPPER.readTree(exchange.getRequestBody());
+      if ("unanswered=true".equals(exchange.getRequestURI().getQuery())) {
+        // These writes were refused earlier, and a hub would only record them.
+        request = Json.MAPPER.createObjectNode();
+      }
       ObjectNode answer = Json.MAPPER.createObjectNode();
       var writes = answer.putArray("writes");
       var reads = answer.putArray("reads");
