@@ -12,6 +12,16 @@ The client said `unknown field "stores.0.roster"`. With its older file it follow
 
 `app.json` has every field of `cluster.json`, and that client refuses a field that it does not know. Dropping the field is not enough, because later clients use it to make sense of the list of nodes.
 
+## Fixes that were weighed
+
+None was built, since each costs today's apps more than the bug costs an app of 0.3.0, which can keep its older file.
+
+| Fix | Harm |
+|---|---|
+| Leave the store out of `app.json`, so that every client looks it up | An app that starts while the authority is down could not use that store, though its lease promises so. |
+| Keep the store's first nodes in the file | The file would name drained nodes, and lack the ones that serve. |
+| Hide the roster in a field that old clients ignore | The client of 0.4.0 would suffer the first harm, and the code would exist only for an old program. |
+
 ## Test
 
 `GrowthTest.theAppsFileHasNoFieldThatTheOldestClientRefuses` is expected to fail.

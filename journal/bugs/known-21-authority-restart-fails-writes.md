@@ -40,6 +40,12 @@ in CI counts failed writes through such a restart.
 More snapshots while commands are heavy; each is a flush and some links. The margin is not large: a longer outage, or more load,
 still exhausts an app that gives up.
 
+## Why the rest stays open
+
+While the whole authority is down, a store cannot tell a restart from a cut, behind which erasures are being acknowledged. So it may accept nothing, and must either hold each write or refuse it.
+The outage has no bound, and memory has one, in the client as in the store. Some load and some outage therefore always end in refusals, which is what the first promise asks of a store that cannot verify.
+Those refusals store nothing and say that a retry is safe. The Python and TypeScript libraries retry until their timeout. Only a [lease](../../docs/leases.md) lets a store write on, and it trusts a clock.
+
 ## What failed
 
 The first attempt traced the restart of an idle cluster, found no step that stood out, and blamed class loading. That cluster had no

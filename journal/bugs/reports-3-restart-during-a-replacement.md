@@ -27,12 +27,22 @@ New fields in the poll. Members of 0.4.0 do not send them, and so are never bloc
 The first rule had no change of term. Spin loses an entry with it after two restarts (`BLOCKERS_STAY_IN_TERM`).
 The tester proposed swapping the dead member for the newcomer in one step. Two lists in a row would then differ by two, and barriers rely on one.
 
-The group still waits while the newcomer is down, which `SeatingTest.twoOfThreeGoOnWhileANodeThatIsStillJoiningIsDown` shows.
-Catching up in both groups as a Ratis listener would shorten that window, and was not tried. A survivor's crash before the list counts the newcomer is still [one crash of three with one dead](known-24-old-disks-cannot-be-told.md).
+A survivor's crash before the newcomer votes is still [one crash of three with one dead](known-24-old-disks-cannot-be-told.md).
+
+## The second fix
+
+A group that had seated the newcomer still needed it, though the list did not count it yet. So its stop was an outage, and it could not be given up.
+A joining node is now a Ratis listener in both groups, and gets its vote once the list counts it. From then on it is one of four members, of which two cannot be down.
+
+- By its source, Ratis never notes that a promoted listener has caught up. So the listener leaves the group, and is added afresh as a voter. That step needs the node to be up.
+- A newcomer that restarted between being counted and being seated would wait for good, since the survivors have a leader and so stay in their term. The gate now also takes a floor from blockers that include the leader.
+  Spin finds that sound for four nodes with three restarts (3,473,939 states), and with one candidacy and two restarts (5,696,048), both with hash compaction.
+
+An addition takes two more changes of each group's configuration.
 
 ## Test
 
-`SeatingTest.aDeadMemberIsReplacedThoughAnotherNodeRestartsAtEachStep` and `StartupGateTest.twoOfFourSufficeOnceTheyHaveLeftTheirTerm`. The model has a fixed membership.
+`SeatingTest.twoOfThreeGoOnWhileANodeThatIsStillJoiningIsDown`, `SeatingTest.aDeadMemberIsReplacedThoughAnotherNodeRestartsAtEachStep` and `StartupGateTest.twoOfFourSufficeOnceTheyHaveLeftTheirTerm`. The model has a fixed membership.
 
 | `startup.pml` with `BLOCKERS` | Result |
 |---|---|

@@ -1,5 +1,8 @@
 package dev.cenotaph.system;
 
+import java.time.Duration;
+import com.google.common.base.Stopwatch;
+import dev.cenotaph.core.Io;
 import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,6 +88,23 @@ class AuthorityFaultsTest extends SharedCluster {
     } finally {
       cluster.node(victim).kill();
       FileTrees.delete(draft);
+      cluster.processes.up();
+    }
+  }
+
+  @Test
+  void aLeaderStopsInTimeWhileTheOthersAreSilent() throws IOException {
+    String leader = soon().until(this::leader, Optional::isPresent).orElseThrow();
+    List<String> others = MEMBERS.stream().filter(name -> !name.equals(leader)).toList();
+    try {
+      others.forEach(name -> Io.run(cluster.node(name)::pause));
+      Stopwatch stopping = Stopwatch.createStarted();
+
+      cluster.processes.stop(leader);
+
+      assertThat(stopping.elapsed()).isLessThan(Duration.ofSeconds(13));
+    } finally {
+      others.forEach(name -> Io.run(cluster.node(name)::resume));
       cluster.processes.up();
     }
   }
