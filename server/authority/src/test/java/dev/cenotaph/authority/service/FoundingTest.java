@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.core.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +40,17 @@ class FoundingTest extends AuthorityFixture {
   void norDoThoseOfAnEarlierRelease() {
     assertThatThrownBy(() -> answer(lookUpIn(UUID.randomUUID().toString())))
         .hasMessageContaining(Founding.WAITING);
+  }
+
+  @Test
+  void norDoBundlesThatAreInstalledAgainOnTheFirstDay() {
+    String id = ClusterIds.create(loop.epochMillis());
+    assertThat(lookUpIn(id)).isCompleted();
+    folder = folder.resolve("second");
+
+    CompletableFuture<?> again = lookUpIn(id);
+
+    KnownBug.expectedToFail("quorum-1", () -> assertThat(again).isCompletedExceptionally());
   }
 
   private CompletableFuture<?> lookUpIn(String id) {
