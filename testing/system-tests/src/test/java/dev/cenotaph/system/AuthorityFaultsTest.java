@@ -1,18 +1,18 @@
 package dev.cenotaph.system;
 
-import java.time.Duration;
-import com.google.common.base.Stopwatch;
-import dev.cenotaph.core.Io;
 import static dev.cenotaph.system.TestCluster.path;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.store.StoreStatus;
 import dev.cenotaph.system.TestCluster.Answer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,8 @@ public final class LocalCluster {
   private static final Duration STOP_GRACE = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(50);
 
+  private static final Predicate<String> STORES_CLOSED =
+      Pattern.compile("cenotaph_stores_closed\\b.* 1(\\.0)?").asMatchPredicate();
   private static final Duration ASK_WHO_RETIRED = Duration.ofSeconds(2);
 
   private final Layout layout;
@@ -135,6 +138,13 @@ public final class LocalCluster {
           }
           return storeOf(node) != null || !inService.contains(node) || node.isReady();
         });
+    if (inService.stream()
+        .filter(node -> storeOf(node) == null)
+        .limit(1)
+        .anyMatch(node -> node.metrics().orElse("").lines().anyMatch(STORES_CLOSED))) {
+      throw new NotReadyException(
+          "No store serves until the erasures that a recovery lost are repeated. Every node is still running; see \"cenotaph hold confirm --help\"");
+    }
     Supplier<Set<String>> retiredStores =
         Suppliers.memoizeWithExpiration(new RetiredStores(layout)::get, ASK_WHO_RETIRED);
     Set<String> retired = new TreeSet<>();

@@ -116,6 +116,11 @@ final class Member implements Group, AutoCloseable {
   }
 
   @Override
+  public boolean resumed() {
+    return gate.resumed();
+  }
+
+  @Override
   public boolean leads() {
     RatisServer running = server;
     return running != null && running.leads();

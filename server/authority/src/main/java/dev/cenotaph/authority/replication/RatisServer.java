@@ -185,9 +185,16 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
   /**
    * To be called often once the start-up gate is open. Ratis closes a server that stands while its
    * log leaves it out of the group, so such a member is held back as well.
+   *
+   * @param isNew whether only the log can seat this node. The voters of the start always include
+   *     it, and Ratis goes back to those while it replaces a log or installs a snapshot
    */
-  void allowStanding(boolean wanted) throws IOException {
-    boolean allowed = wanted && seated(server.getId().toString());
+  void allowStanding(boolean wanted, boolean isNew) throws IOException {
+    RaftConfiguration now = division.getRaftConf();
+    boolean allowed =
+        wanted
+            && names(now.getCurrentPeers()).contains(server.getId().toString())
+            && !(isNew && now.getLogEntryIndex() == RaftLog.INVALID_LOG_INDEX);
     guard.allowStanding(allowed);
     if (!allowed) {
       pause();

@@ -6,6 +6,7 @@ import dev.cenotaph.authority.replication.StartupGate.Poll;
 import dev.cenotaph.authority.replication.StartupGate.Report;
 import dev.cenotaph.authority.replication.wire.PollRequest;
 import dev.cenotaph.authority.replication.wire.Standing;
+import dev.cenotaph.protocol.v1.MemberList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,7 @@ final class StartupDriver {
   synchronized void retire() throws IOException {
     retired = true;
     if (open) {
-      server.allowStanding(false);
+      allowStanding(false);
     }
   }
 
@@ -58,7 +59,7 @@ final class StartupDriver {
   synchronized void step(boolean deaf) throws IOException {
     askForTerms();
     if (open) {
-      server.allowStanding(!retired && !deaf);
+      allowStanding(deaf);
       return;
     }
     Floor floor = found.getAndSet(Optional.empty()).filter(gate::prefers).orElse(null);
@@ -69,7 +70,7 @@ final class StartupDriver {
           "The {} log ended at {} and must reach {}", memberConfig.group(), lastAtStart, floor);
     }
     if (gate.mayStand(server.last())) {
-      server.allowStanding(!retired && !deaf);
+      allowStanding(deaf);
       open = true;
     } else if (steps++ % STEPS_PER_POLL == 0) {
       poll();
@@ -85,6 +86,16 @@ final class StartupDriver {
                   + " on an empty disk if need be. If one is lost with its address, run"
                   + " \"cenotaph recover --lost\"");
     }
+  }
+
+  /** A new node that stood before a leader had seated it would be told to shut down. */
+  private void allowStanding(boolean deaf) throws IOException {
+    MemberList list = memberConfig.members().list();
+    boolean isNew =
+        (list.hasJoining() ? list.getJoining() : list.getJoined())
+            .getName()
+            .equals(memberConfig.config().name());
+    server.allowStanding(!retired && !deaf, isNew);
   }
 
   /**

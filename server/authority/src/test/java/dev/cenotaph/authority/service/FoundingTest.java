@@ -1,9 +1,9 @@
 package dev.cenotaph.authority.service;
 
-import dev.cenotaph.core.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.ClusterIds;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
