@@ -24,7 +24,11 @@ Such a restore needs an `attach` before apps work again. It must be loaded by a 
 
 ## What is still open
 
-The restored database has none of the fence's code, so it is open until an agent reaches it. A cursor `WITH HOLD` has copied its rows at its
+The restored database has none of the fence's code, so it is open until an agent reaches it. No fix is possible for that restore. The backup
+has the same bytes as that of a database which was never attached, and it may be restored on any server. Nothing of Cenotaph takes part in the
+restore or in the read.
+
+A cursor `WITH HOLD` has copied its rows at its
 commit. No policy runs when they are fetched, and no other session can see that it exists. The same goes for any cursor whose plan
 has sorted or hashed its rows. Such a cursor is a read that began before the acknowledgement, like a result in a client's buffer.
 

@@ -19,6 +19,9 @@ The judge is such a trigger.
 It is open. The fence's own lock is gone where a parent cannot move, but a foreign key's lock is the server's. Only a judge that
 runs after the update would end it, and that would have to write each changed stamp in a second update.
 
+No narrower trigger can help, since the server takes that lock before it looks at a trigger's columns or condition. A judge that runs
+afterwards has not been built. The stamps' constraints, `RETURNING` and the moves between partitions all need the stamp in the first write.
+
 ## Test
 
 `OrdinaryAppsTest.norIfTheChildsForeignKeyHasBeenChecked`, which is expected to fail
