@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.sweep;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
@@ -23,8 +24,11 @@ final class GoingValues {
         AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = attrelid AND NOT tgisinternal
           AND tgtype & 24 <> 0 AND pronamespace::regnamespace::text NOT IN ('cenotaph_private', 'cenotaph_rules'))""";
 
+  /** A text that a live row has in the same column, such as a kind, says nothing of the subject. */
   private static final String NOTE =
       """
+      WITH live AS MATERIALIZED (
+        SELECT * FROM (SELECT * FROM ONLY ${table} LIMIT 1000) t WHERE cenotaph_private.erased(${named}) = '{}')
       SELECT cenotaph_private.note_going(array_agg(v.value)) FROM unnest(?::text[]::tid[], ?::text[]) given (place, owner),
         LATERAL (SELECT * FROM ONLY ${table} t WHERE t.ctid = given.place OFFSET 0) t, unnest(ARRAY[${values}]) v (value)""";
 
@@ -44,6 +48,7 @@ final class GoingValues {
         sql.run(
             Template.of(NOTE)
                 .with("table", part.getKey().name())
+                .with("named", Owners.of(part.getKey().root().links, "t"))
                 .with("values", Quote.list(columns, name -> ifItGoes(part.getKey().root(), name)))
                 .sql(),
             LockedRow.places(part.getValue()),
@@ -53,10 +58,10 @@ final class GoingValues {
   }
 
   private static String ifItGoes(PersonalTable table, String name) {
-    return "CASE WHEN NOT %s OR %s THEN t.%s::text COLLATE \"default\" END"
+    return "CASE WHEN (NOT %s OR %s) AND (%3$s IN (SELECT %3$s FROM live t)) IS NOT TRUE THEN %3$s END"
         .formatted(
             Fates.stays(table, "t", GOING),
             table.has(name) ? Fates.clears(table, table.column(name), "t", GOING) : "false",
-            Quote.name(name));
+            "pg_catalog.left(t." + Quote.name(name) + "::text COLLATE \"default\", 1000)");
   }
 }

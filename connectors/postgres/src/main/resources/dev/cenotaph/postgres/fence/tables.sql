@@ -298,7 +298,7 @@ CREATE OR REPLACE FUNCTION cenotaph_private.note_going(texts text[]) RETURNS voi
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM set_config('cenotaph.going', concat(current_setting('cenotaph.going', true), string_agg(DISTINCT '|' || left(words, 64), '')), true)
-  FROM unnest(texts) value, cenotaph_private.words(left(value, 1000)) words WHERE octet_length(words) > 5;
+  FROM unnest(texts) value, cenotaph_private.words(value) words WHERE octet_length(words) > 5;
 END $$;
 
 -- Whether a change from one text to another brings in one of those.

@@ -53,6 +53,14 @@ class CopiedValuesTest extends AttachedBank {
     assertThat(sql(app, "SELECT news FROM tickets")).hasSize(2).doesNotContain("opened");
   }
 
+  @Test
+  void soIsAWordThatALiveRowHasInTheSameColumn() throws Exception {
+    sql(app, "INSERT INTO files VALUES (2, 'Hello.pdf', 'closed')");
+    onDelete("'Closed by the system'");
+    erase("ann");
+    assertThat(sql(app, "SELECT news FROM tickets")).contains("Closed by the system");
+  }
+
   private void assertRefused() throws Exception {
     fence("ann", 2);
     assertThatIOException()

@@ -1,0 +1,26 @@
+# A trigger's own words stopped an erasure
+
+## Found by
+
+An independent tester of the fixes, before their release.
+
+## How it showed
+
+A trigger wrote "Card removed" into an anonymized row. The sweep failed, because the deleted row had the kind `card`.
+
+## Cause
+
+The fix of [rules-2](rules-2-trigger-copies-into-an-unlisted-column.md) took every text of a deleted row for its subject's.
+
+## Fix
+
+A text does not count if a live row has it in the same column, among the first 1,000 rows of that table or partition.
+
+## Cost
+
+Each batch reads those rows. A copy of a personal text that one of them shares is not found. A rare kind can still hold an erasure up
+until the table is accepted.
+
+## Test
+
+`CopiedValuesTest.soIsAWordThatALiveRowHasInTheSameColumn`
