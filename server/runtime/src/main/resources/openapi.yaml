@@ -2950,6 +2950,7 @@ components:
         shard: {type: integer, description: Only in an item of copies}
         primary: {type: [string, "null"], description: "Only in an item of copies: the node that leads its shard"}
         repair: {$ref: "#/components/schemas/Repair", description: Only in the answer to accept-loss for one copy}
+        from_log: {$ref: "#/components/schemas/FromLog"}
         repairs:
           description: Only in the answer to accept-loss for several copies
           type: array
@@ -2961,6 +2962,7 @@ components:
               shard: {type: integer}
               repair: {oneOf: [{$ref: "#/components/schemas/Repair"}, {type: "null"}]}
               refused: {type: [string, "null"], description: Why this copy is unchanged}
+              from_log: {$ref: "#/components/schemas/FromLog"}
     Repair:
       type: object
       required: [kept, others, absent, recorded_offset, set_aside]
@@ -2971,16 +2973,16 @@ components:
         absent: {type: array, items: {type: string}}
         recorded_offset: {type: integer, description: How far the authority knew the lost log to have reached}
         set_aside: {type: [string, "null"], description: The backup that holds the rows which the node gave up}
-        from_log:
-          description: The offsets of the writes that the node's own log added to the copy that was kept
-          type: array
-          items:
-            type: object
-            required: [after, through]
-            additionalProperties: false
-            properties:
-              after: {type: integer}
-              through: {type: integer}
+    FromLog:
+      description: The offsets of the writes that the node's own log added to the copy that a repair kept
+      type: array
+      items:
+        type: object
+        required: [after, through]
+        additionalProperties: false
+        properties:
+          after: {type: integer}
+          through: {type: integer}
     SurvivingCopy:
       type: object
       required: [node, backup, offset]

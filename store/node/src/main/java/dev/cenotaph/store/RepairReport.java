@@ -21,6 +21,8 @@ public record RepairReport(
     long recordedOffset,
     @Nullable String setAside,
     List<Stretch> fromLog) {
+  public static final String FROM_LOG = "from_log";
+
   /** A node of 0.4.0 sends no {@code fromLog}. */
   public RepairReport {
     fromLog = Objects.requireNonNullElse(fromLog, List.of());

@@ -40,7 +40,16 @@ record OperatorRoutes(Router router, ActionAudit actions) {
   private static final int MAX_OPTIONS_BYTES = 16 << 10;
 
   /** What became of one copy's repair: either its report, or why it changed nothing. */
-  record Repaired(int shard, @Nullable RepairReport repair, @Nullable String refused) {}
+  record Repaired(int shard, @Nullable RepairReport repair, @Nullable String refused) {
+    /** The command of 0.4.0 fails on a new field in the report, so that one stands beside it. */
+    ObjectNode toJson() {
+      ObjectNode json = Json.MAPPER.valueToTree(this);
+      if (json.get("repair") instanceof ObjectNode report) {
+        json.set(RepairReport.FROM_LOG, report.remove(RepairReport.FROM_LOG));
+      }
+      return json;
+    }
+  }
 
   void addTo(Routes routes) {
     routes.get("/v1/status", call -> Bodies.write(call, status()), WRITER, OPERATOR, AUDITOR);
@@ -129,8 +138,8 @@ record OperatorRoutes(Router router, ActionAudit actions) {
           Bodies.write(
               call,
               all.size() == 1
-                  ? status().putPOJO("repair", all.get(0).repair())
-                  : status().putPOJO("repairs", all));
+                  ? status().setAll(all.get(0).toJson().remove(List.of("shard", "refused")))
+                  : status().putPOJO("repairs", all.stream().map(Repaired::toJson).toList()));
         });
   }
 

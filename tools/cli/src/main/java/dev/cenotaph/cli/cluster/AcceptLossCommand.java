@@ -3,6 +3,7 @@ package dev.cenotaph.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.HttpApi;
 import dev.cenotaph.protocol.Json;
@@ -64,23 +65,27 @@ public final class AcceptLossCommand extends NodeCommand {
     JsonNode answer = api.acceptLoss(node, shard, new RepairOptions(from, without));
     boolean replicated = answer.has("copies");
     if (answer.has("repair")) {
-      JsonNode repair = answer.get("repair");
-      print(
-          Map.of("node", node, "repair", repair), String.join("\n", describe(repair, replicated)));
+      ObjectNode shown = Json.MAPPER.createObjectNode().put("node", node);
+      shown.setAll(answer.<ObjectNode>deepCopy().retain("repair", RepairReport.FROM_LOG));
+      print(shown, String.join("\n", describe(answer, replicated)));
       return;
     }
     List<String> lines = new ArrayList<>();
     for (JsonNode copy : answer.path("repairs")) {
       lines.add("Shard " + copy.path("shard").asInt() + ":");
       (copy.hasNonNull("repair")
-              ? describe(copy.get("repair"), replicated)
+              ? describe(copy, replicated)
               : List.of("Unchanged. " + copy.path("refused").asText()))
           .forEach(line -> lines.add("  " + line));
     }
     print(Map.of("node", node, "repairs", answer.path("repairs")), String.join("\n", lines));
   }
 
-  private List<String> describe(JsonNode repair, boolean replicated) throws IOException {
+  private List<String> describe(JsonNode copy, boolean replicated) throws IOException {
+    ObjectNode repair = copy.get("repair").deepCopy();
+    if (copy.has(RepairReport.FROM_LOG)) {
+      repair.set(RepairReport.FROM_LOG, copy.get(RepairReport.FROM_LOG));
+    }
     RepairReport report = Json.MAPPER.treeToValue(repair, RepairReport.class);
     List<String> lines = new ArrayList<>();
     RepairReport.Copy kept = report.kept();
