@@ -1,7 +1,9 @@
 package dev.cenotaph.postgres.fence;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.postgres.AttachedBank;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,5 +66,21 @@ class PendingRowsTest extends AttachedBank {
         "55006",
         connect("postgres"),
         "BEGIN; INSERT INTO visits VALUES (1, 1); ALTER TABLE visits DETACH PARTITION visits_1; COMMIT");
+  }
+
+  @Test
+  void anUnvalidatedCheckSparesARowThatCameBeforeIt() throws Exception {
+    var owner = connect("postgres");
+    sql(
+        owner,
+        "BEGIN; INSERT INTO visits VALUES (1, 1);"
+            + HOME
+            + USER
+            + "ALTER TABLE visits ADD CHECK (home > 1) NOT VALID");
+
+    Throwable refused = catchThrowable(() -> sql(owner, "COMMIT"));
+
+    expectedToFail("keys-10", () -> assertThat(refused).isNull());
+    assertThat(refused).hasMessageContaining("visits_home_check");
   }
 }
