@@ -5,3 +5,6 @@ the full one was sent its whole backlog, filled its disk and exited.
 
 A follower that is nearly full now catches up on about a megabyte at most. That lets copies which are all full serve again after a restart. The cost is that the shard
 waits for the sound follower, or for room, even if the backlog would have fitted. The test is `BadDiskTest.aFullFollowerIsNotSentItsBacklogWhileTheOtherRestarts`.
+
+The same tester suspected a rebuild, which a follower needs once it has rested for long. It would have fetched a whole backup onto the full disk.
+It now waits for room, and says so (`BadDiskTest.aFullCopyIsRebuiltOnlyOnceItHasRoom`).

@@ -117,6 +117,24 @@ class BadDiskTest {
         .isLessThan(primary.store().status().durableOffset());
   }
 
+  @Test
+  void aFullCopyIsRebuiltOnlyOnceItHasRoom() throws Exception {
+    shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, NO_TRIMMING);
+    TestNode full = shard.followers().get(0);
+    shard.primary().put("ann", 0, 5);
+    full.awaitCaughtUpWith(shard.primary());
+    full.close();
+    delete(full.layout().writes());
+    full.onOpen = () -> full.claimDisk(true);
+
+    shard.start(full);
+    full.onOpen = () -> {};
+
+    until(() -> String.valueOf(full.store().status().notServing()).contains("nearly full"));
+    full.fillDisk(false);
+    shard.awaitInSync(3);
+  }
+
   private String put() throws Exception {
     return shard.primary().write("ann", "k", TestNode.text("value")).name();
   }

@@ -244,8 +244,13 @@ final class TestNode implements AutoCloseable {
   }
 
   /** Has another shard claim all of the disk, or none. */
-  void fillDisk(boolean full) {
+  void claimDisk(boolean full) {
     room.owe(-1, full ? Long.MAX_VALUE / 2 : 0);
+  }
+
+  /** The same, and waits until the copy has noticed. */
+  void fillDisk(boolean full) {
+    claimDisk(full);
     until(() -> alerts().contains("DISK_FULL") == full);
   }
 

@@ -12,6 +12,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -93,8 +94,13 @@ final class Reseed implements AutoCloseable {
 
   private void fetch(Request wanted) {
     String primary = wanted.primary();
-    LOG.info("Rebuilding shard {} from a backup of {}", context.identity().shard(), primary);
     try {
+      Path full = context.room().full(context.identity().shard(), context.layout());
+      if (full != null) {
+        refusal = "It must be rebuilt, but the disk of " + full + " is nearly full";
+        throw new IOException(refusal);
+      }
+      LOG.info("Rebuilding shard {} from a backup of {}", context.identity().shard(), primary);
       NodeSpec node =
           context.peers().node(primary).orElseThrow(() -> new IOException("It has no address"));
       fetching = new Fetch(primary, Channels.peer(context.config(), node.rpc()));
