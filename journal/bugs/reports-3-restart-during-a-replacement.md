@@ -38,6 +38,9 @@ A joining node is now a Ratis listener in both groups, and gets its vote once th
 - A newcomer that restarted between being counted and being seated would wait for good, since the survivors have a leader and so stay in their term. The gate now also takes a floor from blockers that include the leader.
   Spin finds that sound for four nodes with three restarts (3,473,939 states), and with one candidacy and two restarts (5,696,048), both with hash compaction.
 
+Once, on an overloaded machine, Ratis then closed a newcomer's server during its join, and the node's log was not kept. Its source shows two ways to that, and both are shut.
+A new node no longer stands by the voters that it started with, and no answer to a vote tells a candidate to shut down. The failure did not come again, so it is not known whether either was its cause.
+
 An addition takes two more changes of each group's configuration.
 
 ## Test

@@ -259,8 +259,10 @@ final class RaftPortGuard implements ServerInterceptor {
         logFolder.syncTerm(vote.getTerm());
         logFolder.sync();
         // A candidate ignores a voter that shows an empty log. The gate makes that needless, and
-        // it would leave one surviving disk unable to win.
-        super.sendMessage((R) vote.toBuilder().clearLastEntry().build());
+        // it would leave one surviving disk unable to win. Only the member list may end a node,
+        // since
+        // a newcomer can stand by an entry that a later leader has dropped.
+        super.sendMessage((R) vote.toBuilder().clearLastEntry().clearShouldShutdown().build());
         return;
       }
       if (reply instanceof AppendEntriesReplyProto append) {

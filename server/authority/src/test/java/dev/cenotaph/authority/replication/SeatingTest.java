@@ -12,6 +12,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -204,6 +211,33 @@ class SeatingTest {
     }
 
     Cluster.await("the new member to lead", () -> cluster.fence(3).leads());
+  }
+
+  /** A newcomer may stand by an entry that the present leader has dropped. */
+  @Test
+  void aLeaderDoesNotTellAnUnseatedCandidateToShutDown() throws Exception {
+    join(3, list(0, 1, 2));
+    cluster.announce(list(0, 1, 2, 3).setJoining(node(4)).build());
+    MemberConfig leader = cluster.fenceConfig(cluster.leader());
+    RequestVoteRequestProto.Builder vote = RequestVoteRequestProto.newBuilder().setPreVote(true);
+    vote.getCandidateLastEntryBuilder().setTerm(1);
+    vote.getServerRequestBuilder()
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(leader.groupId())))
+        .setRequestorId(RaftPeerId.valueOf(node(4).getName()).toByteString())
+        .setReplyId(RaftPeerId.valueOf(leader.config().name()).toByteString());
+
+    // In this process RaftTokens adds a member's token to the call.
+    ManagedChannel channel =
+        NettyChannelBuilder.forTarget(leader.address(leader.config().self()))
+            .proxyDetector(address -> null)
+            .usePlaintext()
+            .build();
+    try {
+      var reply = RaftServerProtocolServiceGrpc.newBlockingStub(channel).requestVote(vote.build());
+      assertThat(reply.getShouldShutdown()).isFalse();
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   /** As after a crash just before the entry that seats it has arrived. */
