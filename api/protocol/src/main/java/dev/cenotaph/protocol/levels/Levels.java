@@ -11,6 +11,9 @@ public final class Levels {
 
   public static final int OLDEST = 4;
 
+  /** The level of release 0.5.0, for which whatever 0.4.0 would misread must wait. */
+  public static final int OF_0_5 = 5;
+
   /** The first change after a release that its nodes would misread raises this by one. */
   public static final int NEWEST = 5;
 

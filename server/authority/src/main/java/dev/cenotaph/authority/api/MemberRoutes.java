@@ -15,6 +15,7 @@ import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.AuthorityMember;
 import io.javalin.http.Context;
@@ -37,7 +38,6 @@ public final class MemberRoutes implements Consumer<Routes> {
   private static final Pattern NAME = Pattern.compile("authority-(0|[1-9][0-9]{0,5})");
   private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
   private static final int MAX_ADDRESS = 300;
-  private static final int LEVEL_OF_LAST_TOKENS = 5;
 
   record Addition(
       @Nullable String name,
@@ -111,7 +111,7 @@ public final class MemberRoutes implements Consumer<Routes> {
       checkRestServes(now.othersThan(name));
     }
     MemberChange.Builder removal = MemberChange.newBuilder().setRemove(name);
-    if (controls.peek(view -> view.controls().level()).orElse(0) >= LEVEL_OF_LAST_TOKENS) {
+    if (controls.peek(view -> view.controls().level()).orElse(0) >= Levels.OF_0_5) {
       removal.setEvenIfJoined(true);
       configured.stream()
           .filter(grant -> grant.role() == Role.NODE && grant.name().equals(name))

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Register;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
@@ -23,8 +24,6 @@ import java.util.stream.Stream;
  * authority's names such a store, so the hubs may be the only ones that know of it.
  */
 record SurvivingHosting(int hubs, List<Image> images, List<? extends Chain> nodes) {
-  /** Below it, a member of the older release would not let a store be given its kind. */
-  private static final int FIRST_LEVEL_WITH_UNKNOWN_KINDS = 5;
 
   /** The other stores' layouts, less what they say of hosted stores. */
   List<Register> withNodesOfTheirOwn(List<Register> stores) {
@@ -101,7 +100,8 @@ record SurvivingHosting(int hubs, List<Image> images, List<? extends Chain> node
   /** The file gives no kind or level, so the store confirms nothing until it is added again. */
   private static String registerByFile(Image state, String store, String hub, String by) {
     String found = "%s has a file for %s, of which no other source knows".formatted(hub, store);
-    if (state.view().controls().level() < FIRST_LEVEL_WITH_UNKNOWN_KINDS) {
+    if (state.view().controls().level() < Levels.OF_0_5) {
+      // A member of the older release would not let the store be given its kind.
       throw new RecoveryRefusedException(
           found
               + "; move the file away, and unless the store was retired, add it again before you confirm the holds");

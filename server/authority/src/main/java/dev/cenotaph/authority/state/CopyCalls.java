@@ -7,6 +7,7 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Verification;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -22,8 +23,6 @@ import java.util.function.Supplier;
 
 /** Applies the copies' own commands: their starts, their receipts and their changes to a shard. */
 final class CopyCalls {
-  private static final int FIRST_LEVEL_TO_NOTE_WHO_LED = 5;
-  private static final int FIRST_LEVEL_TO_PASS_BACKUPS_ON = 5;
 
   private final FenceLog log;
   private final NodeLedger nodes;
@@ -102,11 +101,11 @@ final class CopyCalls {
       Verification.Builder heard =
           Verification.newBuilder().setReceivedAtMs(atMs).setRevision(revision.now());
       int level = controls.levels().saved().getLevel();
-      if (level >= FIRST_LEVEL_TO_NOTE_WHO_LED) {
+      if (level >= Levels.OF_0_5) {
         shards.ledSinceMs(member).ifPresent(heard::setLedSinceMs);
       }
       nodes.confirm(member, shard, receipt, heard);
-      if (level >= FIRST_LEVEL_TO_PASS_BACKUPS_ON
+      if (level >= Levels.OF_0_5
           && receipt.getObservationsList().stream().anyMatch(Observation::hasBackups)) {
         copies.tookOverBackups(stores.registry().copiesOf(member.store()), member);
       }

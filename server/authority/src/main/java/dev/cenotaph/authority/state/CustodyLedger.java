@@ -3,6 +3,7 @@ package dev.cenotaph.authority.state;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Find;
 import dev.cenotaph.protocol.v1.Lapse;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -21,7 +22,6 @@ import java.util.function.IntSupplier;
  * gives the node's new state.
  */
 final class CustodyLedger {
-  private static final int FIRST_LEVEL_TO_MERGE_RECHECKS = 5;
 
   private final CustodyRecords records;
   private final DirectiveLedger orders;
@@ -192,7 +192,7 @@ final class CustodyLedger {
   private long rowsWith(Lapse open, Find find) {
     boolean counted =
         open.getFinder() == Find.Finder.RECHECK || find.getFinder() == Find.Finder.RECHECK;
-    return counted && level.getAsInt() >= FIRST_LEVEL_TO_MERGE_RECHECKS
+    return counted && level.getAsInt() >= Levels.OF_0_5
         ? Math.max(open.getRows(), find.getRows())
         : open.getRows() + find.getRows();
   }

@@ -5,6 +5,7 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Hubs;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the list of hosted stores in the hubs' directives, which their barriers bring them. */
 final class HostedList {
-  private static final int FIRST_LEVEL_WITH_RETIRED = 5;
 
   private final DirectiveLedger orders;
   private @Nullable Registry followed;
@@ -62,7 +62,7 @@ final class HostedList {
    */
   @SuppressWarnings("ReferenceEquality")
   void followRetired(Registry registry, int level) {
-    if (registry == retiredOf || level < FIRST_LEVEL_WITH_RETIRED) {
+    if (registry == retiredOf || level < Levels.OF_0_5) {
       return;
     }
     retiredOf = registry;

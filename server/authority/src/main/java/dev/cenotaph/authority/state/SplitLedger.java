@@ -15,6 +15,7 @@ import dev.cenotaph.authority.state.v1.Split;
 import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.authority.state.v1.Splitting;
 import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.shards.Cuts;
 import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.PlaceReport;
@@ -32,7 +33,6 @@ import java.util.stream.Stream;
  * after any crash. The package {@code store.split} describes the phases.
  */
 final class SplitLedger {
-  private static final int FIRST_LEVEL_WITH_HISTORY = 5;
 
   private final CopyLedger ledger;
   private final Consumer<Registry> save;
@@ -275,7 +275,7 @@ final class SplitLedger {
   }
 
   private boolean keepsHistory() {
-    return ledger.controls().levels().saved().getLevel() >= FIRST_LEVEL_WITH_HISTORY;
+    return ledger.controls().levels().saved().getLevel() >= Levels.OF_0_5;
   }
 
   private void enter(Registration.Builder store, SplitPhase phase, List<String> names) {
