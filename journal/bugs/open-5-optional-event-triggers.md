@@ -26,6 +26,9 @@ A server that allows no event triggers cannot be attached.
 A superuser can turn the triggers off, or change a role, for which none fires. The server then runs no code of the fence's, either in that
 statement or in the read. A view that the agent has no right to alter stays open, as a fault.
 
+For views, a fix remains to be tried. `attach` and the event triggers could set `security_invoker` on every view of a personal table beforehand.
+A view whose readers would lose access by that would have to be refused or filtered.
+
 ## Test
 
 `DriftTest.theEventTriggersAreRequiredThoughNoTableKeepsRows` and `theAgentBindsAViewWhoseOwnerHasComeToBypassTheFence`.

@@ -36,6 +36,9 @@ Two ways round that were weighed. The policy could refuse to run for a cursor, b
 a session's lock by which the agent finds and ends that session. Nothing runs at `CLOSE` to release it, so every erasure would end every
 session that had ever had a cursor. Both break other subjects' work.
 
+For a cursor without `WITH HOLD`, a fix remains to be tried. Its transaction shows in `pg_locks`, so the acknowledgement could wait for it, or
+the agent could end it.
+
 ## Test
 
 `StandbysTest.noCrashTakesOneBackToBeforeAnAttachThoughItIsNotListed` and
