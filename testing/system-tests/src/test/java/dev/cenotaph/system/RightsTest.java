@@ -73,6 +73,7 @@ class RightsTest {
           Members/Poll: authority-1
           Members/Seat: authority-1
           Moves/Idle: copy-0 notes-0
+          Moves/Look: copy-0 notes-0
           Moves/Report: copy-0 notes-0
           Participation/Barrier: copy-0 notes-0
           Participation/ChangeShard: copy-0 notes-0
