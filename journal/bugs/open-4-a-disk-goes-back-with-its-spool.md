@@ -20,11 +20,14 @@ If the authority goes away between a commit and its answer, that answer waits fo
 
 The loss is still silent in these cases.
 
-- The members that heard of the write restart too, as when one machine holds everything. Only a durable record on another disk would help, and the prototype that waited for one took the median write from 5.7 to 55 ms.
+- The members that heard of the write restart too, as when one machine holds everything. A durable record would help. The prototype that waited for one took the median write from 5.7 to 55 ms.
 - The only copy has a lease or had waited its second, and crashed before any barrier got through. To wait longer would end what a lease is for.
 - Two of three copies go back by only their last 60 ms, and the third copy lacks those writes.
 
 An alert at each doubtful start would cover all three, but a power cut under load looks the same, and would raise it falsely.
+
+Only the case of a lease that is cut off has no fix. Three remain to be tried: members could save what they have heard with no writer waiting, an only copy could give an unknown outcome after its second,
+and three copies could wait as one does.
 
 ## Tests
 

@@ -92,7 +92,6 @@ class SalvageTest {
               report ->
                   PlaceRuling.newBuilder().setKind(PlaceRuling.Kind.HOLD).setShards(2).build());
       holder.host().learn(map.build());
-      former.host().learn(map.build());
       until(() -> holder.host().copy(1) != null);
       Store child = holder.host().copy(1);
       until(() -> String.valueOf(child.status().notServing()).contains("may be lost"));
