@@ -9,7 +9,9 @@ Ann was erased, reopened and held. A plain client set `user:ann:cart`. Her expor
 **Fix.** The data dates such keys. A tombstone leaves a mark beside the fences, and a whole sweep removes it. With no mark, a reopened subject's unstamped keys have the present generation.
 A snapshot that has the erased keys also has the mark, or lacks the tombstone, so a restore is still swept. Tombstones that 0.4.0 installed count as marked until the saved progress covers them.
 
-**Cost.** Two more round trips for each sweep. A stale key that another client writes after the sweep stays if the subject is reopened before the patrol finds it. Redis keeps no time of writing, so nothing tells it from a new one.
+**Cost.** Two more round trips for each sweep.
+
+**Still open.** Such keys are deleted once if Redis joins or loses its fences, or if they are written before [the sweep that follows a reopening](doors-1-stale-key-outlives-a-reopening.md) ends.
 
 **What failed.** Always counting such keys as current would have kept restored ones for good.
 

@@ -23,6 +23,7 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
 
   private final Server server;
   private final Sweeper sweeper;
+  private final ReopeningSweep reopenings;
   private volatile Positions progress = Positions.NONE;
   private volatile String unmarkedThrough = "";
   private volatile boolean loaded;
@@ -30,6 +31,7 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
   RedisEngine(Server server, KeyPattern pattern) {
     this.server = server;
     sweeper = new Sweeper(server, pattern);
+    reopenings = new ReopeningSweep(server, pattern);
   }
 
   @Override
@@ -136,6 +138,15 @@ public final class RedisEngine implements MirroredEngine, RemoteEngine {
         Long.toString(Math.max(0, Long.parseLong(nowMs) - ownMs)),
         "lease_began",
         began.get(1) + " " + nowMs);
+  }
+
+  @Override
+  public void conceal() {
+    try {
+      reopenings.advance();
+    } catch (IOException e) {
+      // The marks keep those keys hidden until a later turn.
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Finds rows by SCAN, because an index could be evicted without them. Engine loop only. */
@@ -17,8 +18,8 @@ final class Sweeper {
   /** A key to remove, if its generation is within its target. */
   record Doomed(String name, Target target) {}
 
-  /** With a subject, the field that says that its tombstone has had no whole sweep in this data. */
-  private static final String UNSWEPT = "u:";
+  /** With a subject, the field that says that its fence has had no whole sweep in this data. */
+  static final String UNSWEPT = "u:";
 
   private final Server server;
   private final KeyPattern pattern;
@@ -65,14 +66,21 @@ final class Sweeper {
       cursor = page.next();
       ends -= page.last() ? 1 : 0;
     }
+    unmark(server, subjects, marks, wanted::containsKey);
+    return removed;
+  }
+
+  /** Removes the finished subjects' marks, unless they have changed since the sweep read them. */
+  static void unmark(
+      Server server, List<String> subjects, List<String> marks, Predicate<String> finished)
+      throws IOException {
     List<String> swept = new ArrayList<>();
     for (int i = 0; i < subjects.size(); i++) {
-      if (wanted.containsKey(subjects.get(i))) {
+      if (finished.test(subjects.get(i))) {
         swept.addAll(List.of(UNSWEPT + subjects.get(i), marks.get(i)));
       }
     }
     server.step("unmark", List.of(), swept);
-    return removed;
   }
 
   /** Returns those that it removed. UNLINK frees a large value off the server's main thread. */

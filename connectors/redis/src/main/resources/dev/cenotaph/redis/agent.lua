@@ -10,7 +10,7 @@ local function changed()
   seal(FENCES_SEAL, redis.call('HINCRBY', FENCES, 'serial', 1))
 end
 
--- A tombstone leaves a field 'u:SUBJECT' until a sweep has been through this very data. A snapshot
+-- Each fence leaves a field 'u:SUBJECT' until a sweep has been through this very data. A snapshot
 -- that has the subject's erased keys therefore has that field, or lacks the tombstone. Release 0.4.0
 -- left no such field, so none counts as absent until the progress covers 'unmarked_through'.
 local function swept(subject)
@@ -147,6 +147,9 @@ function steps.fence()
     if before < after then
       if after % 2 == 0 or before + 1 < after then
         redis.call('HSET', FENCES, 'u:' .. args[i], args[i + 1])
+      elseif redis.call('HSETNX', FENCES, 'u:' .. args[i], args[i + 1]) == 1 then
+        local earlier = redis.call('HGET', FENCES, 'reopened') or ''
+        redis.call('HSET', FENCES, 'reopened', earlier .. args[i] .. ' ')
       end
       redis.call('HSET', FENCES, 'f:' .. args[i], args[i + 1])
     end
@@ -162,6 +165,15 @@ function steps.unmark()
     end
   end
   changed()
+end
+
+-- Drops these subjects from the head of those that wait for the sweep that follows a reopening.
+function steps.reopened_swept()
+  local waiting = redis.call('HGET', FENCES, 'reopened') or ''
+  if string.sub(waiting, 1, #args[1]) == args[1] then
+    redis.call('HSET', FENCES, 'reopened', string.sub(waiting, #args[1] + 1))
+    changed()
+  end
 end
 
 function steps.reached()

@@ -97,6 +97,7 @@ abstract class CacheFixture {
   void fence(String subject, long generation) throws IOException {
     Fence fence = Fence.newBuilder().setSubject(subject).setGeneration(generation).build();
     store.engine().install(List.of(fence), LogHead.newBuilder().setPosition(++position).build());
+    store.engine().conceal();
   }
 
   long sweep(String subject) throws IOException {

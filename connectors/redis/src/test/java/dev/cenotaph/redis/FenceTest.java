@@ -42,6 +42,18 @@ class FenceTest extends CacheFixture {
     assertThat(sweep("ann")).isEqualTo(1);
   }
 
+  @Test
+  void aKeyThatAnotherClientWroteUnderTheTombstoneGoesAtTheReopening() throws Exception {
+    fence("ann", 2);
+    sweep("ann");
+    pool.set("user:ann:card", "erased");
+
+    fence("ann", 3);
+
+    assertThat(pool.get("user:ann:card")).isNull();
+    assertThat(pool.hget(Script.FENCES, "reopened")).isEmpty();
+  }
+
   /** As after a restore from before the erasure, which brings both fences before any sweep. */
   @Test
   void anotherClientsKeysAreOldUntilAWholeSweepHasBeenThroughTheData() throws Exception {
@@ -60,12 +72,12 @@ class FenceTest extends CacheFixture {
   void aTombstoneOfAnEarlierReleaseCountsAsSweptOnlyByTheProgress() throws Exception {
     pool.set("user:ann:cart", "old");
     fence("ann", 2);
+    fence("ann", 3);
     pool.hdel(Script.FENCES, "u:ann", "marked_through");
     store.engine().shutOutEarlierWriters();
-    fence("ann", 3);
     assertThat(sweep("ann")).isEqualTo(2);
 
-    store.engine().commit(Positions.of(1));
+    store.engine().commit(Positions.range(1, 2));
     pool.set("user:ann:cart", "new");
     assertThat(sweep("ann")).isZero();
   }
