@@ -128,6 +128,7 @@ final class Database implements Closeable {
   private final ErasureRecord record;
   private final KnownKeys keys;
   private final Link control;
+  private final LeaseTimer timer;
   private volatile long epoch;
   private volatile long owner;
   private volatile String lineage = "";
@@ -139,6 +140,7 @@ final class Database implements Closeable {
     this.record = record;
     this.config = config;
     this.node = node;
+    timer = new LeaseTimer(config);
     control = yielding(new Link(connect("control", CONTROL_PATIENCE_S)));
     Sql first = control.connection;
     try {
@@ -207,6 +209,10 @@ final class Database implements Closeable {
         owner);
   }
 
+  void timeLease() {
+    timer.keepRunning(owner);
+  }
+
   Link control() {
     return control;
   }
@@ -271,6 +277,7 @@ final class Database implements Closeable {
   @Override
   public void close() throws IOException {
     Closer closer = Closer.create();
+    closer.register(timer);
     connections.forEach(closer::register);
     closer.close();
   }

@@ -337,9 +337,11 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
                   "WITH done AS (DELETE FROM cenotaph.dating) SELECT cenotaph.epoch() + cenotaph.now_ms()");
           standbys.grant(sql, left);
           return sql.number(
-              "SELECT setval('cenotaph.lease', ?), cenotaph_private.mind_clock(afresh => true)",
+              "SELECT setval('cenotaph.lease', ?), cenotaph_private.mind_clock(afresh => true)"
+                  + " FROM pg_advisory_xact_lock('cenotaph.clock'::regclass::oid::integer, 0)",
               now + left.get().toMillis());
         });
+    database.timeLease();
   }
 
   @Override

@@ -56,6 +56,36 @@ BEGIN
   END IF;
 END $$;
 
+-- Destroys a lease once its time is up, so that no step of the clock revives it. The server goes on with this after
+-- the agent has died. It returns then, or once a later agent has granted a lease.
+CREATE OR REPLACE PROCEDURE cenotaph_private.time_leases(by_owner bigint) LANGUAGE plpgsql AS $$
+DECLARE
+  lease bigint;
+  timed bigint;
+  left_ms float8;
+  nap json;
+BEGIN
+  LOOP
+    lease := pg_sequence_last_value('cenotaph.lease');
+    EXIT WHEN lease IS NULL;
+    IF lease IS DISTINCT FROM timed THEN
+      EXIT WHEN timed IS NOT NULL AND EXISTS (SELECT FROM cenotaph.state WHERE owner <> by_owner);
+      timed := lease;
+      left_ms := 65536;
+    END IF;
+    left_ms := least(left_ms, lease - cenotaph.epoch() - cenotaph.now_ms());
+    -- Each grant takes this lock too.
+    IF left_ms <= 0 AND pg_try_advisory_xact_lock('cenotaph.clock'::regclass::oid::integer, 0) THEN
+      PERFORM setval('cenotaph.lease', cenotaph.epoch()) WHERE pg_sequence_last_value('cenotaph.lease') = timed;
+      EXIT WHEN FOUND;
+    END IF;
+    COMMIT;
+    -- This is the only time that SQL can have from the monotonic clock.
+    EXECUTE 'EXPLAIN (ANALYZE, FORMAT JSON) SELECT pg_sleep(0.1)' INTO nap;
+    left_ms := left_ms - (nap -> 0 ->> 'Execution Time')::float8;
+  END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION cenotaph.is_agent() RETURNS boolean STABLE LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

@@ -195,7 +195,7 @@ class RestoreTest extends AttachedBank {
     new Thread(task).start();
     String waiting =
         "SELECT 1 FROM pg_stat_activity WHERE application_name LIKE 'cenotaph %'"
-            + " AND wait_event IN ('relation', 'PgSleep')";
+            + " AND wait_event IN ('relation', 'PgSleep') AND application_name !~ 'lease timer'";
     await()
         .atMost(Duration.ofMinutes(1))
         .pollInterval(Duration.ofMillis(10))

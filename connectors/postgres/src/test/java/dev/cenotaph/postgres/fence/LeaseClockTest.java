@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.fence;
 import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.postgres.AttachedBank;
 import java.sql.SQLException;
@@ -26,6 +27,24 @@ class LeaseClockTest extends AttachedBank {
     assertFails("CE002", app, READ);
     store.engine().grant(() -> Duration.ofMinutes(1));
     assertThat(sql(app, READ)).hasSize(2);
+  }
+
+  @Test
+  void norDoesOneThatEndedAfterItsAgentHadDied() throws Exception {
+    String timers = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'CALL%'";
+    await().atMost(Duration.ofMinutes(1)).until(() -> !server.sql(timers).isEmpty() || !isLeased());
+    store.engine().grant(() -> Duration.ofSeconds(3));
+    long granted = System.nanoTime();
+    store.close();
+    await().atMost(Duration.ofMinutes(1)).until(() -> server.sql(timers).isEmpty() && !isLeased());
+
+    moveClock(1000 - Duration.ofNanos(System.nanoTime() - granted).toMillis());
+
+    assertFails("CE002", app, READ);
+  }
+
+  private boolean isLeased() throws SQLException {
+    return server.sql("SELECT cenotaph.leased()").contains("t");
   }
 
   @ParameterizedTest
