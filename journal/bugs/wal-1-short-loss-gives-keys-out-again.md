@@ -22,7 +22,7 @@ Each promotion or restore leaves a gap of about 1,000 keys.
 
 ## What else was considered
 
-Advancing at every restart would put gaps into ordinary use. So files that are put back on the same timeline are still known only by a lower value.
+Advancing at every restart would put gaps into ordinary use. For files that are put back on the same timeline, see [keys-2](keys-2-base-backup-skips-no-key.md).
 
 ## Test
 

@@ -18,7 +18,7 @@ Every connection by the file's `url` goes to the primary with the highest timeli
 
 ## Cost
 
-A command waits for each listed server to answer or time out. It has no memory, so it still takes a deposed primary if that is the only one that answers.
+A command waits for each listed server to answer or time out. What this missed is [keys-5](keys-5-attach-in-an-outage.md).
 
 ## Test
 

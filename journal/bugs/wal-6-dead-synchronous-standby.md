@@ -18,7 +18,7 @@ Both use `local`. The agent already makes up for what a promotion loses.
 
 ## Cost
 
-A promotion can lose an attach that had just ended, even with a synchronous standby. The database then [stays closed](wal-7-older-rules-open.md) if the agent had seen it.
+The first fix covered commands too, which was [keys-1](keys-1-synchronous-failover-loses-a-migration.md).
 
 ## Test
 

@@ -30,6 +30,16 @@ final class KnownKeys {
   private static final String HISTORY =
       "SELECT concat(left(pg_walfile_name(pg_current_wal_insert_lsn()), 8), '-', (SELECT xmin FROM cenotaph.secret LIMIT 1))";
 
+  /**
+   * Counts the looks that found new keys. Files that are put back have a lower count, which no app
+   * can raise.
+   */
+  private static final String LOOKS = "coalesce(pg_sequence_last_value('cenotaph.key_looks'), 0)";
+
+  private static final String COUNT_LOOK =
+      "SELECT setval('cenotaph.key_looks', %s + 1) FROM pg_advisory_xact_lock('cenotaph.key_looks'::regclass::oid::integer, 0)"
+          .formatted(LOOKS);
+
   private static final String SEQUENCES =
       """
       SELECT DISTINCT seqrelid::regclass::text, coalesce(pg_sequence_last_value(seqrelid), 0), seqmax, seqincrement,
@@ -47,13 +57,15 @@ final class KnownKeys {
           WHERE (adrelid, adnum) = (attrelid, attnum))
         AND seqincrement > 0 AND NOT seqcycle AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'SELECT')""";
 
-  private static final String HOLDS_INTEGERS =
-      "SELECT pg_typeof(coalesce((SELECT %s FROM %s LIMIT 0), NULL)) = ANY ('{int2, int4, int8}'::regtype[])";
+  private static final String HOLDS_NUMBERS =
+      "SELECT pg_typeof(coalesce((SELECT %s FROM %s LIMIT 0), NULL)) = ANY ('{int2, int4, int8, numeric}'::regtype[])";
 
   private static final String SKIP =
       """
-      INSERT INTO cenotaph.skipped_key SELECT ?, ?, int8range(highest, skipped, '(]')
-      FROM (SELECT max(%s) FROM %s) t (highest), CAST(? AS bigint) skipped WHERE coalesce(highest, 0) < ?""";
+      INSERT INTO cenotaph.skipped_key SELECT ?, ?, numrange(highest, skipped, '(]')
+      FROM CAST(? AS bigint) skipped, CAST(? AS bigint) " last",
+        LATERAL (SELECT max(%1$s) FROM %2$s WHERE %1$s <= " last") t (highest) WHERE coalesce(highest, 0) < " last"
+      """;
 
   /** A sequence, and the column of an attached table that it fills. */
   private record Sequence(
@@ -73,7 +85,7 @@ final class KnownKeys {
   /** The last key that was seen, and one that it had surely not passed by the next look. */
   record Reached(long seen, long bound) {}
 
-  record Saved(@Nullable String history, Map<String, Reached> sequences) {}
+  record Saved(@Nullable String history, long looks, Map<String, Reached> sequences) {}
 
   private final Memo<Saved> memo;
   private final RateLimiter looks = RateLimiter.create(1);
@@ -81,7 +93,7 @@ final class KnownKeys {
 
   KnownKeys(Disk disk) throws IOException {
     memo = new Memo<>(disk, "keys", Saved.class);
-    known = memo.read().orElse(new Saved(null, Map.of()));
+    known = memo.read().orElse(new Saved(null, 0, Map.of()));
   }
 
   /** Looks at most once a second, and returns whether it did. */
@@ -98,7 +110,11 @@ final class KnownKeys {
         now.put(sequence.name, new Reached(sequence.last, Math.max(was.bound, bound)));
       }
     }
-    save(new Saved(sql.texts(HISTORY).get(0), now));
+    long count =
+        now.equals(known.sequences)
+            ? Math.min(known.looks, sql.number("SELECT " + LOOKS))
+            : sql.number(COUNT_LOOK);
+    save(new Saved(sql.texts(HISTORY).get(0), count, now));
     return true;
   }
 
@@ -117,7 +133,9 @@ final class KnownKeys {
     if (sql.holds("SELECT cenotaph.leased()")) {
       return;
     }
-    boolean forked = known.history != null && !known.history.equals(history);
+    boolean forked =
+        (known.history != null && !known.history.equals(history))
+            || sql.number("SELECT " + LOOKS) < known.looks;
     Map<String, Reached> now = new TreeMap<>(known.sequences);
     for (Sequence sequence : read(sql)) {
       Reached was = known.sequences.getOrDefault(sequence.name, new Reached(sequence.last, 0));
@@ -127,7 +145,7 @@ final class KnownKeys {
         now.put(sequence.name, new Reached(skipped, sequence.beyond(skipped, 0)));
       }
     }
-    save(new Saved(known.history, now));
+    save(new Saved(known.history, known.looks, now));
   }
 
   /**
@@ -141,7 +159,7 @@ final class KnownKeys {
     if (skipped > last) {
       sql.run("SELECT setval(?::regclass, ?)", sequence.name, skipped);
       String column = Quote.name(sequence.column);
-      if (sql.holds(HOLDS_INTEGERS.formatted(column, sequence.table))) {
+      if (sql.holds(HOLDS_NUMBERS.formatted(column, sequence.table))) {
         sql.run(
             SKIP.formatted(column, sequence.table),
             sequence.tableId,

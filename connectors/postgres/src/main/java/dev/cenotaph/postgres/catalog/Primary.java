@@ -19,6 +19,11 @@ public record Primary(String url, long system, String started, long timeline) {
       SELECT system_identifier, pg_postmaster_start_time() - 'epoch', left(pg_walfile_name(pg_current_wal_insert_lsn()), 8)
       FROM pg_control_system() WHERE NOT pg_is_in_recovery()""";
 
+  private static final String HAS_LOST_ITS_AGENT =
+      """
+      SELECT agent_pid IS NOT NULL AND NOT EXISTS (
+        SELECT FROM pg_stat_activity WHERE pid = agent_pid AND datname = current_database()) FROM cenotaph.state""";
+
   /** A URL for each server that this one names. */
   public static List<String> hosts(String url) {
     Matcher parts = HOSTS.matcher(url);
@@ -63,6 +68,30 @@ public record Primary(String url, long system, String started, long timeline) {
     } catch (IOException downOrAStandby) {
       return List.of();
     }
+  }
+
+  /**
+   * For a command that changes an attached database. A server that is silent may have been promoted
+   * in this one's place, and only an agent would remember that.
+   */
+  public static boolean requireUndisputed(Sql sql, String url) throws SQLException, IOException {
+    if (hosts(url).size() > 1 && Format.isUpToDate(sql) && sql.holds(HAS_LOST_ITS_AGENT)) {
+      for (String host : hosts(url)) {
+        try {
+          Sql.connect(
+                  host + (host.contains("?") ? "&" : "?") + "targetServerType=any",
+                  "primaries",
+                  PATIENCE_S)
+              .close();
+        } catch (IOException e) {
+          throw new IOException(
+              Sql.address(host)
+                  + " does not answer, and may be the real primary. Start it or the agent, or take it out of the \"url\"",
+              e);
+        }
+      }
+    }
+    return true;
   }
 
   /** It is empty for a standby. */

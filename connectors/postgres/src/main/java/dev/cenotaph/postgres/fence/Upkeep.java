@@ -77,7 +77,7 @@ final class Upkeep {
         "zzz_cen_columns",
         "AFTER UPDATE OF %s ON %s FOR EACH ROW WHEN (false) EXECUTE FUNCTION cenotaph_private.nothing()"
             .formatted(Quote.list(linking, Column::sql), Scripts.MEMBER));
-    List<Column> keys = integerKeys(schema, table);
+    List<Column> keys = numberedKeys(schema, table);
     if (!keys.isEmpty()) {
       triggers.put(
           "zzz_cen_skipped",
@@ -96,7 +96,7 @@ final class Upkeep {
   }
 
   /** The subjects' ids and joined keys that a sequence could give out. */
-  private static List<Column> integerKeys(Schema schema, PersonalTable table) {
+  private static List<Column> numberedKeys(Schema schema, PersonalTable table) {
     return Stream.concat(
             table.owningLinks().stream()
                 .filter(link -> !(link instanceof Link.Parent))
@@ -105,7 +105,7 @@ final class Upkeep {
                 .filter(Link.Parent.class::isInstance)
                 .map(Link.Join::targetColumns))
         .flatMap(List::stream)
-        .filter(column -> ValueType.of(column).name().equals("bigint"))
+        .filter(column -> ValueType.of(column).name().matches("bigint|numeric"))
         .distinct()
         .toList();
   }

@@ -3,6 +3,7 @@ package dev.cenotaph.postgres.online;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
+import dev.cenotaph.postgres.catalog.Primary;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
@@ -48,25 +49,33 @@ public final class Session implements Closeable {
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND mode <> 'ShareUpdateExclusiveLock'""";
 
+  /**
+   * Nothing makes up for a migration that a promotion loses, so it commits as safely as apps do.
+   */
+  private static final String DURABILITY =
+      "RESET synchronous_commit; SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'local'), false);";
+
   private static final String SNAPSHOTS =
       """
       SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND usesysid IS NOT NULL
         AND pid <> pg_backend_pid() AND age(backend_xmin) >= age(?::xid8::xid) ORDER BY 1""";
 
   private final Sql connection;
+  private final String url;
   private final Consumer<String> progress;
   private final Stopwatch sinceReport = Stopwatch.createStarted();
   private boolean atomic;
 
-  private Session(Sql connection, Consumer<String> progress) {
+  private Session(Sql connection, String url, Consumer<String> progress) {
+    this.url = url;
     this.connection = connection;
     this.progress = progress;
   }
 
   /** It tells {@code progress} what it is doing, a line at a time. */
   public static Session open(PostgresConfig config, Consumer<String> progress) throws IOException {
-    Session session = new Session(Sql.connect(config, "attach", 0), progress);
-    session.connection.stepwise(script(SETTINGS));
+    Session session = new Session(Sql.connect(config, "attach", 0), config.url(), progress);
+    session.connection.stepwise(script(DURABILITY + SETTINGS));
     return session;
   }
 
@@ -79,6 +88,7 @@ public final class Session implements Closeable {
 
   /** Keeps every other attach and detach out, until this session is closed. */
   public void takeTurn() throws IOException {
+    connection.stepwise(sql -> Primary.requireUndisputed(sql, url));
     for (int tries = 0; tries < TRIES_FOR_THE_TURN; tries++) {
       if (transaction(sql -> sql.holds("SELECT pg_try_advisory_lock(" + TURN + ")"))) {
         return;

@@ -16,7 +16,8 @@ ALTER TABLE cenotaph.taken_in ADD from_dump boolean NOT NULL DEFAULT false;
 CREATE SEQUENCE cenotaph.clock;
 
 -- See skipped-keys.sql.
-CREATE TABLE cenotaph.skipped_key (attached integer NOT NULL, column_name name NOT NULL, keys int8range NOT NULL);
+CREATE TABLE cenotaph.skipped_key (attached integer NOT NULL, column_name name NOT NULL, keys numrange NOT NULL);
+CREATE SEQUENCE cenotaph.key_looks;
 
 -- When "attach --after" last gave rows to other ids. See KnownRules.java.
 ALTER TABLE cenotaph.state ADD ids_changed_at_ms bigint;

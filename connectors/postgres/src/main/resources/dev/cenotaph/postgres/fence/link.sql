@@ -78,7 +78,7 @@ BEGIN
       WHERE attached = (about ->> 0)::integer AND kind = about ->> 1 AND digest = decode(about ->> 2, 'hex'));
   WHEN 'skipped key' THEN
     RETURN EXISTS (SELECT FROM cenotaph.skipped_key
-      WHERE attached = (about ->> 0)::integer AND column_name = (about ->> 1)::name AND keys @> (about ->> 2)::bigint);
+      WHERE attached = (about ->> 0)::integer AND column_name = (about ->> 1)::name AND keys @> (about ->> 2)::numeric);
   WHEN 'fenced after' THEN
     -- The subjects are keys. The answer is null if they are too many to be worth listing.
     RETURN (SELECT CASE WHEN count(*) <= 100000 THEN coalesce(jsonb_object_agg(subject, true), '{}') END

@@ -1,8 +1,10 @@
 package dev.cenotaph.postgres.agent;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.core.FolderDisk;
@@ -11,12 +13,16 @@ import dev.cenotaph.postgres.TestServer;
 import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
+import dev.cenotaph.postgres.online.Session;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Promotions that lose the newest WAL, and primaries that come back after one. */
 class FailoverTest extends AttachedBank {
@@ -69,6 +75,84 @@ class FailoverTest extends AttachedBank {
       sql(again, NEW_CART);
       // An administrator can put the lost rows back.
       promoted.sql(insert);
+    }
+  }
+
+  @Test
+  void soIsOneAfterABaseBackupIsPutBackThoughAnImportedRowHasAHigherKey() throws Exception {
+    addShop();
+    sql(app, "INSERT INTO carts VALUES (900000, 1)");
+    server.baseBackup();
+    server.sql("INSERT INTO carts (who) SELECT 2 FROM generate_series(1, 40)");
+    long lost = number(app, NEW_CART);
+    open();
+    store.check();
+    server.restoreBaseBackup(false);
+    Connection again = connect("app");
+    assertThat(sql(again, "SELECT nextval('carts_id_seq') FROM generate_series(1, 50)"))
+        .contains("" + lost);
+
+    open();
+
+    assertFails("CE004", again, "INSERT INTO carts VALUES (" + lost + ", 7)");
+  }
+
+  @Test
+  void aReopenedSubjectMayHaveTheirOwnSkippedId() throws Exception {
+    addShop();
+    erase("1");
+    try (TestServer promoted = promoted();
+        Connection again = promoted.connect("app")) {
+      reach(promoted);
+      fence("1", 3);
+
+      sql(
+          again,
+          "SELECT cenotaph.carry('1', 3); INSERT INTO users OVERRIDING SYSTEM VALUE VALUES (1)");
+
+      assertThat(sql(again, "TABLE users")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void noAttachGoesToAServerWithNoAgentWhileAnotherIsSilent() throws Exception {
+    try (TestServer promoted = promoted()) {
+      store.close();
+      reach(server, promoted);
+      promoted.stop();
+
+      assertThatThrownBy(new Attachment(config)::attach).hasMessageContaining("does not answer");
+
+      promoted.boot();
+      server.stop();
+      try {
+        open();
+        new Attachment(config).attach();
+      } finally {
+        server.boot();
+      }
+    }
+  }
+
+  @Test
+  void anAgentThatMissedTheFailoverLeavesTheDeposedPrimaryAlone(@TempDir Path another)
+      throws Exception {
+    try (TestServer promoted = promoted()) {
+      reach(server, promoted);
+      promoted.stop();
+      folder = another;
+
+      Throwable refused = catchThrowable(this::open);
+
+      expectedToFail("keys-6", () -> assertThat(refused).isNotNull());
+    }
+  }
+
+  @Test
+  void aCommandWaitsForASynchronousStandbyAsAppsDo() throws Exception {
+    try (Session command = Session.open(config, line -> {})) {
+      List<String> setting = command.transaction(sql -> sql.texts("SHOW synchronous_commit"));
+      assertThat(setting).containsExactly("on");
     }
   }
 
