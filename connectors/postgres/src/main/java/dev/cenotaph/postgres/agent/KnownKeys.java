@@ -67,6 +67,15 @@ final class KnownKeys {
         LATERAL (SELECT max(%1$s) FROM %2$s WHERE %1$s <= " last") t (highest) WHERE coalesce(highest, 0) < " last"
       """;
 
+  /**
+   * A tool may set a sequence back to its table's highest key, after which every key would be
+   * refused.
+   */
+  private static final String LEAVE_SKIPPED =
+      """
+      SELECT setval(?::regclass, max(upper(keys))::bigint) FROM cenotaph.skipped_key, %s s
+      WHERE attached = ? AND column_name = ?::name AND keys @> (s.last_value::numeric + ?)""";
+
   /** A sequence, and the column of an attached table that it fills. */
   private record Sequence(
       String name, long last, long most, long step, int tableId, String table, String column) {
@@ -105,6 +114,12 @@ final class KnownKeys {
     Map<String, Reached> now = new TreeMap<>(known.sequences);
     for (Sequence sequence : read(sql)) {
       Reached was = known.sequences.getOrDefault(sequence.name, new Reached(sequence.last, 0));
+      sql.run(
+          LEAVE_SKIPPED.formatted(sequence.name),
+          sequence.name,
+          sequence.tableId,
+          sequence.column,
+          sequence.step);
       if (sequence.last >= was.seen) {
         long bound = sequence.beyond(sequence.last, sequence.last - was.seen);
         now.put(sequence.name, new Reached(sequence.last, Math.max(was.bound, bound)));

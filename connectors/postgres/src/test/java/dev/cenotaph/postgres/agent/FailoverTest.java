@@ -157,6 +157,38 @@ class FailoverTest extends AttachedBank {
   }
 
   @Test
+  void aSequenceThatIsSetBackAmongTheSkippedKeysIsAdvancedAgain() throws Exception {
+    addShop();
+    try (TestServer promoted = promoted();
+        Connection again = promoted.connect("app")) {
+      reach(promoted);
+      promoted.sql("SELECT setval('users_id_seq', max(id)) FROM users");
+
+      store.check();
+
+      assertThat(number(again, NEW_USER)).isGreaterThan(1000);
+    }
+  }
+
+  @Test
+  void aCrashThatLosesUnflushedCommitsGivesNoKeyOutAgain() throws Exception {
+    addShop();
+    long lost = number(app, NEW_USER);
+    // This stands for the WAL that the crash loses.
+    server.sql(
+        "DELETE FROM users WHERE id = "
+            + lost
+            + "; SELECT setval('users_id_seq', max(id)) FROM users");
+    server.kill();
+    server.boot();
+    open();
+
+    long next = number(connect("app"), NEW_USER);
+
+    expectedToFail("keys-9", () -> assertThat(next).isGreaterThan(lost));
+  }
+
+  @Test
   void aPlainRestartSkipsAndRefusesNoKey() throws Exception {
     addShop();
     long fetched = number(app, "SELECT nextval('carts_id_seq')");
