@@ -29,8 +29,8 @@ See there.
 An app can pass rows to another subject by `moves`. A restore from before that gives them back to their former owner, even if the later one is erased. Such a row has only what it
 had before the move.
 
-A fix needs a record outside the database of which rows moved. That was considered and not built. A row need have no key, and a restore can give its key to another row, so deleting by
-such a record could destroy a live subject's row.
+A fix remains to be tried. The agent could record outside the database that a move has happened, before it confirms an erasure. A database from before that would then stay closed, as it does
+for `attach --after`. Deleting by a record of the moved rows was rejected, since a row need have no key, and a restore can give its key to another.
 
 ## Test
 

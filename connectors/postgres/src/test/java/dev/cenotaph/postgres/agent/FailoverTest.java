@@ -161,8 +161,10 @@ class FailoverTest extends AttachedBank {
     addShop();
     try (TestServer promoted = promoted();
         Connection again = promoted.connect("app")) {
+      promoted.sql("SELECT nextval('users_id_seq')");
       reach(promoted);
       promoted.sql("SELECT setval('users_id_seq', max(id)) FROM users");
+      assertFails("CE004", again, NEW_USER);
 
       store.check();
 
