@@ -28,4 +28,4 @@ One hash for each Raft stream or vote. The hook is internal to gRPC, so a new Ra
 ## Why the rest stays open
 
 A caller that sends a bearer token over plain HTTP cannot know who listens. Checking the port's owner first would be a race, and would not reach `curl` or released libraries.
-No process of the cluster can hold the ports once all are stopped. That leaves TLS under `up`. It would work, but it changes every address and needs the CA in every caller, so it breaks each program that follows the manual. It was not built.
+No process of the cluster can hold the ports once all are stopped. That leaves TLS under `up`. It would work, but it changes every address and needs the CA in every caller, so it breaks each program that follows the manual. That fix remains to be tried.

@@ -22,7 +22,7 @@ A cluster whose stores first start more than a day after its first `init` needs 
 
 ## What failed, and what is left
 
-The bug remains during that first day. The machines' state and their clocks are then those of a true first start, so only something outside the bundles can tell the two apart. That means an operator's step at every first start. It would close the gap, but `up --wait` would no longer return on a new cluster, which breaks every script that follows the manual. It was not built.
+The bug remains during that first day. The machines' state and their clocks are then those of a true first start, so only something outside the bundles can tell the two apart. That means an operator's step at every first start. It would close the gap, but `up --wait` would no longer return on a new cluster, which breaks every script that follows the manual. That fix remains to be tried.
 
 ## Test
 

@@ -52,7 +52,7 @@ record RaftMetaFiles(Path folder) {
 
   /**
    * Gives the saved term's vote to the member itself. Ratis would otherwise ignore {@link
-   * RatisServer#followFrom} if the vote was unused, or had gone to a node that has since left.
+   * RatisServer#followFrom} if the vote had gone to a node that has since left.
    */
   private void spendVote(String self, Io.Call<Long> termOfLog) throws IOException {
     Properties saved = termAndVote();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.replication.MemberConfig.SnapshotInterval;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.AuthorityMember;
 import dev.cenotaph.protocol.v1.MemberList;
@@ -133,7 +134,7 @@ class SeatingTest {
     UNSEATED
   }
 
-  /** A survivor's crash before the list counts the newcomer is one crash of three with one dead. */
+  /** A survivor's crash before the newcomer votes is one crash of three with one dead. */
   @ParameterizedTest
   @CsvSource({"3, true, ANNOUNCED", "1, false, ANNOUNCED", "1, true, JOINED"})
   void aDeadMemberIsReplacedThoughAnotherNodeRestartsAtEachStep(int node, boolean crash, Step from)
@@ -168,6 +169,26 @@ class SeatingTest {
         cluster.awaitCaughtUp(member);
       }
     }
+  }
+
+  @Test
+  void aSurvivorReturnsFromACrashWhileTheNewcomerIsCountedButHasNoVote() throws Exception {
+    cluster.stop(2);
+    MemberList.Builder joining = list(0, 1, 2).setJoining(node(3));
+    cluster.announce(joining.build());
+    cluster.start(3);
+    seat(0, joining);
+    cluster.announce(list(0, 1, 2, 3).build());
+
+    cluster.crash(1);
+    cluster.start(1);
+
+    // Each try takes 5 s to fail.
+    boolean served =
+        IntStream.range(0, 2)
+            .anyMatch(
+                attempt -> cluster.fence(1).catchUp().handle((done, why) -> why == null).join());
+    KnownBug.expectedToFail("known-24", () -> assertThat(served).isTrue());
   }
 
   @Test
