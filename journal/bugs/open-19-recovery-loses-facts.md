@@ -16,7 +16,7 @@ A store's fence log has no times. Only the authority's disks had the public keys
 
 ## Fix
 
-- `requested_at` and `due_at` are null if no source has them.
+- `requested_at` and `due_at` are null if no source has them. **The audit event still has the time of the recovery.** Its line is signed and ordered by its time, so an unknown one needs a new format.
 - Each mark carries the six newest public keys under a seal, and a recovery lists them. A rotation waits for the store nodes to have its key.
 - A copy saves its own log id in its spool, and a recovery goes by that if no in-sync set names the copy.
 
@@ -35,3 +35,4 @@ The first version saved no log id on a real node. The call had a default that di
 ## Test
 
 `LostFactsTest.anErasureThatOnlyAStoreHadIsGivenNoDates`, `AuthorityBackupTest.aBackupRevivesNoKeyAndForgetsNoStore` and `ShardRecoveryTest.restartedCopiesThatHadYetToJoinGoByTheirOwnRecords`.
+`LostFactsTest.itsAuditEventIsNotDatedLaterThanItWas` is expected to fail.

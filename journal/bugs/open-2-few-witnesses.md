@@ -18,7 +18,7 @@ An acknowledgement needs half of the store nodes, or every node outside one stor
 Each set of the first kind meets the second (`Quorums`). Otherwise the caller gets 503, and the change is in force. Retirements, write-offs and `hold confirm` are exempt, since they are how an operator gets out of that.
 
 **One case cannot be fixed.** The brief has erasures go on while one store is down. If that is the only store and there is no archive, nothing outside the authority's disks can learn of the erasure.
-Putting those disks back then leaves every byte as in a run with no erasure.
+Putting those disks back then leaves every byte as in a run with no erasure. All the hubs count as one store here.
 
 ## Cost
 
@@ -34,4 +34,4 @@ B and the disks are as they were when A was first down, so whatever served then 
 
 ## Test
 
-`WitnessesTest.oldDisksDoNotForgetAnErasureThatOneNodeOfThreeWitnessed`, which was expected to fail, and the three cases after it.
+`WitnessesTest.oldDisksDoNotForgetAnErasureThatOneNodeOfThreeWitnessed`, which was expected to fail, and the cases after it. `norOneThatWasMadeWhileTheOnlyStoreWasDown` is expected to fail.

@@ -3,9 +3,11 @@ package dev.cenotaph.authority.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.requests.RequestTerms;
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -81,6 +83,15 @@ class LostFactsTest {
 
     assertThat(restored.erasure(1).orElseThrow().getRequestedAtMs()).isZero();
     assertThat(RequestTerms.knownDueAtMs(restored.intents(0, 1).get(0))).isZero();
+  }
+
+  @Test
+  void itsAuditEventIsNotDatedLaterThanItWas() {
+    long requestedAtMs = now.view().history("ann").get(0).atMs();
+    Act restored = found.store("ledger-0", now).recover().state().view().history("ann").get(0);
+
+    KnownBug.expectedToFail(
+        "open-19", () -> assertThat(restored.atMs()).isLessThanOrEqualTo(requestedAtMs));
   }
 
   private static void confirm(Image state, boolean holdsOnly) {

@@ -10,6 +10,7 @@ import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.TokenChange;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
 import dev.cenotaph.protocol.config.Grant;
 import dev.cenotaph.protocol.config.Role;
@@ -140,6 +141,22 @@ class WitnessesTest extends AuthorityFixture {
     loop.pass(Duration.ofSeconds(1));
 
     assertThat(node(0).notServing()).isPresent();
+  }
+
+  @Test
+  void norOneThatWasMadeWhileTheOnlyStoreWasDown(@TempDir Path folder) {
+    answer(authority.retire("search", "ann"));
+    Mark old = greet("ledger-0", NONE).getNewest();
+    cluster.vouch(old, "ledger-0", "ledger-1");
+    loop.pass(Duration.ofSeconds(5));
+    List<ByteString> snapshot = List.copyOf(cluster.committed);
+    assertThat(erasureBy(remote())).isCompleted();
+
+    putBack(snapshot, folder);
+    cluster.vouch(old, "ledger-0", "ledger-1");
+    loop.pass(Duration.ofSeconds(1));
+
+    KnownBug.expectedToFail("open-2", () -> assertThat(node(0).notServing()).isPresent());
   }
 
   @Test
