@@ -3,6 +3,7 @@ package dev.cenotaph.system;
 import static dev.cenotaph.system.TestCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
@@ -54,6 +55,7 @@ class TotalLossTest extends RecoveryFixture {
     assertThat(run(0, "recover", "authority-0")).contains("archive-of-authority-2");
     // Cy stands for someone whose erasure no archive had.
     assertThat(run(REFUSED, "erase", "cy")).contains("--holds-only");
+    assertThatThrownBy(cluster.processes::awaitAllReady).hasMessageContaining("hold confirm");
     run(0, "hold", "confirm", "--holds-only");
     String repeated = cluster.erase("cy");
     assertThat(cluster.look("/v1/health").body()).contains("stores_closed");
