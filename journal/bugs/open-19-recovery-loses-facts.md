@@ -18,13 +18,14 @@ A store's fence log has no times. Only the authority's disks had the public keys
 
 - `requested_at` and `due_at` are null if no source has them. **The audit event still has the time of the recovery.** Its line is signed and ordered by its time, so an unknown one needs a new format.
 - Each mark carries the six newest public keys under a seal, and a recovery lists them. A rotation waits for the store nodes to have its key.
-- A copy saves its own log id in its spool, and a recovery goes by that if no in-sync set names the copy.
+- A copy saves its own log id in its spool, and a recovery goes by that if no in-sync set names the copy. This needs feature level 5.
 
 A key, revocation or written-off disk of which no copy survives cannot be known. Certificates then name the store in `stores_with_unlisted_disks`. Revocations are in [known-25](known-25-a-store-that-lies.md).
 
 ## Cost
 
 A certificate's `requested_at` can be null. A mark grows by up to 310 bytes. A document whose record was lost is `UNCONFIRMED`, though its key is listed. A copy that dies just as it begins a new log, before it has saved the id, still stops its shard.
+Saving the id first remains to be tried, as does giving each store's list of disks to the other stores under a seal.
 
 ## What failed
 

@@ -17,8 +17,9 @@ An erasure did not wait for nodes that were down, so its witnesses and the nodes
 An acknowledgement needs half of the store nodes, or every node outside one store, or most members' archives. A restart needs more than half of the nodes, of at least two stores, and most archives.
 Each set of the first kind meets the second (`Quorums`). Otherwise the caller gets 503, and the change is in force. Retirements, write-offs and `hold confirm` are exempt, since they are how an operator gets out of that.
 
-**One case cannot be fixed.** The brief has erasures go on while one store is down. If that is the only store and there is no archive, nothing outside the authority's disks can learn of the erasure.
+**One case is open.** The brief has erasures go on while one store is down. If that is the only store and there is no archive, nothing outside the authority's disks can learn of the erasure.
 Putting those disks back then leaves every byte as in a run with no erasure. All the hubs count as one store here.
+Withholding the acknowledgement there remains to be tried. It would give every erasure 503 while that one store is down.
 
 ## Cost
 

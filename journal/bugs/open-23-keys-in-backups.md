@@ -17,7 +17,7 @@ The key is in the replicated state, and in the command that adopts it.
 A backup's summary and an archived command get an HMAC of the key in its place. A recovery trusts only the key in `node.json`, and adopts it again.
 
 **A removed member keeps the keys that it had.** No change can take a secret from a disk that is out of reach. `cenotaph rotate-key` ends the signing key's power. Doing that at each removal was rejected, because every
-auditor's key file would refuse new certificates after a routine replacement. Replacing the seal key while old disks must still know their seals would be a new feature.
+auditor's key file would refuse new certificates after a routine replacement. Replacing the seal key while old disks must still know their seals would be a new feature. Both remain to be tried.
 
 ## Cost
 

@@ -28,7 +28,7 @@ An operator who gives an archive up must make its folder.
 
 ## What failed
 
-Refusing erasures while the archive fails was rejected, since the manual promises that a full or missing archive delays none. Requiring the choice from every `init` would have broken each script that calls it, so the others only get a warning.
+Refusing erasures while the archive fails was rejected, since the manual promises that a full or missing archive delays none. Answering "in force, but not confirmed" then remains to be tried. Requiring the choice from every `init` would have broken each script that calls it, so the others only get a warning.
 
 ## Test
 

@@ -260,6 +260,8 @@ public final class Witnesses {
         "{} has seen changes that the authority lacks, so its disks are old. It serves nothing until \"cenotaph recover\" has run",
         request.getNode());
     Control.Builder alarm = Control.newBuilder().setForgotten(request);
+    // Feature level 4 would refuse the alarm with these.
+    alarm.getForgottenBuilder().getMarkBuilder().clearSigningKeys().clearKeysSeal();
     return ready
         .commit(Change.newBuilder().setBy(request.getNode()).setControl(alarm).build())
         .thenApply(recorded -> reply);
