@@ -18,14 +18,18 @@ local function swept(subject)
   return not mark and not unmarked
 end
 
--- What the library did not write is a reopened subject's own if the earlier keys have been swept.
+-- What the library did not write belongs to the erasure that stands. It is a reopened subject's own
+-- if the earlier keys have been swept.
 local function generation_of(key, subject)
   local stamped = stamp(key)
   if stamped then
     return stamped
   end
   local current = fence(subject)
-  return current and current % 2 == 1 and swept(subject) and current or '1'
+  if current and current % 2 == 0 then
+    return digits(current - 1)
+  end
+  return current and swept(subject) and current or '1'
 end
 
 local function was_replica()

@@ -39,6 +39,7 @@ class FenceTest extends CacheFixture {
     assertThat(store.get("ann", "cart").orElseThrow().getGeneration()).isEqualTo(3);
     assertThat(store.verifier().count(List.of(new Target("ann", 1)))).containsExactly(0);
     fence("ann", 4);
+    assertThat(store.verifier().count(List.of(new Target("ann", 1)))).containsExactly(0);
     assertThat(sweep("ann")).isEqualTo(1);
   }
 

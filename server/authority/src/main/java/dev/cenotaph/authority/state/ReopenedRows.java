@@ -140,6 +140,12 @@ record ReopenedRows(
               + store
               + " count as new already, so no hub can delete them. Delete the old ones in the store itself");
     }
+    if (old && asker(copy, erasure) == 0) {
+      return Optional.of(
+          "No rows in "
+              + store
+              + " wait for an answer. If some have come back, run cenotaph recheck first");
+    }
     return !old
             && calledOld
             && (asker(copy, erasure) == 0 || (acting && answerStands(copy, erasure)))

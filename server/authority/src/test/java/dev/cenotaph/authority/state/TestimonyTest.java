@@ -328,6 +328,7 @@ class TestimonyTest extends CopiesFixture {
     assertThat(order(HostingOrder.newBuilder().setNewRows(id))).contains("were called old");
     confirmBoth();
     assertThat(mayDelete(id)).isFalse();
+    assertThat(callOld("olga", id)).contains("recheck");
   }
 
   @Test

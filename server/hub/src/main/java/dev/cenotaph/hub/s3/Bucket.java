@@ -57,7 +57,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
     this.each = each;
     this.level = level;
     probe = new ConditionProbe(calls, keys, each);
-    prefix = new PrefixCheck(calls, keys, Boolean.TRUE.equals(settings.prefixIsRight()));
+    prefix = new PrefixCheck(calls, keys, settings);
     inner = new InnerStores(calls, settings.bucket(), files);
     sweep = new FolderSweep(calls);
     pages = new FolderPages(calls, each);
@@ -231,6 +231,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
   /** An item's key is its path below the prefix. */
   @Override
   public Optional<Page> export(String subject, String cursor) throws StoreFailure {
+    prefix.requireNoUnescapedFolder(subject);
     List<Folder> had = through(everything(subject));
     List<Folder> all = live(had.get(had.size() - 1));
     Listing<S3Object> page = page(all, cursor, S3Calls.PAGE);

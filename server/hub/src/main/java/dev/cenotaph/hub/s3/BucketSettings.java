@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prefix the folder that holds the subjects' folders. It is empty, or ends with a slash.
  * @param prefixIsRight an operator's word for a prefix that looks wrong
+ * @param idsAreEncoded an operator's word that no subject has a folder with an unencoded id
  */
 public record BucketSettings(
     String endpoint,
@@ -22,7 +23,8 @@ public record BucketSettings(
     String prefix,
     String accessKey,
     String secretKey,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean prefixIsRight) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean prefixIsRight,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean idsAreEncoded) {
   private static final String SECRET = "[!-~]{1,256}";
 
   public BucketSettings {
@@ -46,6 +48,17 @@ public record BucketSettings(
             && secretKey != null
             && secretKey.matches(SECRET),
         "access_key and secret_key must be printable ASCII with no space");
+  }
+
+  public BucketSettings(
+      String endpoint,
+      String region,
+      String bucket,
+      String prefix,
+      String accessKey,
+      String secretKey,
+      @Nullable Boolean prefixIsRight) {
+    this(endpoint, region, bucket, prefix, accessKey, secretKey, prefixIsRight, null);
   }
 
   /** Whether a subject's folder in one could hold objects of the other. */

@@ -31,6 +31,7 @@ final class PrefixCheck {
   private final S3Calls calls;
   private final BucketKeys keys;
   private final boolean vouchedFor;
+  private final boolean idsAreEncoded;
   private final Supplier<List<String>> parents =
       Suppliers.memoizeWithExpiration(() -> Io.call(this::findParents), Duration.ofMinutes(1));
   private final Supplier<Boolean> recentMarking =
@@ -40,10 +41,11 @@ final class PrefixCheck {
   /** Erasures may empty a prefix that is right. */
   private volatile boolean hadFolders;
 
-  PrefixCheck(S3Calls calls, BucketKeys keys, boolean vouchedFor) {
+  PrefixCheck(S3Calls calls, BucketKeys keys, BucketSettings settings) {
     this.calls = calls;
     this.keys = keys;
-    this.vouchedFor = vouchedFor;
+    vouchedFor = Boolean.TRUE.equals(settings.prefixIsRight());
+    idsAreEncoded = Boolean.TRUE.equals(settings.idsAreEncoded());
   }
 
   void requireNotMistyped() throws StoreFailure {
@@ -108,12 +110,12 @@ final class PrefixCheck {
     }
   }
 
-  /** For a subject that has nothing in its own folder. The hub cannot know whose the other is. */
+  /** The hub cannot know whose such a folder is. */
   void requireNoUnescapedFolder(String subject) throws StoreFailure {
     Optional<String> folder = keys.unescaped(subject);
-    if (!vouchedFor && folder.isPresent() && !calls.first(folder.get(), 1).isEmpty()) {
+    if (!idsAreEncoded && folder.isPresent() && !calls.first(folder.get(), 1).isEmpty()) {
       throw new StoreFailure(
-          "a folder has the subject's id with no percent-encoding. If it is the subject's, rename or delete it. If not, set prefix_is_right in the store's file");
+          "a folder has the subject's id with no percent-encoding. If it is the subject's, rename or delete it. If not, set ids_are_encoded in the store's file");
     }
   }
 

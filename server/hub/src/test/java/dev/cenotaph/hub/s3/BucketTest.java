@@ -310,6 +310,7 @@ class BucketTest {
 
     assertThatIllegalArgumentException().isThrownBy(() -> bucket.names(first("zoe"), cursor));
     assertThatIOException().isThrownBy(() -> bucket.names(first("zoe"), "/people/zoe/" + cursor));
+    assertThat(bucket.names(first("zoe"), cursor.replaceFirst("ann", "zoe")).items()).isEmpty();
   }
 
   @ParameterizedTest
@@ -493,6 +494,8 @@ class BucketTest {
       assertThatIOException()
           .isThrownBy(() -> bucket.countThrough(List.of(first(id))))
           .withMessageContaining("percent-encoding");
+      assertThatIOException().isThrownBy(() -> under("people", true).count(List.of(id)));
+      assertThatIOException().isThrownBy(() -> exported(bucket, id));
     }
     server.plant(name, "people/bo@3/scan", "x");
     assertThat(bucket.countThrough(List.of(first("bo@3"), first("..")))).containsOnly(0L);
