@@ -163,8 +163,7 @@ class StoreReportsTest {
     bank.delete(COPIES, "accounts_old");
     cluster.awaitComplete(id);
     assertThat(verify(id)).contains("bank withdrew its confirmation", "copy accounts_old");
-    assertThat(get("/v1/alerts").findValuesAsText("type"))
-        .doesNotContain("store_fault", "sweep_failing");
+    assertThat(get("/v1/alerts").findValuesAsText("type")).isSubsetOf("node_down");
     assertThat(cluster.send("bank-0", cluster.tokens.auditor(), "GET", "/metrics", "").body())
         .contains("cenotaph_agent_standing_by 0");
     assertThat(cluster.look("/metrics").body()).doesNotContain("accounts_old");

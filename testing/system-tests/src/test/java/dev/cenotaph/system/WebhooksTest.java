@@ -107,7 +107,10 @@ class WebhooksTest {
       cluster.operate("POST", "/v1/stores/own/retry", Map.of()).expect(200);
       receiver.awaitAccepted("alert.cleared", "ann");
       receiver.awaitAccepted("erasure.completed", "ann");
-      assertThat(cluster.look("/v1/alerts").expect(200).body()).doesNotContain("sweep_failing");
+      // The test's own participant has no port on which the authority could ask after its health.
+      assertThat(cluster.look("/v1/alerts").items())
+          .map(alert -> alert.path("type").asText() + " " + alert.path("node").asText())
+          .isSubsetOf("node_down own-0");
     }
   }
 
