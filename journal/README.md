@@ -173,6 +173,7 @@ describes the product as it is.
 - [Reading the code against its libraries](library-review.md)
 - [A folder that later releases must open](kept-folder.md)
 - [Checking PostgreSQL erasures against a model](postgres-model.md)
+- [Leads that were ruled out](leads-ruled-out.md)
 - [Checks from outside: procedures in sequence, marked values and a plain twin](checks-from-outside.md)
 - [Running the real write log in the simulation](log-in-the-simulation.md)
 - [Checking the API against the release, and one failover](api-compatibility.md)

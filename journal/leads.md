@@ -1,7 +1,7 @@
 # Leads
 
 These are suspicions that nobody has yet shown or ruled out. Each comes from an independent tester or a developer of that area, and speaks of the code as they saw it.
-A lead that shows becomes a bug in [bugs](bugs/).
+A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [listed with the reason](leads-ruled-out.md).
 
 ## Buckets and Redis
 
@@ -197,10 +197,114 @@ These come from reading the code.
 
 - There was no load with faults, no vendor, no Redis export and no TypeScript.
 
+## Witnesses, recovery and the archive
+
+- `GET /v1/erasures` lists an erasure that got 503 like any other, and `completed` webhooks wait behind its `acknowledged`.
+- A change waits only for the answering node's archive. With a volume for each host, bring them all to a recovery.
+- A plain `hold confirm --yes` still opens the stores, as the scripts of 0.4.0 need. The console only names the commands.
+- A grace period delays the erasures that are repeated after a total loss, and `hold confirm` does not wait for them. The manual says to.
+- vouch-4 returns if the empty authority's disks are wiped again before the restore.
+- Two dead first agents make erasures 503 if there is no archive and they are most of the nodes, though their standbys serve.
+- `witness.pml` and the simulation's operator lack the rule of "all but one store". The cost of waiting for the archive was not measured.
+- A copy that dies between beginning a new log and saving its id still stops a recovered shard, until `accept-loss`.
+- A lost store node that returns after a recovery with an unsealed revocation is not believed. Only releases before 0.3.0 made those.
+- Still not tried from the old lists: a hung archive on a real mount, recovery during a change of members, `SurvivingBackups` and clocks, a surviving `delete_newer_rows` order, two directories at level 4, and leads-7 with a lost spool.
+
+## The authority's members
+
+- **Seen once:** at a load of about 200, `AuthorityMembersTest.aChangeOutlivesACrashOfEverythingAndCanBeGivenUp` failed because Ratis closed the newcomer's server. That was after my change to listeners. I shut the two ways that Ratis's source shows. Fourteen joins after such a crash did not repeat it even before that, so the cause is not confirmed.
+- A newcomer that dies in the second between being counted and being seated holds up its addition until it returns or is removed. At level 4 it cannot be removed then.
+- The simulation has neither `Clearance`, listeners, blockers nor partings. `startup.pml` still has a fixed membership. I ran no change of members with 0.4.0 in the cluster.
+- A running member beside an uncleared majority answers "cannot reach a leader", to `hold confirm` too. The command then tries the next member, but a lone `curl` gets no advice.
+- From the old list: no retry for a minute after a failed `installSnapshot`, and the replica's set-aside backup that holds a split.
+
+## Repairs and full disks
+
+- If one of three copies has only a trimmed log and another copy holds more, the repair happens there, and the rebuild drops that log's later writes. A moved copy with only such a log is deleted too.
+- A repair loses the rest of a damaged segment, though its later frames may be sound. In a stopped shard of three whose own data is the best source, it stops at the damage.
+- Seen once by a tester: a nearly full follower that is restarted stays at "Its data is catching up" until it has room, so `start --wait` and `recheck` do not succeed.
+- Seen once by a tester: `accept-loss` said "No write that the authority knew of is lost" after two confirmed writes were lost. It goes by the durable record, and could also use the commits that the members remember.
+
+## PostgreSQL: failovers and restores
+
+- A backup on the same timeline that lacks only the last second's keys advances no sequence.
+- `KnownKeys` passes over a sequence that the agent may not update, or that counts down or cycles. On 15, an app's own unlogged sequence may fail its query after a promotion.
+- When the agent refuses a deposed primary, the alert says only that the node is down.
+- `doctor` does not know that a database has older rules than its agent has seen.
+- An app that supplies its own integer keys in a column with a used sequence can get `CE004` for a skipped one.
+- The costs of the look-up of skipped keys and of logged sequences were not measured.
+- Still untried: the exit code of step 7 of the upgrade from 0.3.0, a publisher's dropped partition, and a trial under load.
+
+## PostgreSQL: rules and sweeps
+
+- pgapp-38 needs a judge that runs after the update. I made no attempt; its journal file says why no narrower trigger helps. open-6's cursors are argued, and not attempted.
+- In "PostgreSQL and apps", the deadlock in `claim.sql`, the hash of pgapp-32, `fill_hidden`'s deferred checks and `hold place` remain untried.
+- `TRUNCATE` and `CLUSTER` fire no event trigger, so they should still get `55006` after a pending row. The manual gives the way on.
+- A sweep's trigger can update an impersonal table with an erased value. Only inserts are watched.
+- A table in `accept` for another reason also skips the check for copied texts, and has its doubtful rows unmarked at the upgrade.
+- A misfit that `LinkCheck` finds, such as a new `ON DELETE SET DEFAULT`, still stops unsharing in every table.
+- A live row can still pin a hidden one by a composite foreign key, or by one that is not from subject column to subject column.
+- A subscription that lacks `cenotaph.swept` is a fault, but its tables stay open with their stamps' names unchecked.
+- The cost of the extra call in the policy of shared tables, and of the patrol's look for lost owners, was not measured.
+- A trigger's own word that matches a rare kind in a deleted row can still hold an erasure up until the table is accepted.
+- Fixes left to try: for open-5, bind every view of a personal table beforehand; for open-6, wait for or end the transaction of a cursor without `WITH HOLD`; for keys-10, settle before the statement each pending row whose parent is there.
+
+## Services, buckets and Redis
+
+- Retiring the directory while a vendor needs it is allowed, and should act like outer-5.
+- A counted service's export has a reopened subject's restored rows. It has no guard to date them by.
+- python.md now names `close_returns=True` for `psycopg_pool`. It was not run.
+- `store add` on one machine still compares endpoints as text, so one prefix can join twice under two addresses.
+- All leads on AWS, Redis's two timeouts, repeated `subject_exported` events and `check-service`'s gaps are untried.
+
+## From a tester of five members
+
+- A recovery during a removal makes the leaving node a member again, as N9 says, but its output does not mention that. By the code, the audit trail keeps `authority_member_removed`, and no event undoes it.
+- With the first two of five members paused, each command took about 30 s, and the Python library 6 s. A third hung member, of seven, may make commands fail.
+- fives-1 should also let a revoked token act, and a cancelled request start. fives-2 should also replay a discarded lifting of a hold. Neither was tried.
+- The random runs drew few whole restarts and disk faults, because the cores were busy.
+- Not tried: deployed hosts with bundles of different ages, a recovery that is cut short, and full disks or power cuts during a change.
+
+## From a tester of the rolling upgrade
+
+- `Succession` takes an old node's answer to `Inquire` as proof of a backup, since 0.4.0 ignores `backed_up`. That matters for the wipe of a written-off copy, and if the old node's shard map lags.
+- "Going back after a raise" does not mention services, buckets or Redis either.
+- I did not run Redis, queues, webhooks, standbys, `init` with TLS, five members, the TypeScript library, or 0.4.0's Java and Python clients.
+
+## From a tester of the stores' repairs
+
+- In one run a restarted resting follower stayed at "Its data is catching up", so `start --wait` had not ended after 25 s, and `recheck` exited with 3.
+- `accept-loss` once said "No write that the authority knew of is lost" after two confirmed writes were lost. It could use the commits that the members now remember.
+- A search store was still purging when the command returned after a repair, and its data had erased bytes 7 s later. I did not wait longer.
+- I did not try the TypeScript library, `erase --by`, relays, leases, or a replica's cut link. I did not aim a takeover at a job's batch of over sixteen writes.
+
+## From a tester of the witnesses
+
+- While the stores are closed, `up` waits five minutes and exits with 1. It leaves the authority running. I saw this once.
+- A grace period should delay the repeated erasures after a total loss, while `hold confirm` opens the stores at once. I did not run it.
+- All hubs count as one store in `Quorums`, so a cluster with only services may have the open case of vouch-2.
+- I did not test agents, five members, clusters from `init`, or a slow archive.
+
+## From a tester of PostgreSQL's failovers
+
+- Read: the lease is now logged, so it can outlast a backend's crash, and `recall` then does nothing. That could matter for an unlogged table's sequence.
+- Read: `skipped_key` goes by the column's name, so a rename would end the refusal.
+- Read: two restores or promotions that reach the same timeline number have the same history, as in keys-2.
+- Not tried: the upgrade on 18, an upgrade with 0.4.0's leftover rows, older rules, and the clean-up of anonymized rows. I only read those changes.
+
+## From a tester of the fixes to Redis and buckets
+
+- An export of 1,100 small objects from a versioned bucket once passed Python's 30 s, at a load average above 140.
+- By reading: a hub of 0.4.0 ignores `?unanswered=true`, so live subjects' writes that are handed in to it leave no event.
+- By reading: Redis's `loaded` is never cleared, so each later start of the agent reports a loss again.
+- I did not run TypeScript, MySQL, `FolderWalk`'s page ends, nested prefixes, mixed hubs or `delete-newer-rows`.
+
 ## After the fixes: checks still to make
 
 - The fixes' cost in speed has not been measured. The brief's three failures, `machine-loss.json`, `reshape.json` and `soak.json` have not run on them with three copies.
 - `store-down.json` once had 83,356 failed writes, with three copies at 100,000 writes a second on a saturated machine. It was not traced.
 - These were each seen once: workers stopped after a takeover, `RebuiltCopiesTest` hung, a write waited 16 s with no fault, 46 writes ended `Unknown` in a bulk erasure, five gets missed a row in a split, four splits at peak never reported, and the small bench failed three writes.
 - `BucketsTest`'s race once failed at a load of 200, when SeaweedFS gave no answer to a `PutObject` within 8 s.
-- No patrol finds what 0.4.0 left behind through pgapp-2, 9, 10, 19 or 36, since it has no trace of its subject.
+- An independent reader lists [fixes that are left to try, and cases that changed tests have lost](bugs/changed-tests-of-0.5.0.md).
+- These fixes are left to try: a marker that delays a name's next upload (buckets-10), a probe of `.uploads/` in exports (buckets-17), a wait for the sweep (outer-13), a wait only for subjects with a recent URL (outer-14), and a list of a service's tables (outer-16).
+- A store with two shards on one node cannot be raised to three copies, and the refusal names no way on.
