@@ -198,6 +198,7 @@ These are the runs behind the [performance page](../docs/performance.md), with t
 - [Speed of reads, exports, audits and start-up](measurements/interfaces.md)
 - [One machine, in the first release](measurements/one-machine.md)
 - [Comparing with other databases](measurements/peers.md)
+- [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md)
 - [Each promise and its check](measurements/promise-checks.md)
 - [Sizing](measurements/sizing.md)
 - [Forty million tombstones](measurements/tombstones.md)

@@ -301,7 +301,7 @@ These come from reading the code.
 
 ## After the fixes: checks still to make
 
-- The fixes' cost in speed has not been measured. The brief's three failures, `machine-loss.json`, `reshape.json` and `soak.json` have not run on them with three copies.
+- The fixes' [cost](measurements/cost-of-0.5.0.md) has been measured only under heavy load on built-in stores. The brief's three failures, `machine-loss.json`, `reshape.json` and `soak.json` have not run on them with three copies.
 - `store-down.json` once had 83,356 failed writes, with three copies at 100,000 writes a second on a saturated machine. It was not traced.
 - These were each seen once: workers stopped after a takeover, `RebuiltCopiesTest` hung, a write waited 16 s with no fault, 46 writes ended `Unknown` in a bulk erasure, five gets missed a row in a split, four splits at peak never reported, and the small bench failed three writes.
 - `BucketsTest`'s race once failed at a load of 200, when SeaweedFS gave no answer to a `PutObject` within 8 s.

@@ -8,7 +8,6 @@ import dev.cenotaph.authority.audit.v1.Acknowledgement;
 import dev.cenotaph.authority.audit.v1.Acknowledgement.Source;
 import dev.cenotaph.authority.audit.v1.Acknowledgements;
 import dev.cenotaph.authority.audit.v1.Note;
-import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.time.Duration;
@@ -77,22 +76,16 @@ final class AcknowledgementTimes {
             });
   }
 
-  /** The same for several. While the audit log is unavailable, the present stands in. */
+  /** The same for several. */
   Map<Long, Long> atMs(Positions positions) {
     if (positions.isEmpty()) {
       return Map.of();
     }
     List<Long> each = positions.stream().boxed().toList();
-    long nowMs = System.currentTimeMillis();
-    try {
-      long lastMs = atMs(positions.last());
-      return Calls.await(
-          audit.latest(
-              state ->
-                  Maps.toMap(each, one -> state.notes().acknowledgedAtMs(one).orElse(lastMs))));
-    } catch (UnavailableException e) {
-      return Maps.toMap(each, one -> nowMs);
-    }
+    long lastMs = atMs(positions.last());
+    return Calls.await(
+        audit.latest(
+            state -> Maps.toMap(each, one -> state.notes().acknowledgedAtMs(one).orElse(lastMs))));
   }
 
   private Optional<Long> stored(long position) {

@@ -177,6 +177,7 @@ public final class AuthorityRecovery implements Closeable {
                 .setTotalLoss(lostUnknownWitnesses(state)),
             order.ruling,
             external,
+            this::presentNodes,
             by);
     ofStores.addAll(hosting.settle(state, behind, by));
     layout.writtenOff().forEach(rebuild::writeOff);
@@ -305,12 +306,19 @@ public final class AuthorityRecovery implements Closeable {
 
   /** A state that knows no store node cannot miss those that are named as lost. */
   private boolean lostUnknownWitnesses(Image state) {
-    Set<String> nodes =
-        config.cluster().nodes().stream()
-            .filter(node -> node.store() != null)
-            .map(NodeSpec::identity)
-            .collect(toSet());
-    return state.asLoaded().startedNodes().isEmpty() && !Quorums.vouch(nodes, order.lost);
+    return state.asLoaded().startedNodes().isEmpty() && !Quorums.vouch(storeNodes(), order.lost);
+  }
+
+  /** A drained node is no lost witness, since the nodes that stayed have witnessed its moves. */
+  private Set<String> presentNodes(Set<String> known) {
+    return storeNodes().containsAll(known) ? known : storeNodes();
+  }
+
+  private Set<String> storeNodes() {
+    return config.cluster().nodes().stream()
+        .filter(node -> node.store() != null)
+        .map(NodeSpec::identity)
+        .collect(toSet());
   }
 
   /** A node of 0.4.0 does not say. */

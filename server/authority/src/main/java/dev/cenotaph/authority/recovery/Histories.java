@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -215,10 +216,12 @@ record Histories(
   /**
    * Whether every witness of an acknowledged erasure may be lost, or have started on an empty disk.
    * The authority's own disks cannot rule that out, since they may have been put back.
+   *
+   * @param present gives today's nodes for those that the image knows
    */
-  boolean mayLackErasures(Image image) {
+  boolean mayLackErasures(Image image, UnaryOperator<Set<String>> present) {
     View loaded = image.asLoaded();
-    Set<String> nodes = loaded.startedNodes();
+    Set<String> nodes = new HashSet<>(present.apply(loaded.startedNodes()));
     if (nodes.isEmpty()) {
       stores.forEach(store -> nodes.add(store.name()));
     }

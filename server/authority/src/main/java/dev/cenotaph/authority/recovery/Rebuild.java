@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Makes one state of all the sources, by carrying out a {@link Plan} on their base. */
 final class Rebuild {
@@ -44,7 +45,12 @@ final class Rebuild {
   }
 
   /** Merges the fences and holds, begins the new era, and gives the longest fence log. */
-  Chain merge(Recover.Builder recover, Ruling ruling, Set<String> externalStores, String by) {
+  Chain merge(
+      Recover.Builder recover,
+      Ruling ruling,
+      Set<String> externalStores,
+      UnaryOperator<Set<String>> presentNodes,
+      String by) {
     Chain longest = sources.longest();
     recover.addAllIdLeaps(sources.ids(longest, recover.getRevision()).leaps());
     Merge.extend(state, longest);
@@ -64,7 +70,7 @@ final class Rebuild {
 
     Histories histories = sources.histories();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
-    recover.setTotalLoss(recover.getTotalLoss() || histories.mayLackErasures(state));
+    recover.setTotalLoss(recover.getTotalLoss() || histories.mayLackErasures(state, presentNodes));
     SurvivingOrders orders = new SurvivingOrders(state, sources.forks(), histories.stores(), notes);
     recover.addAllKnownDisks(orders.disks());
     if (recover.getBehind()) {

@@ -7,6 +7,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.state.v1.Deliveries;
 import dev.cenotaph.authority.webhooks.Sender.Result;
 import dev.cenotaph.core.Positions;
@@ -179,7 +180,12 @@ final class DeliveryWorker implements Runnable {
             .filter(Message::followsAcknowledgement)
             .mapToLong(message -> message.key().number())
             .toArray();
-    Map<Long, Long> times = acknowledgedAtMs.apply(Positions.of(ids));
+    Map<Long, Long> times;
+    try {
+      times = acknowledgedAtMs.apply(Positions.of(ids));
+    } catch (UnavailableException noAuditLog) {
+      return messages.stream().filter(message -> !message.followsAcknowledgement()).toList();
+    }
     return messages.stream()
         .map(
             message ->

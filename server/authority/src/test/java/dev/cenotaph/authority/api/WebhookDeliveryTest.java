@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import dev.cenotaph.authority.service.ArchiveLink;
 import dev.cenotaph.authority.service.Controls;
+import dev.cenotaph.authority.service.UnavailableException;
 import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.Json;
@@ -36,6 +37,7 @@ class WebhookDeliveryTest extends ApiTest {
   private volatile Predicate<String> accepts = message -> true;
   private final Map<String, Instant> times = new ConcurrentHashMap<>();
   private volatile int rejection = 400;
+  private volatile boolean auditLogIsAway;
   private HttpServer receiver;
   private Webhooks webhooks;
 
@@ -243,6 +245,21 @@ class WebhookDeliveryTest extends ApiTest {
     awaitAccepted("erasure.completed ann");
   }
 
+  @Test
+  void onlyAMessageThatNeedsItsTimeWaitsForTheAuditLog() throws Exception {
+    auditLogIsAway = true;
+    deliverSince(0);
+    api.post("/v1/erasures", "{'subject': 'ann'}");
+    api.post("/v1/holds", "{'subject': 'bob', 'reason': 'Case 1'}");
+    api.post("/v1/erasures", "{'subject': 'bob'}");
+    awaitAccepted("erasure.held bob");
+    assertThat(accepted).doesNotContain("erasure.acknowledged ann");
+
+    auditLogIsAway = false;
+
+    awaitAccepted("erasure.acknowledged ann");
+  }
+
   private void awaitAccepted(String message) {
     await().atMost(Duration.ofSeconds(50)).until(() -> accepted.contains(message));
   }
@@ -271,6 +288,11 @@ class WebhookDeliveryTest extends ApiTest {
         new Webhooks(
             Node.of(api.config.withWebhooks(List.of(desk))),
             api.authority.operations().controls(),
-            api.proof::acknowledgedAtMs);
+            erasures -> {
+              if (auditLogIsAway) {
+                throw new UnavailableException("The audit group has no leader");
+              }
+              return api.proof.acknowledgedAtMs(erasures);
+            });
   }
 }

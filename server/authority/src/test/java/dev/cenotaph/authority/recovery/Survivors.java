@@ -86,7 +86,7 @@ final class Survivors implements AutoCloseable {
     var hosting = new SurvivingHosting(hubs, sorted.standing(), stores);
     rebuild.notes().addAll(hosting.registerForgotten(sorted.base(), "olga"));
     boolean behind = sorted.histories().mayBeBehind(sorted.base());
-    rebuild.merge(Recover.newBuilder().setRevision(era), ruling, Set.of(), "olga");
+    rebuild.merge(Recover.newBuilder().setRevision(era), ruling, Set.of(), nodes -> nodes, "olga");
     rebuild.notes().addAll(hosting.settle(sorted.base(), behind, "olga"));
     return new Result(sorted.base(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
   }

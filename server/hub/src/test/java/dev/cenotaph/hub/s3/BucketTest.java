@@ -331,6 +331,21 @@ class BucketTest {
   }
 
   @Test
+  void suchAHubRepeatsNoNameOfAVersionedBucket() throws Exception {
+    Bucket bucket = create(true);
+    IntStream.range(100, 358).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
+    String cursor = bucket.names(first("ann"), "").next();
+    var rest =
+        server
+            .raw
+            .listObjectsV2(ask -> ask.bucket(name).prefix("people/ann/").continuationToken(cursor))
+            .contents();
+    var wanted = all(next -> bucket.names(first("ann"), next.isEmpty() ? cursor : next));
+
+    KnownBug.expectedToFail("rolls-3", () -> assertThat(rest).hasSameSizeAs(wanted));
+  }
+
+  @Test
   void deletedObjectsCutNoListShort() throws Exception {
     Bucket bucket = create(true);
     IntStream.range(100, 400).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
@@ -456,7 +471,7 @@ class BucketTest {
     assertThat(under("people", true).countThrough(List.of(first("7")))).containsExactly(0L);
 
     KnownBug.expectedToFail(
-        "bucket-with-a-wrong-prefix",
+        "hubs-3",
         () ->
             assertThatCode(() -> bucket.countThrough(List.of(first("7"))))
                 .doesNotThrowAnyException());

@@ -81,7 +81,8 @@ public final class SimRecovery implements AutoCloseable {
     Sources sources =
         new Sources(new Histories(images, stores, marks, members), List.of(), overruled, empty);
     stores.forEach(store -> era.addRunning(store.status()));
-    new Rebuild(sources, empty).merge(era.setRevision(ERA), ruling, Set.of(), "operator");
+    new Rebuild(sources, empty)
+        .merge(era.setRevision(ERA), ruling, Set.of(), nodes -> nodes, "operator");
     Image base = sources.base();
     // Each command of the first era has made one mark.
     long kept = base.asLoaded().controls().saved().getMark().getNumber();
