@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.Controls;
@@ -43,6 +44,9 @@ public final class Calls {
   private static final int ITEM_BYTES = 6 << 10;
 
   private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
+  private static final String STORES_CHANGED =
+      "This call was cut short, and the stores that it concerns have changed since. Look at the erasure, and ask again with a new key";
 
   private Calls() {}
 
@@ -85,7 +89,10 @@ public final class Calls {
     return caller(context).withLiteralIds(Boolean.TRUE.equals(literalIds));
   }
 
-  /** Gives an order to each of some stores and answers 202, or refuses because there is none. */
+  /**
+   * Gives an order to each of some stores and answers 202, or refuses because there is none. A
+   * sending that finds other stores than the first one did gives no order.
+   */
   static void orderEach(
       Controls controls,
       Context context,
@@ -93,13 +100,16 @@ public final class Calls {
       SweepControl.Builder order,
       String ifNone) {
     Requester caller = caller(context);
-    await(
-        controls.begin(
-            context.path(), caller, Optional.of(ifNone).filter(why -> stores.isEmpty())));
-    for (String store : stores) {
+    long found = Hashing.sha256().hashUnencodedChars(stores.toString()).asLong();
+    Optional<String> none = Optional.of(ifNone).filter(why -> stores.isEmpty());
+    boolean same = found == await(controls.remember(context.path(), found, caller, none));
+    List<String> ordered = same ? stores : List.of();
+    for (String store : ordered) {
       await(controls.change(Control.newBuilder().setSweeps(order.setStore(store)), caller));
     }
-    Bodies.write(context.status(202), Map.of("stores", stores));
+    Optional<String> changed = Optional.of(STORES_CHANGED).filter(why -> !same);
+    await(controls.remember(context.path() + " ended", 0, caller, changed));
+    Bodies.write(context.status(202), Map.of("stores", ordered));
   }
 
   static String subject(Context context) {

@@ -21,6 +21,7 @@ import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.levels.Levels;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -119,7 +120,7 @@ final class HoldRoutes {
     return view.controls().holds().activeOn(wanted.getSubject()).stream()
         .filter(
             other ->
-                view.controls().level() < 5
+                view.controls().level() < Levels.OF_0_5
                     && other.getReason().equals(wanted.getReason())
                     && other.getExpiresAtMs() == wanted.getExpiresAtMs())
         .findFirst()

@@ -15,6 +15,7 @@ import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.protocol.Generations;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -217,7 +218,8 @@ final class Plan {
     Set<String> requesters = new HashSet<>();
     for (Found<HeldRequest> request : waiting) {
       // Below feature level 5, a subject has only one request.
-      String requester = followed.controls().level() < 5 ? "" : request.record().getBy();
+      String requester =
+          followed.controls().level() < Levels.OF_0_5 ? "" : request.record().getBy();
       if (requesters.add(requester) && !request.own()) {
         salvage.addRequests(request.record());
         notes.add(

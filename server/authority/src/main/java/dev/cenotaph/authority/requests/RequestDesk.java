@@ -17,6 +17,7 @@ import dev.cenotaph.authority.state.v1.Requester;
 import dev.cenotaph.authority.state.v1.Salvage;
 import dev.cenotaph.authority.state.v1.SavedHolds;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Fence;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class RequestDesk {
 
     /** Below that level, every command must have the outcome that it has in release 0.4.0. */
     boolean atLevel5() {
-      return level.getAsInt() >= 5;
+      return level.getAsInt() >= Levels.OF_0_5;
     }
 
     People people() {

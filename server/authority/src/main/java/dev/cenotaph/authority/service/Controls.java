@@ -83,17 +83,10 @@ public final class Controls {
 
   /**
    * Saves the outcome of a call whose changes depend on the state, so that its other sendings share
-   * it. It changes nothing itself, and fails as a conflict if there is an objection.
+   * it. It gives the number that the first sending had, as the command of a key rotation does, or
+   * fails with that sending's objection as a conflict.
    */
-  public CompletableFuture<?> begin(String call, Requester caller, Optional<String> objection) {
-    return remember(call, 0, caller, objection);
-  }
-
-  /**
-   * Gives the number that the call's first sending had. The command of a key rotation does just
-   * that.
-   */
-  private CompletableFuture<Long> remember(
+  public CompletableFuture<Long> remember(
       String call, long number, Requester caller, Optional<String> objection) {
     Change asked = Change.newBuilder().setCall(Call.newBuilder().setId(call)).build();
     Change.Builder change = Change.newBuilder().setRotateAfter(number);

@@ -7,6 +7,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Hubs;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Observation;
@@ -26,11 +27,9 @@ record HostedCalls(
     ProgressTable records,
     ControlLedger controls,
     ReopenedRows reopened) {
-  /** From this feature level on, calls and operators' answers are bound to what was seen. */
-  private static final int STRICT_LEVEL = 5;
-
+  /** Whether calls and operators' answers are bound to what was seen. */
   static boolean strict(ControlLedger controls) {
-    return controls.levels().saved().getLevel() >= STRICT_LEVEL;
+    return controls.levels().saved().getLevel() >= Levels.OF_0_5;
   }
 
   /** Call it before the receipt is applied. It gives the erasures that the hub must spare. */

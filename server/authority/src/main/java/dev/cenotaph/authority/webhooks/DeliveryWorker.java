@@ -13,6 +13,7 @@ import dev.cenotaph.authority.webhooks.Sender.Result;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.protocol.config.Webhook;
+import dev.cenotaph.protocol.levels.Levels;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -149,7 +150,8 @@ final class DeliveryWorker implements Runnable {
             .mapToLong(Message.Key::number)
             .toArray();
     Positions fresh = Positions.of(completions).minus(Positions.from(round.passed().getOffered()));
-    if (!fresh.isEmpty() && controls.peek(view -> view.controls().level() >= 5).orElse(false)) {
+    if (!fresh.isEmpty()
+        && controls.peek(view -> view.controls().level() >= Levels.OF_0_5).orElse(false)) {
       controls
           .delivered(
               Feed.beyond(saved(), round.passed()).toBuilder()

@@ -162,19 +162,32 @@ final class ApiFixture implements AutoCloseable {
   }
 
   void confirm(String store, long position, long atMs) {
+    report(
+        store,
+        Receipt.newBuilder()
+            .setSequence(position)
+            .setVerified(Positions.range(1, position).toMessage())
+            .setVerifiedAtMs(atMs)
+            .addReports(SweepReport.newBuilder().setPosition(position).setRowsRemoved(5)));
+  }
+
+  void reportNewerRows(String store, long position) {
+    SweepReport.Builder failed =
+        SweepReport.newBuilder()
+            .setPosition(position)
+            .setFailedAttempts(1)
+            .setLastError("newer rows")
+            .setNewerRows(1);
+    report(store, Receipt.newBuilder().setSequence(position).addReports(failed));
+  }
+
+  private void report(String store, Receipt.Builder receipt) {
     String node = store + "-0";
     StartRequest start =
         StartRequest.newBuilder().setClusterId("test").setNode(node).setBootId(1).build();
     long number = authority.participants().start(start).join().getIncarnation();
-    Receipt receipt =
-        Receipt.newBuilder()
-            .setFrom(Incarnation.newBuilder().setNode(node).setNumber(number))
-            .setSequence(position)
-            .setVerified(Positions.range(1, position).toMessage())
-            .setVerifiedAtMs(atMs)
-            .addReports(SweepReport.newBuilder().setPosition(position).setRowsRemoved(5))
-            .build();
-    authority.participants().confirm(receipt).join();
+    receipt.setFrom(Incarnation.newBuilder().setNode(node).setNumber(number));
+    authority.participants().confirm(receipt.build()).join();
   }
 
   @Override

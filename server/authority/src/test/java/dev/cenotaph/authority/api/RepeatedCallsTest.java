@@ -90,6 +90,22 @@ class RepeatedCallsTest extends ApiTest {
   }
 
   @Test
+  void aRepeatedOrderToDeleteNewerRowsSparesAStoreThatHasReportedSince() throws Exception {
+    String path = "/v1/erasures/1/delete-newer-rows";
+    String why = "{\"reason\": \"A faulty import\"}";
+    api.post(ERASURES, ANN);
+    api.reportNewerRows("ledger", 1);
+    assertThat(keyed(path, "first", why)).startsWith("HTTP/1.1 202");
+    api.reportNewerRows("documents", 1);
+
+    assertThat(keyed(path, "first", why)).startsWith("HTTP/1.1 202");
+    assertThat(api.items("/v1/audit?type=newer_rows_deletion_ordered"))
+        .extracting(event -> event.get("store").asText())
+        .containsExactly("ledger");
+    assertThat(keyed(path, "new", why)).startsWith("HTTP/1.1 202").contains("documents");
+  }
+
+  @Test
   void aRepeatedRetryHasItsFirstOutcome() throws Exception {
     api.post(ERASURES, ANN);
     assertThat(keyed("/v1/erasures/1/retry", "first")).startsWith("HTTP/1.1 202");

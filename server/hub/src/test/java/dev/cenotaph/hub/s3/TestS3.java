@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -105,7 +106,7 @@ public final class TestS3 implements AutoCloseable {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .build();
     Stopwatch waited = Stopwatch.createStarted();
-    while (!answers()) {
+    while (!takesWrites()) {
       if (!process.isAlive() || waited.elapsed().toMinutes() >= 2) {
         close();
         throw new IOException("SeaweedFS did not start: " + Files.readString(log));
@@ -114,9 +115,15 @@ public final class TestS3 implements AutoCloseable {
     }
   }
 
-  private boolean answers() {
+  /** A new server makes only one volume in its first 15 s, and each bucket needs its own. */
+  private boolean takesWrites() {
     try {
-      return raw.listBuckets().buckets().isEmpty();
+      for (int i = 0; i < 2; i++) {
+        String bucket = "first-" + UUID.randomUUID();
+        createBucket(bucket, false);
+        plant(bucket, "key", "value");
+      }
+      return true;
     } catch (SdkException notYet) {
       return false;
     }
