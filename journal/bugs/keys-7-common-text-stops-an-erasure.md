@@ -21,6 +21,10 @@ A text does not count if a live row has it in the same column, among the first 1
 Each batch reads those rows. A copy of a personal text that one of them shares is not found. A rare kind can still hold an erasure up
 until the table is accepted.
 
+## What came later
+
+[clerk-1](clerk-1-trigger-copies-a-number.md) replaced the comparison, and with it these costs. A trigger's own words now always pass.
+
 ## Test
 
-`CopiedValuesTest.soIsAWordThatALiveRowHasInTheSameColumn`
+`CopiedValuesTest.whatHasAnotherSourceIsWritten`

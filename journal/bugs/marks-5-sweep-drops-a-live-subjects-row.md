@@ -19,8 +19,7 @@ they were.
 
 ## Cost
 
-A delete's trigger can copy an erased value into a row that the file gives to a live subject alone, as it could at the app's own
-delete.
+A delete's trigger could copy an erased value into a live subject's new row, until [clerk-1](clerk-1-trigger-copies-a-number.md).
 
 ## Test
 

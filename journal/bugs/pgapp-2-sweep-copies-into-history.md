@@ -19,7 +19,7 @@ Every personal row that a trigger inserts while a sweep clears columns is droppe
 
 ## Cost
 
-A trigger can no longer leave a row for a live subject when a shared row is cleared, such as a notice. The first fix dropped
+Until [clerk-2](clerk-2-notice-for-a-co-owner-is-dropped.md), a trigger could leave no notice for a live subject when a shared row was cleared. The first fix dropped
 what a delete's triggers insert too, which was [marks-5](marks-5-sweep-drops-a-live-subjects-row.md).
 
 Only [some of the copies](rules-1-what-0.4.0-left-behind.md) that 0.4.0 has made can be found.

@@ -23,9 +23,9 @@ Sweeps of a table with such a trigger read each row once more, and always lock i
 text for another reason holds the erasure up until the team accepts the table. Undoing only that change was rejected, since the old
 value may be the erased one.
 
-## What is still open
+## What came later
 
-A number, or a text that the trigger shortens or encodes, is not recognized. No comparison can follow every function of a value.
+A number or an encoded text was not recognized, so [clerk-1](clerk-1-trigger-copies-a-number.md) replaced this comparison.
 
 ## Test
 

@@ -18,6 +18,7 @@ public final class SharedScripts {
           "link",
           "judge",
           "tables",
+          "copies",
           "owners",
           "stamping",
           "swept-keys",

@@ -64,7 +64,8 @@ final class WriteJudge {
             .with("drop_spent_mark", dropSpentMark())
             .with("flag_move", flagMove())
             .with("keep_cleared", keepCleared())
-            .with("stays", table.anonymizes() ? "true" : Owners.shows(table, "OLD"))
+            .with("insert_copies_nothing", CopyGuard.ofInsert(table))
+            .with("update_copies_nothing", CopyGuard.ofUpdate(table))
             .with("pin_no_hidden_row", HiddenParents.checks(schema, table))
             .with("links", Scripts.links(table))
             .with(

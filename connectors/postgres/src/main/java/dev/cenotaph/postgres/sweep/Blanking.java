@@ -1,5 +1,8 @@
 package dev.cenotaph.postgres.sweep;
 
+import static com.google.common.collect.Iterables.getLast;
+
+import com.google.common.collect.ObjectArrays;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.model.Blanks;
@@ -10,8 +13,6 @@ import dev.cenotaph.postgres.model.Template;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.IntStream;
 
 /**
  * Writes a table's {@code blank}. The team's triggers do not run, since a history would keep what
@@ -32,8 +33,16 @@ final class Blanking {
         AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f'
           AND (conrelid = attrelid AND attnum = ANY (conkey) OR confrelid = attrelid AND attnum = ANY (confkey)))""";
 
-  /** One version of a row. Its blanked columns are in lower case, and the others are literals. */
-  private record Version(String place, List<String> blanked, List<String> others) {}
+  /** Puts back the blanked columns of a row that is given as text. */
+  private static final String RESTORE =
+      "UPDATE ONLY ${table} t SET (${columns}) = (SELECT ${columns} FROM (SELECT (?::text::${table}).*) was) WHERE ${at_places}";
+
+  /** One version of a row: the whole as text, and the columns that may be copies as literals. */
+  private record Version(String place, String whole, List<String> others) {}
+
+  private interface Trial {
+    void run(List<Version> versions) throws SQLException;
+  }
 
   private final Sql sql;
   private final Table part;
@@ -59,84 +68,88 @@ final class Blanking {
   }
 
   private void write(List<LockedRow> rows, String copies) throws SQLException {
-    Clearing.quietly(sql, () -> sql.run(update(copies), LockedRow.places(rows)));
+    Clearing.quietly(sql, () -> sql.run(of(UPDATE, copies), LockedRow.places(rows)));
   }
 
   /**
-   * Assignments for the columns that the triggers change, unless they put an erased value there.
+   * Assignments for the columns that the triggers change. One that comes back with the blanked
+   * values is made from the present values alone. Any other may remember the former ones, so it
+   * gets what the triggers give it once those have gone.
    */
   private String copies(LockedRow row) throws SQLException {
     Version was =
         read(
                 "SELECT %s FROM ONLY %s t WHERE %s"
                     .formatted(fields(), part.name(), LockedRow.AT_PLACES),
-                row.place())
+                LockedRow.places(List.of(row)))
             .get(0);
-    Version now = withTriggers(was);
-    // A short value, such as a country's code, may be a part of what replaces another.
-    List<String> telling =
-        was.blanked.stream()
-            .filter(erased -> now.blanked.stream().noneMatch(blank -> blank.contains(erased)))
-            .toList();
-    return Quote.join(
-        IntStream.range(0, others.size())
-            .filter(i -> !now.others.get(i).equals(was.others.get(i)))
-            .filter(
-                i ->
-                    telling.stream()
-                        .noneMatch(
-                            erased ->
-                                has(now.others.get(i), erased) && !has(was.others.get(i), erased)))
-            .boxed()
-            .toList(),
-        "",
-        i -> ", " + others.get(i) + " = " + now.others.get(i));
+    List<Version> thereAndBack =
+        undone(
+            was,
+            versions -> {
+              change(versions, UPDATE);
+              change(versions, RESTORE, was.whole);
+            });
+    List<Version> blind =
+        undone(
+            was,
+            versions -> {
+              Clearing.quietly(sql, () -> change(versions, UPDATE));
+              change(versions, UPDATE);
+            });
+    StringBuilder copies = new StringBuilder();
+    for (int i = 0; i < others.size(); i++) {
+      String old = was.others.get(i);
+      boolean comesBack = thereAndBack.size() == 3 && thereAndBack.get(2).others.get(i).equals(old);
+      String value = (comesBack ? thereAndBack.get(1) : getLast(blind)).others.get(i);
+      if (!value.equals(old)) {
+        copies.append(", ").append(others.get(i)).append(" = ").append(value);
+      }
+    }
+    return copies.toString();
   }
 
-  private static boolean has(String literal, String value) {
-    return !literal.equals("NULL")
-        && literal.toLowerCase(Locale.ROOT).replace("''", "'").contains(value);
-  }
-
-  /** The second update replaces what a trigger has taken from OLD in the first. */
-  private Version withTriggers(Version was) throws SQLException {
+  /** The versions that a trial got to before any trigger refused it. */
+  private List<Version> undone(Version was, Trial trial) throws SQLException {
     List<Version> versions = new ArrayList<>(List.of(was));
-    String update = update("") + " RETURNING " + fields();
     try {
       sql.aside(
-          () ->
-              versions.addAll(read(update, was.place))
-                  && versions.addAll(read(update, versions.get(1).place)));
+          () -> {
+            sql.script("SET LOCAL cenotaph.may_copy = false");
+            trial.run(versions);
+            return true;
+          });
     } catch (SQLException e) {
-      // A trigger may refuse the update or its values, and then shows nothing. A lock or a shortage
-      // is worth another try.
-      if (!String.valueOf(e.getSQLState()).matches("(08|40|5.).*")) {
-        return was;
+      // A lock or a shortage is worth another try.
+      if (String.valueOf(e.getSQLState()).matches("(08|40|5.).*")) {
+        throw e;
       }
-      throw e;
     }
-    return versions.get(versions.size() - 1);
+    return versions;
   }
 
-  private List<Version> read(String query, String place) throws SQLException {
+  private void change(List<Version> versions, String statement, Object... values)
+      throws SQLException {
+    Object place = new String[] {getLast(versions).place};
+    versions.addAll(
+        read(of(statement, "") + " RETURNING " + fields(), ObjectArrays.concat(values, place)));
+  }
+
+  private List<Version> read(String query, Object... values) throws SQLException {
     return sql.list(
         query,
-        row -> new Version(row.getString(1), Sql.texts(row, "blanked"), Sql.texts(row, "others")),
-        (Object) new String[] {place});
+        row -> new Version(row.getString(1), row.getString(2), Sql.texts(row, "others")),
+        values);
   }
 
   private String fields() {
-    return "t.ctid::text, ARRAY[%s] AS blanked, ARRAY[%s] AS others"
-        .formatted(
-            Quote.list(
-                part.root().blanked(),
-                column -> "lower(concat(" + column.in("t") + ") COLLATE \"default\")"),
-            Quote.list(others, name -> "quote_nullable(t." + name + ") COLLATE \"C\""));
+    return "t.ctid::text, ROW(t.*)::text, ARRAY[%s] AS others"
+        .formatted(Quote.list(others, name -> "quote_nullable(t." + name + ") COLLATE \"C\""));
   }
 
-  private String update(String copies) {
+  private String of(String statement, String copies) {
     PersonalTable table = part.root();
-    return Template.of(UPDATE)
+    return Template.of(statement)
         .with("table", part.name())
         .with("columns", Quote.list(table.blanked(), Column::sql))
         .with("blanked", Blanks.of(table, "t"))

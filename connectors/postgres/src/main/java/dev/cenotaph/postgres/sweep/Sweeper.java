@@ -80,7 +80,7 @@ final class Sweeper {
   Map<Target, Long> sweep(Sweeps.Reach reach, Predicate<PersonalTable> fits, boolean resumed)
       throws SQLException {
     sql.run("SELECT cenotaph_private.begin_sweep()");
-    dropTriggersInserts(true);
+    dropHistories(true);
     for (PersonalTable table : own) {
       if (fits.test(table)
           && (reach == Sweeps.Reach.ALL ? table.mayStay() : SharedRows.canExist(table))) {
@@ -90,9 +90,9 @@ final class Sweeper {
       }
     }
     if (reach == Sweeps.Reach.ALL) {
-      dropTriggersInserts(false);
+      dropHistories(false);
       deleteTheRest(resumed);
-      dropTriggersInserts(clearedColumns);
+      dropHistories(clearedColumns);
       for (PersonalTable table : own) {
         blank(table);
       }
@@ -111,9 +111,9 @@ final class Sweeper {
     return changed;
   }
 
-  /** See table/judge.sql. */
-  private void dropTriggersInserts(boolean all) throws SQLException {
-    sql.script("SET LOCAL cenotaph.clearing = '" + all + "'");
+  /** See copies_nothing in copies.sql. */
+  private void dropHistories(boolean dropped) throws SQLException {
+    sql.script("SET LOCAL cenotaph.clearing = '" + dropped + "'");
   }
 
   /** Throws if a target of which nothing more could be swept has rows that something holds back. */
@@ -138,7 +138,7 @@ final class Sweeper {
     do {
       locked = lockDue(way, stays, Fates.changes(table, going), this::room);
       distinct = LockedRow.distinct(locked);
-      beforeTheyGo(distinct);
+      SweptKeys.record(sql, schema, distinct);
       Clearing.clear(sql, distinct);
       clearedColumns |= distinct.stream().anyMatch(LockedRow::loud);
       distinct.forEach(this::count);
@@ -190,7 +190,7 @@ final class Sweeper {
   private void delete(OwnedRows.Way way) throws SQLException {
     String free = Blockers.absent(schema, way.link().table());
     List<LockedRow> locked = lockDue(way, goes(way) + " AND " + free, "true", this::room);
-    beforeTheyGo(locked);
+    SweptKeys.record(sql, schema, locked);
     for (var part : LockedRow.byTable(locked).entrySet()) {
       String delete =
           "DELETE FROM ONLY %s t WHERE %s AND %s RETURNING t.ctid::text"
@@ -208,7 +208,7 @@ final class Sweeper {
   private void deleteUnlocked(OwnedRows.Way way) throws SQLException {
     PersonalTable table = way.link().table();
     for (Table part : tables.values()) {
-      if (part.root() != table || !GoingValues.watched(sql, schema, part).isEmpty()) {
+      if (part.root() != table) {
         continue;
       }
       Targets open = open(this::room);
@@ -235,18 +235,13 @@ final class Sweeper {
       String free = Blockers.noStrayChild(schema, way.link().table());
       rows.addAll(lockDue(way, goes(way) + " AND " + free, "true", target -> Long.MAX_VALUE));
     }
-    beforeTheyGo(rows);
+    SweptKeys.record(sql, schema, rows);
     List<LockedRow> gone = CycleRemoval.delete(sql, schema, rows);
     gone.forEach(this::count);
     Set<String> goneIds = gone.stream().map(LockedRow::id).collect(Collectors.toSet());
     inTheWay.addAll(
         CycleRemoval.erasedReferrers(
             sql, schema, rows.stream().filter(row -> !goneIds.contains(row.id())).toList()));
-  }
-
-  private void beforeTheyGo(List<LockedRow> rows) throws SQLException {
-    SweptKeys.record(sql, schema, rows);
-    GoingValues.note(sql, schema, rows);
   }
 
   private static String goes(OwnedRows.Way way) {

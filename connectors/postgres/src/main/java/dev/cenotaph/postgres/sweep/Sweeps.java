@@ -39,14 +39,18 @@ public final class Sweeps {
   }
 
   /**
-   * Rows inserted so far into tables that no sweep reaches. It is empty if no sweep can add any.
+   * Rows written so far to tables that no sweep reaches. It is empty if no sweep can write any.
+   * Where the server keeps no count, a writer's lock counts as one.
    */
-  private static final String INSERTED_ELSEWHERE =
+  private static final String WRITTEN_ELSEWHERE =
       """
-      SELECT format('%I.%I', schemaname, relname), n_tup_ins FROM pg_catalog.pg_stat_xact_user_tables
-      WHERE (SELECT cenotaph_private.sweep_runs_triggers()) AND n_tup_ins > 0 AND schemaname <> 'cenotaph'
-        AND relid NOT IN (SELECT relation FROM cenotaph.member)
-        AND coalesce(pg_partition_root(relid), relid)::text NOT IN (TABLE cenotaph.accepted)""";
+      SELECT c.oid::regclass::text, CASE WHEN relkind = 'f' OR NOT current_setting('track_counts')::boolean THEN 1
+        ELSE pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) END
+      FROM pg_class c WHERE (SELECT cenotaph_private.sweep_runs_triggers()) AND c.oid >= 16384 AND relkind IN ('r', 'f')
+        AND (relkind = 'r' AND current_setting('track_counts')::boolean
+          OR c.oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
+        AND relnamespace <> 'cenotaph'::regnamespace AND c.oid NOT IN (SELECT relation FROM cenotaph.member)
+        AND coalesce(pg_partition_root(c.oid), c.oid)::text NOT IN (TABLE cenotaph.accepted)""";
 
   private static final String AWAITS_REOPENING =
       """
@@ -165,7 +169,7 @@ public final class Sweeps {
     requireDated(sql, targets);
     Schema schema = resumed && lastRead != null ? lastRead : Schema.read(sql);
     lastRead = schema;
-    Map<String, Long> before = insertedElsewhere(sql);
+    Map<String, Long> before = writtenElsewhere(sql);
     Sweeper sweeper = new Sweeper(sql, schema, targets, limit);
     Map<Target, Long> changed = sweeper.sweep(reach, fits, resumed);
     inTheWay = sweeper.inTheWay;
@@ -177,7 +181,7 @@ public final class Sweeps {
     if (sql.holds("SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL")) {
       // This restores the search path, under which the next query was planned.
       schema.requireCurrent(sql);
-      requireNoCopies(before, insertedElsewhere(sql));
+      requireNoCopies(before, writtenElsewhere(sql));
     }
     return changed;
   }
@@ -189,11 +193,10 @@ public final class Sweeps {
     UndatedRows.requireNone(sql, targets.subjects());
   }
 
-  private static Map<String, Long> insertedElsewhere(Sql sql) throws SQLException {
-    Map<String, Long> inserted = new HashMap<>();
-    sql.list(
-        INSERTED_ELSEWHERE, row -> inserted.merge(row.getString(1), row.getLong(2), Long::sum));
-    return inserted;
+  private static Map<String, Long> writtenElsewhere(Sql sql) throws SQLException {
+    Map<String, Long> written = new HashMap<>();
+    sql.list(WRITTEN_ELSEWHERE, row -> written.merge(row.getString(1), row.getLong(2), Long::sum));
+    return written;
   }
 
   private static void requireNoCopies(Map<String, Long> before, Map<String, Long> after)
@@ -201,7 +204,7 @@ public final class Sweeps {
     for (var table : after.entrySet()) {
       if (table.getValue() > before.getOrDefault(table.getKey(), 0L)) {
         throw new IOException(
-            "A trigger or rule would add rows to %s, which no sweep reaches. List it in \"tables\", or in \"accept\" if those rows hold nothing personal, and attach again"
+            "A trigger or rule would write to %s, which no sweep reaches. List it in \"tables\", or in \"accept\" if those rows hold nothing personal, and attach again"
                 .formatted(table.getKey()));
       }
     }

@@ -285,61 +285,16 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.begin_sweep() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM set_config('cenotaph.sweeping', 'on', true), set_config('row_security', 'on', true),
-    set_config('cenotaph.ruled', cenotaph_private.has_rules()::text, true);
+    set_config('cenotaph.ruled', cenotaph_private.has_rules()::text, true),
+    set_config('cenotaph.may_copy', cenotaph_private.sweep_runs_triggers()::text, true);
   PERFORM cenotaph_private.use_teams_path();
-END $$;
-
--- A text as it is compared with others: its words in lower case, each between spaces.
-CREATE OR REPLACE FUNCTION cenotaph_private.words(value text) RETURNS text IMMUTABLE
-RETURN regexp_replace(' ' || lower(coalesce(value, '') COLLATE "default") || ' ', '[[:space:][:punct:]]+', ' ', 'g');
-
--- Adds to the texts that this batch erases. Their beginnings tell them apart, and very short ones prove nothing.
-CREATE OR REPLACE FUNCTION cenotaph_private.note_going(texts text[]) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM set_config('cenotaph.going', concat(current_setting('cenotaph.going', true), string_agg(DISTINCT '|' || left(words, 64), '')), true)
-  FROM unnest(texts) value, cenotaph_private.words(value) words WHERE octet_length(words) > 5;
-END $$;
-
--- Whether a change from one text to another brings in one of those.
-CREATE OR REPLACE FUNCTION cenotaph_private.gains_going(was text, now text) RETURNS boolean STABLE LANGUAGE plpgsql AS $$
-DECLARE
-  going text COLLATE "C" := current_setting('cenotaph.going');
-  old_words text COLLATE "C" := cenotaph_private.words(was);
-  new_words text COLLATE "C" := cenotaph_private.words(now);
-BEGIN
-  -- The first test is the cheap one.
-  RETURN EXISTS (SELECT FROM string_to_table(new_words, ' ') word
-      WHERE CASE WHEN strpos(old_words, ' ' || word || ' ') = 0 AND word <> '' THEN strpos(going, ' ' || word || ' ') > 0 END)
-    AND EXISTS (SELECT FROM string_to_table(going, '|') value WHERE strpos(new_words, value) > 0 AND strpos(old_words, value) = 0);
-END $$;
-
--- For a row that stays. Fails a sweep whose trigger has put an erased text in a column that no rule would clear.
--- A value that other rows have there, such as a state, says nothing of the subject.
-CREATE OR REPLACE FUNCTION cenotaph_private.require_no_copy(table_id integer, part regclass, was anyelement, now anyelement)
-RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  name name;
-  copied boolean;
-BEGIN
-  FOR name IN SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid, cenotaph.attached a
-      WHERE attrelid = part AND attnum > 0 AND attgenerated = '' AND typcategory IN ('S', 'U', 'A', 'C')
-        AND a.id = table_id AND attname <> ALL (a.columns) AND a.relation::text NOT IN (TABLE cenotaph.accepted) LOOP
-    EXECUTE format('SELECT CASE WHEN record_image_eq(ROW(($1).%1$I), ROW(($2).%1$I)) THEN false
-      WHEN cenotaph_private.gains_going(($1).%1$I::text, ($2).%1$I::text) THEN NOT EXISTS (
-        SELECT FROM (SELECT %1$I FROM %2$s LIMIT 10000) t WHERE record_image_eq(ROW(t.%1$I), ROW(($2).%1$I))) END', name, part)
-      INTO copied USING was, now;
-    IF copied THEN
-      RAISE 'a trigger would copy an erased value into the column % of %. Change the trigger. Or list the column in "anonymize" or "owned", or the table in "accept" if that value is not personal, and attach again',
-        quote_ident(name), part;
-    END IF;
-  END LOOP;
 END $$;
 
 -- Asked at the end of a batch, whose locks keep triggers and rules from being added to its tables.
 CREATE OR REPLACE FUNCTION cenotaph_private.sweep_was_watched() RETURNS boolean STABLE LANGUAGE sql AS $$
   SELECT NOT EXISTS (TABLE cenotaph_private.unwatched)
     AND (current_setting('cenotaph.ruled')::boolean OR NOT cenotaph_private.has_rules())
+    AND (current_setting('cenotaph.may_copy')::boolean OR NOT cenotaph_private.sweep_runs_triggers())
 $$;
 
 -- A function names its tables as text, so each is made again when one is renamed. Apps' writes would fail otherwise.

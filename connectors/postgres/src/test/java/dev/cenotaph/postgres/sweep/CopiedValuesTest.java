@@ -8,9 +8,10 @@ import dev.cenotaph.postgres.AttachedBank;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sweep's trigger writes into a column that no rule lists, in a row that stays. */
+/** A sweep's trigger writes where no rule would clear it. */
 class CopiedValuesTest extends AttachedBank {
   private static final String TICKETS =
       "{\"name\": \"public.tickets\", \"subject\": \"who\", \"anonymize\": [\"title\"%s]}";
@@ -19,18 +20,26 @@ class CopiedValuesTest extends AttachedBank {
   void addTickets() throws Exception {
     add(
         """
-        CREATE TABLE tickets (id int PRIMARY KEY, who text, title text, news text);
-        CREATE TABLE files (ticket int, name text, state text); INSERT INTO files VALUES (1, 'Debts.pdf', 'closed');
-        INSERT INTO tickets VALUES (1, 'ann', 'My divorce', 'opened'), (2, 'bo', 'Hello', 'closed')""",
+        CREATE TABLE tickets (id int PRIMARY KEY, who text, title text, news text, total numeric DEFAULT 1000,
+          flag boolean, at timestamptz, utc timestamp(0), day date, words tsvector);
+        CREATE TABLE files (ticket int, name text, state text, size int, secret boolean DEFAULT true, at timestamptz DEFAULT '2020-02-03');
+        INSERT INTO files VALUES (1, 'Debts.pdf', 'closed', 700);
+        INSERT INTO tickets VALUES (1, 'ann', 'My divorce', 'opened'), (2, 'bo', 'Hello', 'closed');
+        UPDATE tickets SET words = to_tsvector('english', title || ' ' || news);
+        CREATE SCHEMA reference; CREATE TABLE reference.states (name text PRIMARY KEY, last text);
+        INSERT INTO reference.states VALUES ('closed');
+        CREATE TABLE offers (id serial, token uuid DEFAULT gen_random_uuid(), who text, friend text, body text,
+          state text REFERENCES reference.states, kind text DEFAULT 'plain', ends timestamptz DEFAULT now() + '1 day')""",
         TICKETS.formatted("")
             + """
-            , {"name": "public.files", "via": {"table": "public.tickets", "on": {"ticket": "id"}}}""");
+            , {"name": "public.files", "via": {"table": "public.tickets", "on": {"ticket": "id"}}},
+            {"name": "public.offers", "subject": "who", "reference": "friend"}""");
   }
 
   @Test
   void aDeletedRowsValueStopsTheSweepUntilTheColumnIsListed() throws Exception {
-    onDelete("jsonb_build_object('removed', OLD.name)");
-    assertRefused();
+    onDelete("news = jsonb_build_object('removed', OLD.name)");
+    assertRefused("public.tickets.news");
 
     add("", TICKETS.formatted(", \"news\""));
     sweep("ann", 1000);
@@ -39,39 +48,173 @@ class CopiedValuesTest extends AttachedBank {
         .containsExactly("");
   }
 
-  @Test
-  void aClearedColumnsValueStopsItToo() throws Exception {
-    trigger("BEFORE UPDATE ON tickets", "NEW.news := 'Was: ' || OLD.title; RETURN NEW");
-    assertRefused();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'Was: ' || OLD.title",
+        "(SELECT title FROM tickets WHERE id = 1)",
+        "first_title()"
+      })
+  void aClearedColumnsValueStopsItToo(String value) throws Exception {
+    server.sql(
+        "CREATE FUNCTION first_title() RETURNS text RETURN (SELECT title FROM tickets WHERE id = 1)");
+    trigger("BEFORE UPDATE ON tickets", "NEW.news := " + value + "; RETURN NEW");
+    assertRefused("public.tickets.news");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'no debts'", "OLD.state"})
-  void otherWordsAndAValueThatOtherRowsHaveAreWritten(String value) throws Exception {
-    onDelete(value);
-    erase("ann");
-    assertThat(sql(app, "SELECT news FROM tickets")).hasSize(2).doesNotContain("opened");
+  @ValueSource(
+      strings = {
+        "news = md5(OLD.name)",
+        "news = left(OLD.name, 3)",
+        "news = OLD.size",
+        "news = OLD.state",
+        "total = OLD.size",
+        "total = total + OLD.size",
+        "total = total - 1000 - OLD.size",
+        "flag = OLD.secret",
+        "at = OLD.at",
+        "day = OLD.at",
+        "words = to_tsvector(reverse(OLD.name))"
+      })
+  void soDoesAValueInAnyOtherForm(String change) throws Exception {
+    onDelete(change);
+    assertRefused("public.tickets." + change.substring(0, change.indexOf(' ')));
   }
 
   @Test
-  void soIsAWordThatALiveRowHasInTheSameColumn() throws Exception {
-    sql(app, "INSERT INTO files VALUES (2, 'Hello.pdf', 'closed')");
-    onDelete("'Closed by the system'");
-    erase("ann");
-    assertThat(sql(app, "SELECT news FROM tickets")).contains("Closed by the system");
+  void soDoesOneInALiveSubjectsNewRow() throws Exception {
+    afterDelete("INSERT INTO offers (who, body) VALUES ('bo', OLD.name)");
+    assertRefused("public.offers.body");
   }
 
-  private void assertRefused() throws Exception {
+  @Test
+  void soDoesOneInARowThatMentionsTheSubject() throws Exception {
+    sql(app, "INSERT INTO offers (id, who, friend) VALUES (1, 'bo', 'ann')");
+    trigger("AFTER UPDATE ON tickets", "UPDATE offers SET body = OLD.title; RETURN NULL");
+    assertRefused("public.offers.body");
+  }
+
+  @Test
+  void soDoesOneInACoOwnersColumn() throws Exception {
+    add(
+        "CREATE TABLE chats (a text, b text, of_a text, of_b text); INSERT INTO chats VALUES ('ann', 'bo', 'secret')",
+        """
+        {"name": "public.chats", "subject": ["a", "b"], "owned": {"a": ["of_a"], "b": ["of_b"]}}""");
+    trigger("BEFORE UPDATE ON chats", "NEW.of_b := OLD.of_a; RETURN NEW");
+    assertRefused("public.chats.of_b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesAnUpdateOfAnImpersonalTable(boolean counted) throws Exception {
+    server.sql("ALTER DATABASE bank SET track_counts = " + counted);
+    open();
+    afterDelete("UPDATE /* all */ reference.states SET last = OLD.name");
+    assertRefused("reference.states");
+  }
+
+  @Test
+  void onlyTheColumnsOwnNameAcceptsIt() throws Exception {
+    onDelete("total = OLD.size");
+    server.sql("INSERT INTO cenotaph.accepted VALUES ('public.tickets')");
+    assertRefused("public.tickets.total");
+
+    server.sql("INSERT INTO cenotaph.accepted VALUES ('public.tickets.total')");
+    sweep("ann", 1000);
+    assertThat(left("ann")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          news = 'no debts'; news = 'no debts'
+          news = 'Closed by the system'; news = 'Closed by the system'
+          news = concat(news, ', ', TG_OP, ' in ', TG_TABLE_NAME, ' at ', now()); news LIKE 'opened, DELETE in files at 2%'
+          news = current_user; news = 'postgres'
+          total = total + 1; total = 1001
+          total = coalesce(tickets.total, 0) - OLD.size; total = 300
+          total = (SELECT sum(size) + 25 FROM files); total IS NULL
+          total = extract(epoch FROM clock_timestamp()) * 1000; total > 1e12
+          flag = true; flag
+          flag = EXISTS (TABLE files); NOT flag
+          at = clock_timestamp(), utc = now() AT TIME ZONE 'utc', day = now(); num_nulls(at, utc, day) = 0
+          """)
+  void whatHasAnotherSourceIsWritten(String change, String outcome) throws Exception {
+    onDelete(change);
+    erase("ann");
+    assertThat(sql(app, "SELECT id FROM tickets WHERE " + outcome)).containsExactly("1");
+  }
+
+  @Test
+  void soIsABalanceThatRisesAndFallsOverSeveralBatches() throws Exception {
+    trigger(
+        "AFTER INSERT OR DELETE ON files",
+        """
+        UPDATE tickets SET total = total + NEW.size WHERE id = NEW.ticket;
+        UPDATE tickets SET total = total - OLD.size WHERE id = OLD.ticket; RETURN NULL""");
+    sql(app, "INSERT INTO files (ticket, size) VALUES (1, -4321), (1, 77)");
+    fence("ann", 2);
+
+    while (sweep("ann", 2) > 0) {}
+
+    assertThat(sql(app, "SELECT total FROM tickets WHERE id = 1")).containsExactly("300");
+  }
+
+  @Test
+  void soIsAnIndexOfWhatStays() throws Exception {
+    server.sql(
+        """
+        CREATE TRIGGER words BEFORE UPDATE ON tickets FOR EACH ROW
+        EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', title, news)""");
+    erase("ann");
+    assertThat(sql(app, "SELECT words FROM tickets WHERE id = 1")).containsExactly("'open':1");
+  }
+
+  @Test
+  void soIsANoticeForALiveSubject() throws Exception {
+    afterDelete(
+        "INSERT INTO offers (who, body, state) SELECT who, 'It''s free', OLD.state FROM tickets WHERE id = 2");
+    erase("ann");
+    assertThat(sql(app, "SELECT who FROM offers")).containsExactly("bo");
+  }
+
+  @Test
+  void soIsOneThatAClearedRowSetsOffThoughItsHistoryIsDropped() throws Exception {
+    trigger(
+        "AFTER UPDATE ON tickets",
+        """
+        INSERT INTO offers (who, body, state) VALUES ('bo', 'Someone has left', NULL), ('bo', md5(OLD.title), NULL),
+          ('bo', NULL, (SELECT state FROM files)); RETURN NULL""");
+    erase("ann");
+    assertThat(sql(app, "SELECT body FROM offers")).containsExactly("Someone has left");
+  }
+
+  @Test
+  void soIsAnythingFromATriggerThatReadsOnlyTheClearedRow() throws Exception {
+    trigger(
+        "BEFORE UPDATE ON tickets",
+        "IF NEW.title IS DISTINCT FROM OLD.title THEN NEW.news := md5(concat(NEW.id, NEW.title)); END IF; RETURN NEW");
+    erase("ann");
+    assertThat(sql(app, "SELECT id FROM tickets WHERE news = md5('1')")).containsExactly("1");
+  }
+
+  private void assertRefused(String place) throws Exception {
     fence("ann", 2);
     assertThatIOException()
         .isThrownBy(() -> sweep("ann", 1000))
-        .withMessageContainingAll("news", "public.tickets", "accept");
+        .withMessageContainingAll(place, "accept");
   }
 
-  private void onDelete(String news) throws Exception {
-    trigger(
-        "AFTER DELETE ON files",
-        "UPDATE tickets SET news = " + news + " WHERE id = OLD.ticket; RETURN NULL");
+  private void onDelete(String change) throws Exception {
+    afterDelete("UPDATE tickets SET " + change + " WHERE id = OLD.ticket");
+  }
+
+  private void afterDelete(String statement) throws Exception {
+    trigger("AFTER DELETE ON files", statement + "; RETURN NULL");
   }
 
   private void trigger(String event, String body) throws Exception {

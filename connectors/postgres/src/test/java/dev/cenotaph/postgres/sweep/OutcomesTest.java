@@ -170,6 +170,27 @@ class OutcomesTest extends AttachedBank {
   }
 
   @Test
+  void norIsOneMadeInAnotherForm() throws Exception {
+    add(
+        """
+        CREATE TABLE users (id text PRIMARY KEY, name text, hash text, hashes text DEFAULT '');
+        CREATE TABLE ledger (who text REFERENCES users);
+        CREATE FUNCTION hash() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF NEW.name IS DISTINCT FROM OLD.name THEN
+            SELECT md5(NEW.name), concat(NEW.hashes, md5(OLD.name)) INTO NEW.hash, NEW.hashes;
+          END IF;
+          RETURN NEW;
+        END $$;
+        CREATE TRIGGER hash BEFORE INSERT OR UPDATE ON users FOR EACH ROW EXECUTE FUNCTION hash();
+        INSERT INTO users VALUES ('cy', 'Cy'); INSERT INTO ledger VALUES ('cy')""",
+        BLANKED);
+
+    erase("cy");
+
+    assertThat(server.sql("SELECT hashes FROM users WHERE hash = md5('')")).containsExactly("");
+  }
+
+  @Test
   void aStrangersSweepLeavesWhatLiveOwnersWroteInARowThatWasOnceAnonymized() throws Exception {
     add(
         "CREATE TABLE chats (n int, a text, b text, topic text); INSERT INTO chats VALUES (1, 'ann', 'bo', 'old'), (2, 'ann', 'bo', 'old')",

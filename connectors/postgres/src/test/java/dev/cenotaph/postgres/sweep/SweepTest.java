@@ -22,6 +22,7 @@ class SweepTest extends AttachedBank {
   @Test
   void theTeamsTriggerFindsItsTablesByTheUsualSearchPath() throws Exception {
     server.sql("CREATE TABLE tally (n bigint); INSERT INTO tally VALUES (0)");
+    server.sql("INSERT INTO cenotaph.accepted VALUES ('public.tally')");
     server.sql(ON_DELETE.formatted("", "UPDATE tally SET n = n + 1"));
     fence("ann", 2);
 

@@ -111,6 +111,7 @@ class SweepTriggersTest extends AttachedBank {
     server.sql(
         """
         CREATE TABLE reminder (sent int); INSERT INTO reminder VALUES (0);
+        INSERT INTO cenotaph.accepted VALUES ('public.reminder');
         ALTER DATABASE bank SET search_path = cenotaph, public;"""
             + FUNCTION.formatted("UPDATE reminder SET sent = sent + 1")
             + "CREATE CONSTRAINT TRIGGER theirs AFTER DELETE ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION theirs()");

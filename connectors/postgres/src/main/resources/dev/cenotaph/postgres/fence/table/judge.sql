@@ -34,7 +34,7 @@ BEGIN
       ${unstamp}
     END IF;
   ELSIF ${unchanged} THEN
-    IF ${unmarked} AND cenotaph_private.plain(${old_owners}) THEN
+    IF ${unmarked} AND NOT cenotaph.sweeping() AND cenotaph_private.plain(${old_owners}) THEN
       RETURN NEW;
     END IF;
   END IF;
@@ -61,10 +61,7 @@ BEGIN
         RETURN NEW;
       END IF;
     END IF;
-    -- A trigger that a cleared row sets off has the erased values, and links that name only the live owners.
-    IF cenotaph.sweeping() AND current_setting('cenotaph.clearing', true) = 'true' THEN
-      RETURN NULL;
-    ELSIF ${states_something} THEN
+    IF ${states_something} THEN
       PERFORM cenotaph_private.require_named_columns(TG_RELID);
     END IF;
     IF ${is_unlinked} AND cenotaph_private.any_swept(${id}, 'unlinked') THEN
@@ -77,15 +74,14 @@ BEGIN
     END IF;
     ${pin_no_hidden_row}
     ${mark_new_row}
+    ${insert_copies_nothing}
     RETURN NEW;
   END IF;
 
   -- A sweep's own update is not judged. What its triggers may change is decided by the trigger zzz_cen_sweep.
   IF cenotaph.sweeping() AND (pg_trigger_depth() = 1 OR ${unchanged}) THEN
     ${keep_cleared}
-    IF current_setting('cenotaph.going', true) <> '' AND ${stays} THEN
-      PERFORM cenotaph_private.require_no_copy(${id}, TG_RELID, OLD, NEW);
-    END IF;
+    ${update_copies_nothing}
     PERFORM cenotaph_private.note_move(${id}, TG_RELID, ${links}, NULL);
     RETURN NEW;
   END IF;
@@ -101,6 +97,7 @@ BEGIN
   ${drop_spent_mark}
   ${leave_nothing_behind}
   ${flag_move}
+  ${update_copies_nothing}
   PERFORM cenotaph_private.note_move(${id}, TG_RELID, ${links}, CASE
     WHEN ${is_a_parent} AND ${old_owners} <> ${new_owners} THEN coalesce((${old_owners})[1], '?') END);
   RETURN NEW;
