@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
@@ -29,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -47,6 +49,10 @@ public abstract class AttachedBank {
   private final Closer closer = Closer.create();
   private final List<RefusalBatch> shipped = new CopyOnWriteArrayList<>();
   private long position;
+
+  /** As the authority would keep it. */
+  public volatile ByteString history = ByteString.EMPTY;
+
   public volatile boolean shipping = true;
   @TempDir protected Path folder;
   public TestServer server;
@@ -88,6 +94,15 @@ public abstract class AttachedBank {
     PostgresStore opened =
         closer.register(PostgresStore.open(config, "test", new FolderDisk(folder)));
     opened.engine().shutOutEarlierWriters();
+    opened.engine().requireHeir(history);
+    opened
+        .engine()
+        .inherit(
+            history,
+            newest -> {
+              history = newest;
+              return CompletableFuture.completedFuture(null);
+            });
     store = opened;
     store.engine().installed();
   }

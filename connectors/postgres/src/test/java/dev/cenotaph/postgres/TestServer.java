@@ -2,6 +2,7 @@ package dev.cenotaph.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -17,6 +18,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -226,6 +228,48 @@ public final class TestServer implements AutoCloseable {
 
   public void baseBackup() throws IOException {
     run("pg_basebackup", "-D", "base", "--checkpoint=fast", "--no-sync");
+  }
+
+  /** Stops the server for a copy of its files, which is put back as a base backup is. */
+  public void coldCopy() throws IOException {
+    stop();
+    run("/bin/cp", "-a", "data", "base");
+    boot();
+  }
+
+  /** Restarts the server with a time of day that {@link #offsetClock} moves, or skips the test. */
+  public void useFalseClock() throws IOException {
+    Optional<Path> library;
+    try (Stream<Path> folders = Files.list(Path.of("/usr/lib"))) {
+      library =
+          folders
+              .map(each -> each.resolve("faketime/libfaketime.so.1"))
+              .filter(Files::exists)
+              .findAny();
+    }
+    assumeTrue(library.isPresent(), "libfaketime is not installed (apt-get install libfaketime)");
+    stop();
+    offsetClock(Duration.ZERO);
+    run(
+        "/usr/bin/env",
+        "LD_PRELOAD=" + library.get(),
+        "FAKETIME_TIMESTAMP_FILE=" + folder.resolve("clock"),
+        "FAKETIME_NO_CACHE=1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        programs.resolve("pg_ctl").toString(),
+        "-D",
+        "data",
+        "-l",
+        "log",
+        "start");
+  }
+
+  /** Sets how far the false clock is ahead of the true one, in whole seconds. */
+  public void offsetClock(Duration ahead) throws IOException {
+    Path draft =
+        Files.writeString(
+            folder.resolve("clock.new"), (ahead.isNegative() ? "" : "+") + ahead.toSeconds());
+    Files.move(draft, folder.resolve("clock"), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Kills the server, and starts the base backup in its place, as a primary or as a standby. */

@@ -175,11 +175,14 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
                   reply.getForeignProgress()
                       ? Positions.NONE
                       : Positions.from(request.getProgress());
-              new Reminders(parts.tools)
-                  .rewound(own, reply, back -> survey(own.minus(back), reply));
+              Reminders reminders = new Reminders(parts.tools);
+              parts.ownership.inherit(
+                  reply,
+                  () -> reminders.rewound(own, reply, back -> survey(own.minus(back), reply)));
             }
             case SUPERSEDED ->
                 parts.ownership.ifStillHeld(
+                    reply,
                     () ->
                         incarnate(request.toBuilder().setReplaces(reply.getIncarnation()).build()));
             case MISCONFIGURED -> misconfigured(reply);
@@ -259,6 +262,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
     publish();
     if (receipts != null) {
       parts.logMarks.begin(receipts, record.getCustody());
+      parts.ownership.history.begin(receipts);
     }
     parts.shard.begin(self, record);
     advance();
@@ -297,6 +301,7 @@ final class LifeCycle implements Barrier.Listener, FencedGate.Node {
             parts.divergence.judge(parts.fences.position(), record.getHead());
             parts.barrier.rejoin(self(record));
             parts.logMarks.rejoin();
+            parts.ownership.history.repeat();
             parts.shard.begin(self(record), record);
           } else if (standing == Standing.MISCONFIGURED) {
             misconfigured(record);

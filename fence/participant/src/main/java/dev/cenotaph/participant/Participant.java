@@ -223,6 +223,11 @@ public final class Participant implements FenceSource {
     return life.authorityTime.copy();
   }
 
+  /** Sends the authority what it could not keep at the feature level that it had before. */
+  public void levelChanged() {
+    parts.loop.execute(parts.ownership.history::repeat);
+  }
+
   public LogMarks logMarks() {
     return parts.logMarks;
   }

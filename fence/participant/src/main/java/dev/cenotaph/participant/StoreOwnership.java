@@ -1,6 +1,7 @@
 package dev.cenotaph.participant;
 
 import dev.cenotaph.participant.calls.Worker;
+import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -14,6 +15,7 @@ final class StoreOwnership {
   private static final Logger LOG = LoggerFactory.getLogger(StoreOwnership.class);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
+  final KeptHistory history;
   private final Engine engine;
   private final Worker worker;
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
@@ -22,6 +24,7 @@ final class StoreOwnership {
   StoreOwnership(Engine engine, Worker worker) {
     this.engine = engine;
     this.worker = worker;
+    history = new KeptHistory(worker.home());
   }
 
   boolean taken() {
@@ -49,14 +52,32 @@ final class StoreOwnership {
 
   /**
    * Runs {@code then} if no later process has taken over the store. A process that has been shut
-   * out of the store must not replace its successor at the authority, or neither could work.
+   * out of the store must not replace its successor at the authority, or neither could work. Nor
+   * must one that has reached a copy which the store has left behind.
    */
-  void ifStillHeld(Runnable then) {
+  void ifStillHeld(StartReply record, Runnable then) {
     if (engine instanceof RemoteEngine) {
       worker.run(
-          () -> engine.commit(engine.progress()),
+          () -> {
+            engine.commit(engine.progress());
+            if (engine instanceof RememberedEngine remembered) {
+              remembered.requireHeir(record.getCustody().getHistory());
+            }
+          },
           then,
-          error -> retry(error, () -> ifStillHeld(then)));
+          error -> retry(error, () -> ifStillHeld(record, then)));
+    } else {
+      then.run();
+    }
+  }
+
+  /** Gives the engine its history, if it has one, and then runs {@code then}. */
+  void inherit(StartReply record, Runnable then) {
+    if (engine instanceof RememberedEngine remembered) {
+      worker.run(
+          () -> remembered.inherit(record.getCustody().getHistory(), history),
+          then,
+          error -> retry(error, () -> inherit(record, then)));
     } else {
       then.run();
     }

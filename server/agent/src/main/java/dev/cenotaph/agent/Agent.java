@@ -254,8 +254,13 @@ public final class Agent {
     node.meters().counter("cenotaph.agent.incarnations").increment();
     try {
       long idlePolls = BRISK_POLLS;
+      int level = node.level().get();
       while (opened.participant().condition() != Condition.SUPERSEDED) {
         opened.store().check();
+        if (level != node.level().get()) {
+          level = node.level().get();
+          opened.participant().levelChanged();
+        }
         if (opened.shipRefusals()) {
           idlePolls = 0;
           rest(Duration.ZERO);

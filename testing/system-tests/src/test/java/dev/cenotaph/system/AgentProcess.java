@@ -18,12 +18,18 @@ final class AgentProcess implements AutoCloseable {
 
   /** Starts {@code main}, with the node's node.json after the arguments. */
   AgentProcess(TestCluster cluster, String node, Class<?> main, String... args) throws IOException {
+    this(cluster, node, System.getProperty("java.class.path"), main, args);
+  }
+
+  /** The same, from another build. */
+  AgentProcess(TestCluster cluster, String node, String classPath, Class<?> main, String... args)
+      throws IOException {
     this.cluster = cluster;
     this.node = node;
     log = cluster.layout.folder(node).output();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "-Xmx256m"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.addAll(List.of("-cp", classPath, main.getName()));
     command.addAll(List.of(args));
     command.add(cluster.layout.folder(node).config().toString());
     process = launch();
@@ -44,6 +50,10 @@ final class AgentProcess implements AutoCloseable {
 
   void awaitReady() {
     soon().until(() -> cluster.send(node, "", "GET", "/readyz", "").status() == 200);
+  }
+
+  void awaitOutput(String text) {
+    soon().until(() -> Files.readString(log).contains(text));
   }
 
   private Process launch() throws IOException {

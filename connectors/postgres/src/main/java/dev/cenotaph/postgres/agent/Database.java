@@ -126,7 +126,6 @@ final class Database implements Closeable {
   private final List<Sql> connections = new ArrayList<>();
   private final String node;
   private final ErasureRecord record;
-  private final KnownKeys keys;
   private final Link control;
   private final LeaseTimer timer;
   private volatile long epoch;
@@ -134,9 +133,7 @@ final class Database implements Closeable {
   private volatile String lineage = "";
 
   /** It changes nothing until it is claimed. The node is named with its cluster's id. */
-  Database(PostgresConfig config, String node, ErasureRecord record, KnownKeys keys)
-      throws IOException {
-    this.keys = keys;
+  Database(PostgresConfig config, String node, ErasureRecord record) throws IOException {
     this.record = record;
     this.config = config;
     this.node = node;
@@ -173,14 +170,13 @@ final class Database implements Closeable {
                   "UPDATE cenotaph.state SET node = ?, agent_pid = pg_backend_pid(),"
                       + " owner = greatest(owner + 1, cenotaph.now_ms()) RETURNING owner",
                   node);
-          sql.run("SELECT cenotaph.renew_link(), cenotaph.pad()");
+          sql.run("SELECT cenotaph.renew_link(), cenotaph.pad(), cenotaph_private.note_run()");
           // Anything could have been written while fences were missing, so all is swept again.
           sql.run(
               "UPDATE cenotaph.state SET position = 0, hash = '', progress = '', cleared = '{}' WHERE NOT "
                   + HAS_ITS_FENCES);
           sql.run(DROP_INHERITED_PURGE);
           record.recall(sql);
-          keys.recall(sql);
           epoch = sql.number("SELECT cenotaph.epoch()");
           lineage = sql.texts(LINEAGE).get(0);
           return true;

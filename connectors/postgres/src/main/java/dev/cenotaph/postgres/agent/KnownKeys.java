@@ -10,35 +10,17 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How far each sequence has got that gives out subjects' ids, or keys which other tables join.
- * After a restore or a promotion it would give those out again, and a late write or a waiting
- * erasure would reach the next holder. Any thread may call.
+ * After a crash, a restore or a promotion it would give those out again, and a late write or a
+ * waiting erasure would reach the next holder. Any thread may call.
  */
 final class KnownKeys {
   /** More keys may have been given out since the last look. */
   private static final long LEAST_MARGIN = 1000;
 
   private static final int LOOKS_OF_MARGIN = 10;
-
-  /**
-   * A promotion begins a timeline, and loading a dump writes the secret's row anew. A restart does
-   * neither.
-   */
-  private static final String HISTORY =
-      "SELECT concat(left(pg_walfile_name(pg_current_wal_insert_lsn()), 8), '-', (SELECT xmin FROM cenotaph.secret LIMIT 1))";
-
-  /**
-   * Counts the looks that found new keys. Files that are put back have a lower count, which no app
-   * can raise.
-   */
-  private static final String LOOKS = "coalesce(pg_sequence_last_value('cenotaph.key_looks'), 0)";
-
-  private static final String COUNT_LOOK =
-      "SELECT setval('cenotaph.key_looks', %s + 1) FROM pg_advisory_xact_lock('cenotaph.key_looks'::regclass::oid::integer, 0)"
-          .formatted(LOOKS);
 
   private static final String SEQUENCES =
       """
@@ -92,17 +74,21 @@ final class KnownKeys {
   }
 
   /** The last key that was seen, and one that it had surely not passed by the next look. */
-  record Reached(long seen, long bound) {}
+  record Reached(long seen, long bound) {
+    Reached furthest(Reached other) {
+      return new Reached(Math.max(seen, other.seen), Math.max(bound, other.bound));
+    }
+  }
 
-  record Saved(@Nullable String history, long looks, Map<String, Reached> sequences) {}
+  record Saved(Map<String, Reached> sequences) {}
 
   private final Memo<Saved> memo;
   private final RateLimiter looks = RateLimiter.create(1);
-  private Saved known;
+  private volatile Saved known;
 
   KnownKeys(Disk disk) throws IOException {
     memo = new Memo<>(disk, "keys", Saved.class);
-    known = memo.read().orElse(new Saved(null, 0, Map.of()));
+    known = memo.read().orElse(new Saved(Map.of()));
   }
 
   /** Looks at most once a second, and returns whether it did. */
@@ -125,11 +111,7 @@ final class KnownKeys {
         now.put(sequence.name, new Reached(sequence.last, Math.max(was.bound, bound)));
       }
     }
-    long count =
-        now.equals(known.sequences)
-            ? Math.min(known.looks, sql.number("SELECT " + LOOKS))
-            : sql.number(COUNT_LOOK);
-    save(new Saved(sql.texts(HISTORY).get(0), count, now));
+    save(new Saved(now));
     return true;
   }
 
@@ -140,27 +122,32 @@ final class KnownKeys {
     }
   }
 
-  /**
-   * Before a database opens: if it may have lost writes, skips the keys that those may have had.
-   */
-  synchronized void recall(Sql sql) throws SQLException, IOException {
-    String history = sql.texts(HISTORY).get(0);
+  Saved known() {
+    return known;
+  }
+
+  /** Adds what other agents have seen. */
+  synchronized void learn(Saved theirs) throws IOException {
+    Map<String, Reached> now = new TreeMap<>(known.sequences);
+    theirs.sequences.forEach((name, reached) -> now.merge(name, reached, Reached::furthest));
+    save(new Saved(now));
+  }
+
+  /** Before a database opens: skips the keys that any lost writes may have had. */
+  synchronized void recall(Sql sql, boolean mayHaveLostWrites) throws SQLException, IOException {
     if (sql.holds("SELECT cenotaph.leased()")) {
       return;
     }
-    boolean forked =
-        (known.history != null && !known.history.equals(history))
-            || sql.number("SELECT " + LOOKS) < known.looks;
     Map<String, Reached> now = new TreeMap<>(known.sequences);
     for (Sequence sequence : read(sql)) {
       Reached was = known.sequences.getOrDefault(sequence.name, new Reached(sequence.last, 0));
-      if (forked || sequence.last < was.seen) {
+      if (mayHaveLostWrites || sequence.last < was.seen) {
         long skipped = skip(sql, sequence, was.bound);
         // The jump is no growth to reckon a margin by.
         now.put(sequence.name, new Reached(skipped, sequence.beyond(skipped, 0)));
       }
     }
-    save(new Saved(known.history, known.looks, now));
+    save(new Saved(now));
   }
 
   /**

@@ -58,11 +58,11 @@ final class KnownRules {
     return found.atMs >= known.atMs || found.digest.equals(known.digest);
   }
 
-  private synchronized Attached newest() {
+  synchronized Attached newest() {
     return newest;
   }
 
-  private synchronized void remember(Attached found) throws IOException {
+  synchronized void remember(Attached found) throws IOException {
     if (found.atMs > newest.atMs) {
       memo.write(found);
       newest = found;

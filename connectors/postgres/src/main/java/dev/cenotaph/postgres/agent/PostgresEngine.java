@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Inspector;
 import dev.cenotaph.participant.MirroredEngine;
-import dev.cenotaph.participant.RemoteEngine;
+import dev.cenotaph.participant.RememberedEngine;
 import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.SavedProgress;
 import dev.cenotaph.participant.Target;
@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Sweeps and progress on one connection, and fences and the lease on another. */
-public final class PostgresEngine implements MirroredEngine, RemoteEngine, RetainingEngine {
+public final class PostgresEngine implements MirroredEngine, RememberedEngine, RetainingEngine {
   /**
    * A fence's position is its place in the log, unless a recovery has reordered the log. Progress
    * is saved by these positions, so the fences that are here keep theirs and the others follow
@@ -100,7 +100,7 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
   private final AtomicLong published = new AtomicLong();
   private final Drain drain;
   private final Standbys standbys;
-  private final KnownRules rules;
+  private final History history;
   private final ErasureRecord record;
   private final Unsharing unsharing;
   private long concealedAt;
@@ -111,10 +111,10 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
       ErasureRecord record,
       Inspector inspector,
       Standbys standbys,
-      KnownRules rules)
+      History history)
       throws IOException {
     this.standbys = standbys;
-    this.rules = rules;
+    this.history = history;
     this.database = database;
     link = database.patientLink("sweeper");
     fences = database.yieldingLink("fences");
@@ -153,6 +153,23 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
   }
 
   @Override
+  public void requireHeir(ByteString kept) throws IOException {
+    history.learn(kept);
+    link.transaction(history::requireHeir);
+  }
+
+  @Override
+  public void inherit(ByteString kept, Keeper keeper) throws IOException {
+    history.learn(kept);
+    history.inherit(link, keeper);
+  }
+
+  @Override
+  public boolean mayHaveLostRows() {
+    return history.lostWrites();
+  }
+
+  @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
     prepareSweep(targets);
     long[] swept = sweeps.sweep(targets, limit);
@@ -186,6 +203,7 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
                     POSITIONS,
                     row -> positions.merge(targets.get(row.getInt(1)), row.getLong(2), Math::max)));
     drain.await(positions);
+    history.noteMoves(link, Targets.of(targets));
     link.acrossTables(
         sql -> {
           SweepMarkers.requireHeard(sql, Targets.of(targets));
@@ -325,10 +343,10 @@ public final class PostgresEngine implements MirroredEngine, RemoteEngine, Retai
 
   @Override
   public void grant(Supplier<Duration> left) throws IOException {
+    history.awaitKept();
     fences.transaction(
         sql -> {
-          if (!rules.follow(sql)) {
-            // Older rules would show and accept what the newest hide.
+          if (history.mustStayClosed(sql)) {
             return 0L;
           }
           // Every fence is in, so every undated row has been found.

@@ -59,7 +59,7 @@ public final class PostgresStore implements SharedStore {
   private final Custody custody;
   private final String address;
   private final KnownRules rules;
-  private final KnownKeys keys;
+  private final History history;
   private final Primaries primaries;
   private final ErasureRecord record;
   private final Closer parts;
@@ -67,14 +67,15 @@ public final class PostgresStore implements SharedStore {
   private PostgresStore(PostgresConfig file, String node, Disk disk, Closer parts)
       throws IOException {
     this.parts = parts;
-    primaries = parts.register(new Primaries(file, disk));
+    primaries = parts.register(new Primaries(file));
     PostgresConfig config = primaries.choose();
-    keys = new KnownKeys(disk);
     record = parts.register(new ErasureRecord(disk));
-    database = parts.register(new Database(config, node, record, keys));
+    database = parts.register(new Database(config, node, record));
     database.control().stepwise(sql -> primaries.serve(sql, config.url()));
     address = address(file);
     rules = new KnownRules(disk, config);
+    history = new History(disk, file, config.url(), rules, new KnownKeys(disk));
+    database.control().stepwise(history::requireHeir);
     database.control().stepwise(rules::follow);
     Unnameable unnameable = new Unnameable();
     LaggingStandbys lagging = parts.register(new LaggingStandbys(config));
@@ -86,10 +87,12 @@ public final class PostgresStore implements SharedStore {
             rules,
             parts.register(new DeclaredTables(config)),
             sql ->
-                Stream.concat(lagging.follow(sql).stream(), primaries.faults().stream()).toList());
+                Stream.of(lagging.follow(sql), primaries.faults(), history.lostMoves(sql))
+                    .flatMap(List::stream)
+                    .toList());
     engine =
         new PostgresEngine(
-            database, record, verifier, parts.register(new Standbys(config.standbys())), rules);
+            database, record, verifier, parts.register(new Standbys(config.standbys())), history);
     parts.register(engine.unsharing());
     reader = parts.register(new RowReader(database));
     custody =
@@ -152,9 +155,11 @@ public final class PostgresStore implements SharedStore {
   public void check() throws IOException {
     try {
       database.check();
+      database.control().stepwise(history::requireHeir);
       database.control().stepwise(rules::follow);
       primaries.requireNewest();
-      followKeys();
+      followApps();
+      history.send();
       reader.dropAbandoned();
     } finally {
       if (database.rewound()) {
@@ -217,16 +222,16 @@ public final class PostgresStore implements SharedStore {
     database.control().stepwise(rules::follow);
     primaries.requireNewest();
     followErasures();
-    followKeys();
+    followApps();
     return database.control().stepwise(sql -> sql.texts(read)).get(0);
   }
 
   /** A migration may have a sequence locked. */
-  private void followKeys() {
+  private void followApps() {
     try {
-      database.control().stepwise(keys::follow);
+      database.control().stepwise(history::follow);
     } catch (IOException e) {
-      LOG.debug("Cannot yet note how far the sequences have got: {}", e.getMessage());
+      LOG.debug("Cannot yet note the newest keys and moves: {}", e.getMessage());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres.agent;
 
-import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.postgres.catalog.Faults;
 import dev.cenotaph.postgres.catalog.Primary;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -22,10 +20,6 @@ import java.util.stream.Stream;
 final class Primaries implements Closeable {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(2);
 
-  /** The primary that the agent served last. */
-  record Served(String address, long system, long timeline) {}
-
-  private final Memo<Served> memo;
   private final PostgresConfig config;
   private final List<String> hosts;
   private final ThreadLoop loop = new ThreadLoop("postgres-primaries");
@@ -33,9 +27,8 @@ final class Primaries implements Closeable {
   private volatile List<Primary> ours = List.of();
 
   /** If the file names several servers, it has asked each once before it returns. */
-  Primaries(PostgresConfig config, Disk disk) {
+  Primaries(PostgresConfig config) {
     this.config = config;
-    memo = new Memo<>(disk, "primary", Served.class);
     hosts = Primary.hosts(config.url());
     if (hosts.size() > 1 || !config.standbys().isEmpty()) {
       lookAround();
@@ -62,31 +55,14 @@ final class Primaries implements Closeable {
         config.standbys());
   }
 
-  /** Notes which server the agent has reached by this URL. Throws if that one has been deposed. */
+  /** Notes which server the agent has reached by this URL. */
   boolean serve(Sql sql, String url) throws SQLException, IOException {
     ours = Primary.behind(sql, url);
     if (!hosts.contains(url)) {
       // Each connection could reach another server.
       throw new IOException("No server of the url was a primary a moment ago");
     }
-    for (Primary primary : ours) {
-      Optional<Served> newer = memo.read().filter(served -> deposed(served, primary));
-      if (newer.isPresent()) {
-        throw new IOException(
-            "%s was promoted in the place of %s, and does not answer as a primary. Start it, or take it out of the agent's \"url\""
-                .formatted(newer.get().address, primary.address()));
-      }
-      memo.write(new Served(primary.address(), primary.system(), primary.timeline()));
-    }
     return true;
-  }
-
-  /** A lower timeline at the same address is a restore. */
-  private boolean deposed(Served served, Primary primary) {
-    return served.system == primary.system()
-        && served.timeline > primary.timeline()
-        && !served.address.equals(primary.address())
-        && hosts.stream().map(Sql::address).anyMatch(served.address::equals);
   }
 
   /** Throws if the agent should start again on another server. */

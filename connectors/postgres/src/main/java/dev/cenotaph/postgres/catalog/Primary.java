@@ -9,8 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One start of a server that takes writes. A promotion begins a higher timeline. */
-public record Primary(String url, long system, String started, long timeline) {
+/**
+ * One start of a server that takes writes. A promotion begins a higher timeline, and of two servers
+ * with the same one, the agents have served that with the higher term last.
+ */
+public record Primary(String url, long system, String started, long timeline, long term) {
   private static final int PATIENCE_S = 5;
   private static final Pattern HOSTS = Pattern.compile("(jdbc:postgresql://)([^/?]*)(.*)");
 
@@ -18,6 +21,11 @@ public record Primary(String url, long system, String started, long timeline) {
       """
       SELECT system_identifier, pg_postmaster_start_time() - 'epoch', left(pg_walfile_name(pg_current_wal_insert_lsn()), 8)
       FROM pg_control_system() WHERE NOT pg_is_in_recovery()""";
+
+  private static final String HAS_TERM =
+      """
+      SELECT EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('cenotaph') AND relname = 'history'
+        AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT'))""";
 
   private static final String HAS_LOST_ITS_AGENT =
       """
@@ -44,7 +52,7 @@ public record Primary(String url, long system, String started, long timeline) {
   public static String newestOf(String url, List<Primary> seen) {
     return seen.stream()
         .filter(primary -> hosts(url).contains(primary.url))
-        .max(Comparator.comparingLong(Primary::timeline))
+        .max(Comparator.comparingLong(Primary::timeline).thenComparingLong(Primary::term))
         .map(Primary::url)
         .orElse(url);
   }
@@ -96,11 +104,12 @@ public record Primary(String url, long system, String started, long timeline) {
 
   /** It is empty for a standby. */
   public static List<Primary> behind(Sql sql, String url) throws SQLException {
+    long term = sql.holds(HAS_TERM) ? sql.number("SELECT max(term) FROM cenotaph.history") : 0;
     return sql.list(
         LOOK,
         row ->
             new Primary(
-                url, row.getLong(1), row.getString(2), Long.parseLong(row.getString(3), 16)));
+                url, row.getLong(1), row.getString(2), Long.parseLong(row.getString(3), 16), term));
   }
 
   public String address() {

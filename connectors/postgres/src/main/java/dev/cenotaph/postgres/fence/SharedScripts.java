@@ -31,6 +31,7 @@ public final class SharedScripts {
           "exports",
           "kept-rows",
           "skipped-keys",
+          "history",
           "repair",
           "views",
           "drops",

@@ -17,7 +17,25 @@ CREATE SEQUENCE cenotaph.clock;
 
 -- See skipped-keys.sql.
 CREATE TABLE cenotaph.skipped_key (attached integer NOT NULL, column_name name NOT NULL, keys numrange NOT NULL);
-CREATE SEQUENCE cenotaph.key_looks;
+
+-- See history.sql.
+CREATE TABLE cenotaph.history (
+  only_row boolean PRIMARY KEY DEFAULT true,
+  term bigint NOT NULL DEFAULT 0,
+  branch text,
+  reinstated boolean NOT NULL DEFAULT false,
+  run uuid,
+  moves_through_ms bigint NOT NULL
+);
+-- A database that is attached afresh answers for no earlier move.
+INSERT INTO cenotaph.history (moves_through_ms) SELECT CASE WHEN node IS NULL THEN cenotaph.now_ms() ELSE 0 END FROM cenotaph.state;
+CREATE UNLOGGED TABLE cenotaph.run (id uuid NOT NULL DEFAULT gen_random_uuid(), epoch bigint NOT NULL, branch text NOT NULL);
+CREATE TABLE cenotaph.new_move (receiver text COLLATE "C" NOT NULL, giver text COLLATE "C" NOT NULL);
+CREATE TABLE cenotaph.dated_move (LIKE cenotaph.new_move, at_ms bigint NOT NULL, PRIMARY KEY (receiver, giver));
+CREATE INDEX ON cenotaph.dated_move (giver);
+
+-- Two pages of nothing. See nap in lease.sql.
+CREATE TABLE cenotaph.pillow AS SELECT FROM generate_series(1, 300);
 
 -- When "attach --after" last gave rows to other ids. See KnownRules.java.
 ALTER TABLE cenotaph.state ADD ids_changed_at_ms bigint;

@@ -37,9 +37,19 @@ BEGIN
   RETURN false;
 END $$;
 
+-- A backend's crash can lose commits, and leaves the epoch as it is. It empties this table. See note_run in history.sql.
+CREATE OR REPLACE FUNCTION cenotaph.run_is_noted() RETURNS boolean
+RETURN pg_relation_size('cenotaph.run') > 0;
+
+-- The same, worked out once for each plan. Once true, it stays so until a crash ends the session.
+CREATE OR REPLACE FUNCTION cenotaph.run_was_noted() RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN cenotaph.run_is_noted();
+END $$;
+
 CREATE OR REPLACE FUNCTION cenotaph.leased() RETURNS boolean
 RETURN CASE WHEN pg_is_in_recovery() THEN cenotaph.leased_as_standby()
-  ELSE cenotaph.is_running(pg_sequence_last_value('cenotaph.lease'))
+  ELSE cenotaph.is_running(pg_sequence_last_value('cenotaph.lease')) AND (cenotaph.run_was_noted() OR cenotaph.run_is_noted())
     -- The time is read last, or a pause in between would look like a step back.
     AND (pg_sequence_last_value('cenotaph.clock') > cenotaph.now_ms()) IS NOT TRUE END;
 
@@ -54,6 +64,14 @@ BEGIN
     PERFORM setval('cenotaph.clock', greatest(passed, cenotaph.now_ms() - 100, CASE WHEN cenotaph.now_ms() < passed
       THEN least(pg_sequence_last_value('cenotaph.lease') - cenotaph.epoch(), passed + 65536) END));
   END IF;
+END $$;
+
+-- Sleeps for up to 0.1 s by the monotonic clock, as a throttled ANALYZE does between pages. pg_sleep goes by the time of
+-- day, so after a step back it would not return until the clock had caught up.
+CREATE OR REPLACE FUNCTION cenotaph_private.nap() RETURNS void LANGUAGE plpgsql
+SET vacuum_cost_delay = 12 SET vacuum_cost_limit = 1 SET vacuum_cost_page_hit = 4 SET vacuum_cost_page_miss = 4 AS $$
+BEGIN
+  ANALYZE cenotaph.pillow;
 END $$;
 
 -- Destroys a lease once its time is up, so that no step of the clock revives it. The server goes on with this after
@@ -73,7 +91,8 @@ BEGIN
       timed := lease;
       left_ms := 65536;
     END IF;
-    left_ms := least(left_ms, lease - cenotaph.epoch() - cenotaph.now_ms());
+    PERFORM cenotaph_private.mind_clock() WHERE pg_sequence_last_value('cenotaph.clock') > cenotaph.now_ms();
+    left_ms := least(left_ms, lease - cenotaph.epoch() - greatest(cenotaph.now_ms(), pg_sequence_last_value('cenotaph.clock')));
     -- Each grant takes this lock too.
     IF left_ms <= 0 AND pg_try_advisory_xact_lock('cenotaph.clock'::regclass::oid::integer, 0) THEN
       PERFORM setval('cenotaph.lease', cenotaph.epoch()) WHERE pg_sequence_last_value('cenotaph.lease') = timed;
@@ -81,8 +100,11 @@ BEGIN
     END IF;
     COMMIT;
     -- This is the only time that SQL can have from the monotonic clock.
-    EXECUTE 'EXPLAIN (ANALYZE, FORMAT JSON) SELECT pg_sleep(0.1)' INTO nap;
+    EXECUTE 'EXPLAIN (ANALYZE, FORMAT JSON) SELECT cenotaph_private.nap()' INTO nap;
     left_ms := left_ms - (nap -> 0 ->> 'Execution Time')::float8;
+    COMMIT;
+    -- It must not spin if someone has emptied that table.
+    PERFORM pg_sleep(0.1) WHERE (nap -> 0 ->> 'Execution Time')::float8 < 10;
   END LOOP;
 END $$;
 

@@ -127,10 +127,20 @@ BEGIN
     ELSE cenotaph_private.inherit(joined, 'carry', attached) END;
 END $$;
 
+-- Records who gets a row, and from whom. See date_moves in history.sql.
+CREATE OR REPLACE FUNCTION cenotaph_private.record_move(was text[], now text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO cenotaph.new_move SELECT receiver, coalesce(giver, '?')
+  FROM unnest(now) receiver LEFT JOIN unnest(was) giver ON true WHERE receiver <> ALL (was || '{?}');
+END $$;
+
 -- Refuses a change of owners that nothing has declared. Only a sweep takes an erased owner off a row.
 CREATE OR REPLACE FUNCTION cenotaph_private.allow_move(was text[], now text[], moves boolean, attached integer)
 RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
+  IF moves AND pg_trigger_depth() = 1 AND was IS DISTINCT FROM now THEN
+    PERFORM cenotaph_private.record_move(was, now);
+  END IF;
   IF was = now OR was <@ '{?}' THEN
     RETURN true;
   ELSIF NOT cenotaph_private.admit_all(cenotaph_private.minus(was, cenotaph_private.live(was))) THEN

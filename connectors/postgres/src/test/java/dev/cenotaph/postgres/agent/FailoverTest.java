@@ -1,13 +1,11 @@
 package dev.cenotaph.postgres.agent;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import dev.cenotaph.core.FolderDisk;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.TestServer;
 import dev.cenotaph.postgres.attach.Attachment;
@@ -23,6 +21,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promotions that lose the newest WAL, and primaries that come back after one. */
 class FailoverTest extends AttachedBank {
@@ -142,10 +142,111 @@ class FailoverTest extends AttachedBank {
       promoted.stop();
       folder = another;
 
-      Throwable refused = catchThrowable(this::open);
-
-      expectedToFail("keys-6", () -> assertThat(refused).isNotNull());
+      assertThatThrownBy(this::open).hasMessageContaining("was promoted");
     }
+  }
+
+  @Test
+  void soDoesOneWhoseFileNamesOnlyThatServer(@TempDir Path another) throws Exception {
+    try (TestServer promoted = promoted()) {
+      reach(promoted);
+      folder = another;
+
+      assertThatThrownBy(() -> reach(server)).hasMessageContaining("was promoted");
+    }
+  }
+
+  @Test
+  void ofTwoServersWithTheSameTimelineTheAgentKeepsToTheOneThatWasServed() throws Exception {
+    try (TestServer sibling = promoted();
+        TestServer served = promoted()) {
+      reach(served);
+      reach(sibling, served);
+      erase("bo");
+      assertThat(served.sql("TABLE notes")).doesNotContain("bo");
+
+      served.stop();
+
+      assertThatThrownBy(this::open).hasMessageContaining("was promoted");
+    }
+  }
+
+  @Test
+  void aSecondPromotionToTheSameTimelineSkipsTheKeysOfTheFirst(@TempDir Path another)
+      throws Exception {
+    addShop();
+    try (TestServer first = promoted();
+        TestServer second = promoted();
+        Connection toFirst = first.connect("app");
+        Connection toSecond = second.connect("app")) {
+      reach(first);
+      long lost = number(toFirst, NEW_USER);
+      folder = another;
+
+      reach(second);
+
+      assertThat(number(toSecond, NEW_USER)).isGreaterThan(lost);
+    }
+  }
+
+  @Test
+  void anAgentThatWasAwayKeepsADatabaseWithOlderRulesClosed(@TempDir Path another)
+      throws Exception {
+    server.dump();
+    addShop();
+    server.restoreDump();
+    folder = another;
+
+    open();
+
+    assertFails("CE002", connect("app"), "TABLE notes");
+  }
+
+  @Test
+  void aLeaseDoesNotOutlastABackendsCrash() throws Exception {
+    addShop();
+    long last = number(app, NEW_USER);
+    String timers = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'CALL%'";
+    await().atMost(Duration.ofMinutes(1)).until(() -> !server.sql(timers).isEmpty());
+
+    ProcessHandle.of(number(app, "SELECT pg_backend_pid()")).orElseThrow().destroyForcibly();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> server.sql(timers).isEmpty());
+
+    Connection again = connect("app");
+    assertFails("CE002", again, "TABLE users");
+    claim();
+    assertFails("CE002", again, "TABLE users");
+    open();
+    assertThat(number(again, NEW_USER)).isGreaterThan(last + 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "dump", "base backup", "cold copy"})
+  void goingBackAcrossNoErasureIsALoss(String how, @TempDir Path another) throws Exception {
+    switch (how) {
+      case "dump" -> server.dump();
+      case "base backup" -> server.baseBackup();
+      case "cold copy" -> server.coldCopy();
+      default -> {}
+    }
+    open();
+    assertThat(store.engine().mayHaveLostRows()).isFalse();
+
+    switch (how) {
+      case "crash" -> {
+        server.kill();
+        server.boot();
+      }
+      case "dump" -> server.restoreDump();
+      default -> server.restoreBaseBackup(false);
+    }
+    folder = another;
+    open();
+
+    assertThat(store.engine().mayHaveLostRows()).isTrue();
   }
 
   @Test
@@ -187,7 +288,7 @@ class FailoverTest extends AttachedBank {
 
     long next = number(connect("app"), NEW_USER);
 
-    expectedToFail("keys-9", () -> assertThat(next).isGreaterThan(lost));
+    assertThat(next).isGreaterThan(lost);
   }
 
   @Test
@@ -221,15 +322,23 @@ class FailoverTest extends AttachedBank {
   }
 
   @Test
-  void theAgentDoesNotGoBackToADeposedPrimaryWhileTheFileNamesItsSuccessor() throws Exception {
+  void theAgentDoesNotGoBackToADeposedPrimaryUntilItIsReinstated() throws Exception {
     try (TestServer promoted = promoted()) {
       reach(server, promoted);
       promoted.stop();
 
       assertThatThrownBy(this::open).hasMessageContaining("was promoted");
 
-      reach(server);
+      // As after a recovery of the authority.
+      history = ByteString.EMPTY;
+      assertThatThrownBy(() -> reach(server)).hasMessageContaining("reinstate");
+
+      server.sql("SELECT cenotaph.reinstate()");
+      open();
       erase("bo");
+
+      promoted.boot();
+      assertThatThrownBy(() -> reach(promoted)).hasMessageContaining("was promoted");
     }
   }
 
@@ -238,7 +347,7 @@ class FailoverTest extends AttachedBank {
     try (TestServer promoted = promoted();
         Sql madeEarlier = Sql.connect(config, "test", 0)) {
       reach(promoted);
-      try (Primaries primaries = new Primaries(config, new FolderDisk(folder))) {
+      try (Primaries primaries = new Primaries(config)) {
         primaries.serve(madeEarlier, config.url());
 
         await()

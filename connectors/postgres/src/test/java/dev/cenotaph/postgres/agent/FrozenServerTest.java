@@ -21,11 +21,7 @@ class FrozenServerTest extends AttachedBank {
           new PostgresConfig(
               both + "&sslmode=disable", config.tables(), config.impersonal(), null, true);
       try (Database database =
-          new Database(
-              past,
-              "test",
-              new ErasureRecord(new FolderDisk(folder)),
-              new KnownKeys(new FolderDisk(folder)))) {
+          new Database(past, "test", new ErasureRecord(new FolderDisk(folder)))) {
         assertThatIOException()
             .isThrownBy(() -> database.control().stepwise(sql -> sql.texts("SELECT pg_sleep(60)")));
       }

@@ -1,22 +1,26 @@
 package dev.cenotaph.postgres.fence;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.TestServer;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The server's clock cannot be set here, so the times that it has recorded are moved the other way.
+ * Most of these leave the server's clock alone, and move the times that it has recorded the other
+ * way.
  */
 class LeaseClockTest extends AttachedBank {
   private static final String READ = "TABLE accounts";
+  private static final String TIMERS = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'CALL%'";
 
   @Test
   void aLeaseThatHasEndedDoesNotReturnWithTheClock() throws Exception {
@@ -31,12 +35,11 @@ class LeaseClockTest extends AttachedBank {
 
   @Test
   void norDoesOneThatEndedAfterItsAgentHadDied() throws Exception {
-    String timers = "SELECT pid FROM pg_stat_activity WHERE query LIKE 'CALL%'";
-    await().atMost(Duration.ofMinutes(1)).until(() -> !server.sql(timers).isEmpty() || !isLeased());
+    await().atMost(Duration.ofMinutes(1)).until(() -> !server.sql(TIMERS).isEmpty() || !isLeased());
     store.engine().grant(() -> Duration.ofSeconds(3));
     long granted = System.nanoTime();
     store.close();
-    await().atMost(Duration.ofMinutes(1)).until(() -> server.sql(timers).isEmpty() && !isLeased());
+    await().atMost(Duration.ofMinutes(1)).until(() -> server.sql(TIMERS).isEmpty() && !isLeased());
 
     moveClock(1000 - Duration.ofNanos(System.nanoTime() - granted).toMillis());
 
@@ -62,11 +65,22 @@ class LeaseClockTest extends AttachedBank {
   }
 
   @Test
-  void alsoIfNobodyLooksUntilTheClockHasCaughtUp() throws Exception {
-    moveClock(-3_600_000);
-    moveClock(3_600_000);
+  void alsoIfTheAgentIsDeadAndNobodyLooksUntilTheClockHasCaughtUp(@TempDir Path agentsFolder)
+      throws Exception {
+    try (TestServer stepped = TestServer.start()) {
+      stepped.useFalseClock();
+      start(stepped, agentsFolder);
+      await().atMost(Duration.ofMinutes(1)).until(() -> !server.sql(TIMERS).isEmpty());
+      store.engine().grant(() -> Duration.ofSeconds(3));
+      long granted = System.nanoTime();
+      store.close();
 
-    expectedToFail("known-12", () -> assertFails("CE002", app, READ));
+      server.offsetClock(Duration.ofHours(-1));
+      await().atMost(Duration.ofMinutes(1)).until(() -> server.sql(TIMERS).isEmpty());
+      server.offsetClock(Duration.ofSeconds(1).minusNanos(System.nanoTime() - granted));
+
+      assertFails("CE002", app, READ);
+    }
   }
 
   private void moveClock(long ms) throws SQLException {

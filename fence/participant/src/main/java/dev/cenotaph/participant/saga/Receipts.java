@@ -1,5 +1,6 @@
 package dev.cenotaph.participant.saga;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.StoreFaultException;
@@ -44,6 +45,8 @@ public final class Receipts {
   private final List<Observation> observations = new ArrayList<>();
 
   private final Queue<Consumer<ReceiptReply>> observers = new ArrayDeque<>();
+  private ByteString history = ByteString.EMPTY;
+  private Runnable historyKept = () -> {};
   private Positions confirmed;
   private Positions verified = Positions.NONE;
   private Map<Long, Long> erasedAtMs = Map.of();
@@ -173,15 +176,29 @@ public final class Receipts {
     flush();
   }
 
+  /**
+   * Sends an engine's history. Wait for {@code then}, which runs at its commit, to send another.
+   */
+  public void keep(ByteString newest, Runnable then) {
+    history = newest;
+    historyKept = then;
+    flush();
+  }
+
   void flush() {
     loop.checkOnLoop();
-    if (inFlight || (verified.isEmpty() && reports.isEmpty() && observations.isEmpty())) {
+    if (inFlight
+        || (verified.isEmpty()
+            && reports.isEmpty()
+            && observations.isEmpty()
+            && history.isEmpty())) {
       return;
     }
     Receipt.Builder next =
         Receipt.newBuilder()
             .setSequence(++sequence)
             .setVerifiedAtMs(verifiedAtMs)
+            .setHistory(history)
             .setCountedFrom(counts.countedFrom());
     while (next.getReportsCount() < REPORTS_PER_RECEIPT && !reports.isEmpty()) {
       next.addReports(reports.pollFirstEntry().getValue());
@@ -196,6 +213,7 @@ public final class Receipts {
     Receipt receipt =
         next.setVerified(confirming.toMessage()).addAllObservations(observations).build();
     observations.clear();
+    history = ByteString.EMPTY;
     inFlight = true;
     sentAt = loop.nanos();
     send(receipt);
@@ -232,6 +250,9 @@ public final class Receipts {
             erasedAtMs = reply.getErasedAtMsMap();
             for (int i = 0; i < receipt.getObservationsCount(); i++) {
               observers.remove().accept(reply);
+            }
+            if (!receipt.getHistory().isEmpty()) {
+              historyKept.run();
             }
           }
           answered.accept(reply.getStanding());

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.levels.LevelledFields;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.BackupRecord;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Observation;
@@ -87,18 +88,23 @@ public final class Participants {
     Positions.from(receipt.getVerified());
     receipt.getObservationsList().forEach(Participants::check);
     return access
-        .commit(Change.newBuilder().setReceipt(withReportsAtLevel(receipt)).build())
+        .commit(Change.newBuilder().setReceipt(atLevel(receipt)).build())
         .thenCompose(outcome -> withErasureTimes(outcome.getConfirmed(), receipt));
   }
 
   /** A confirmation must not be refused for a detail that the cluster's level cannot store. */
-  private Receipt withReportsAtLevel(Receipt receipt) {
+  private Receipt atLevel(Receipt receipt) {
     Receipt.Builder fitted = receipt.toBuilder();
     for (int i = 0; i < receipt.getReportsCount(); i++) {
       if (LevelledFields.levelNeeded(receipt.getReports(i)) > 0) {
         int level = replica.read(view -> view.controls().level()).orElse(0);
         fitted.setReports(i, LevelledFields.asAt(level, receipt.getReports(i), SweepReport.class));
       }
+    }
+    // A member that cannot tell the level leaves it in, so it is never dropped unnoticed.
+    if (!receipt.getHistory().isEmpty()
+        && replica.read(view -> view.controls().level() < Levels.OF_0_5).orElse(false)) {
+      fitted.clearHistory();
     }
     return fitted.build();
   }

@@ -171,6 +171,9 @@ final class NodeLedger {
       for (Observation seen : receipt.getObservationsList()) {
         node = inspections.observed(member, custody.observed(member, shard, node, seen), seen);
       }
+      if (!receipt.getHistory().isEmpty()) {
+        node = node.keeping(node.kept().record().toBuilder().setHistory(receipt.getHistory()));
+      }
       alerts.reported(member, node, receipt.getReportsList(), atMs);
       nodes.set(member.number(), node);
     }

@@ -1,0 +1,99 @@
+package dev.cenotaph.postgres.agent;
+
+import static dev.cenotaph.postgres.TestServer.sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.postgres.AttachedBank;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores from before an app passed rows to another subject. */
+class LostMovesTest extends AttachedBank {
+  private static final String MOVE = "UPDATE notes SET customer = 'cy' WHERE customer = 'bo'";
+  private static final String READ = "SELECT body FROM notes";
+
+  @BeforeEach
+  void letNotesMove() throws Exception {
+    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"moves\": true}");
+  }
+
+  @Test
+  void aRestoreFromBeforeRowsChangedHandsDoesNotUndoTheirErasure(@TempDir Path another)
+      throws Exception {
+    server.dump();
+    sql(app, MOVE);
+    erase("cy");
+    folder = another;
+
+    restore();
+
+    assertFails("CE002", app, READ);
+    String fault = String.join("", faultDetails());
+    assertThat(fault).contains("[bo]");
+    server.sql("DELETE FROM notes WHERE customer = 'bo'");
+    server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
+    store.engine().grant(() -> Duration.ofMinutes(1));
+    assertThat(faultDetails()).isEmpty();
+    assertThat(sql(app, READ)).containsExactly("note on ann");
+  }
+
+  @Test
+  void anEarlierMoveThatTheBackupHasYetToDateDoesNotPassForTheLostOne() throws Exception {
+    sql(app, "UPDATE notes SET customer = 'di' WHERE customer = 'ann'");
+    server.dump();
+    sql(app, MOVE);
+    erase("cy");
+
+    restore();
+    store.check();
+    open();
+
+    assertFails("CE002", app, READ);
+  }
+
+  @Test
+  void aBackupThatHasTheMoveOpensByItself() throws Exception {
+    sql(app, MOVE);
+    store.check();
+    server.dump();
+    erase("cy");
+
+    restore();
+    erase("cy");
+
+    assertThat(sql(app, READ)).containsExactly("note on ann");
+    assertThat(server.sql("TABLE cenotaph.dated_move")).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatLacksOnlyMovesToLiveSubjects() throws Exception {
+    server.dump();
+    sql(app, MOVE);
+    erase("ann");
+
+    restore();
+    erase("ann");
+
+    assertThat(sql(app, READ)).containsExactly("note on bo");
+  }
+
+  @Test
+  void noSweepGoesAheadOfTheAuthoritysRecord() throws Exception {
+    sql(app, MOVE);
+    store.engine().inherit(history, newest -> new CompletableFuture<>());
+
+    assertThatThrownBy(() -> erase("cy")).hasMessageContaining("yet to record");
+  }
+
+  private void restore() throws Exception {
+    server.restoreDump();
+    goOnFrom(0);
+    open();
+    app = connect("app");
+  }
+}
