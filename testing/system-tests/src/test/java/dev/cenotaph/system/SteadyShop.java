@@ -40,7 +40,7 @@ final class SteadyShop implements AutoCloseable {
         {"name": "public.customers", "subject": "id"},
         {"name": "public.orders", "subject": "customer"},
         {"name": "public.items", "via": {"table": "public.orders", "on": {"order_id": "id"}}},
-        {"name": "public.reviews", "subject": "customer", "anonymize": {"customer": null, "body": null}}]}""";
+        {"name": "public.reviews", "subject": "customer", "anonymize": ["body"]}]}""";
 
   private static final String SIGN_UP =
       """
