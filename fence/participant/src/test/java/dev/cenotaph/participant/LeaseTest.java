@@ -32,6 +32,19 @@ class LeaseTest extends Scenario {
   }
 
   @Test
+  void aCommitWaitsToBeHeardUntilTheLeaseBearsAnOutage() {
+    lease(Lease.Use.ALWAYS);
+    Arrays.fill(authority.silent, true);
+
+    var heard = node.logMarks().commitsHeard();
+    pass(100);
+    assertThat(heard).isNotDone();
+
+    pass(150);
+    assertThat(heard).isDone();
+  }
+
+  @Test
   void aLeaseRunsFromWhenItsBarrierWasSent() {
     lease(Lease.Use.ALWAYS);
     authority.holdsReplies = true;

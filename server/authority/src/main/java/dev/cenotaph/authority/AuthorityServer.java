@@ -36,6 +36,7 @@ import dev.cenotaph.authority.rpc.WitnessService;
 import dev.cenotaph.authority.rpc.v1.Sightings;
 import dev.cenotaph.authority.service.Authority;
 import dev.cenotaph.authority.service.AuthorityNode;
+import dev.cenotaph.authority.service.CommitFile;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.FenceMachine;
 import dev.cenotaph.authority.state.SealKey;
@@ -45,6 +46,7 @@ import dev.cenotaph.authority.upgrade.UpgradeRoutes;
 import dev.cenotaph.authority.webhooks.Webhooks;
 import dev.cenotaph.console.ConsoleFiles;
 import dev.cenotaph.console.CsvRoutes;
+import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
@@ -103,6 +105,7 @@ public final class AuthorityServer implements AutoCloseable {
             members,
             archived,
             new AuthorityNode.Loops(changes, own(new ThreadLoop("reads"))));
+    logic.barriers().keepCommitsIn(own(new CommitFile(new FolderDisk(data))));
     logic.witnesses().listKeys(refusals::newestPublicKeys);
     replication.heed(logic.witnesses()::cleared, () -> logic.notServing().isPresent());
     Authority authority = logic.operations();

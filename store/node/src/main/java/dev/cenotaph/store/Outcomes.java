@@ -20,6 +20,6 @@ public interface Outcomes {
   /** The gate refused the write, and its audit event is durable. */
   void refused(Write write, Refused refused);
 
-  /** The writes were never judged, and left no trace. */
+  /** The writes left no trace, unless the cause is that their outcome is unknown. */
   void turnedAway(List<Write> writes, TurnedAway why);
 }

@@ -9,7 +9,6 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -195,23 +194,21 @@ class DiskIdentityTest {
   }
 
   @Test
-  void soDoesAnAuthorityThatHasRestartedMeanwhile() throws Exception {
-    putEverythingBackByOneWrite();
-    node.record.committed = List.of();
+  void aWriteThatTheAuthorityNeverHearsOfIsNotConfirmed() {
+    node.record.commitsHeard = CompletableFuture::new;
 
-    node.serve(NO_TRIMMING);
-
-    KnownBug.expectedToFail("open-4", () -> assertThat(node.alerts()).contains("WRITES_LOST"));
+    assertThatThrownBy(() -> node.put("ann", 5, 6)).hasMessageContaining("OUTCOME_UNKNOWN");
   }
 
   @Test
-  void aWriteIsConfirmedOnlyOnceTheAuthorityHasHeardOfItOrStaysSilent() throws Exception {
-    var heard = new CompletableFuture<Void>();
-    node.record.commitsHeard = () -> heard;
+  void aRepairReportsWhatOnlyTheMembersRememberEvenAfterTwoStarts() throws Exception {
+    putEverythingBackByOneWrite();
+    node.record.log = Optional.of(LogMark.newBuilder().setEpochId(77).setOffset(3).build());
+    node.start(NO_TRIMMING);
+    node.awaitLoss();
+    node.close();
 
-    node.put("ann", 5, 6);
-
-    assertThat(heard).as("given up on").isDone();
+    assertThat(node.repair(RepairOptions.NONE).recordedOffset()).isEqualTo(6);
   }
 
   /** Returns what the writer of that write was told. */

@@ -4,12 +4,14 @@ import static dev.cenotaph.store.TestNode.NO_TRIMMING;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.LogMark;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,15 @@ class PutBackCopiesTest {
     assertThat(stopped).doesNotContain("had confirmed writes");
     assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 5));
     until(() -> pair.get(0).alerts().contains("The authority knows"));
+  }
+
+  @Test
+  void threeCopiesConfirmNoWriteThatTheAuthorityHasNotHeardOf() throws Exception {
+    shard.start(shard.nodes.toArray(TestNode[]::new));
+    shard.nodes.forEach(node -> node.record.commitsHeard = CompletableFuture::new);
+
+    assertThatThrownBy(() -> shard.primary().put("ann", 6, 7))
+        .hasMessageContaining("OUTCOME_UNKNOWN");
   }
 
   private void letTheSpoolsStay() throws Exception {

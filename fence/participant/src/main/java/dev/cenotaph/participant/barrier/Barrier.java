@@ -200,13 +200,18 @@ public final class Barrier {
     return commits;
   }
 
-  /** Runs a step once a majority has had the {@link #commits} so far. A lease waits for nobody. */
+  /**
+   * Runs a step once a majority has had the {@link #commits} so far, or a lease bears an outage.
+   */
   public void onceCommitsAreHeard(Runnable then) {
-    if (lease.lengthMs() > 0) {
-      then.run();
-    } else {
-      commits.after(nextRound(), then);
-      request();
+    commits.after(nextRound(), then);
+    request();
+    spareCommitsAnOutage();
+  }
+
+  private void spareCommitsAnOutage() {
+    if (lease.bearsOutage()) {
+      commits.passed(nextRound());
     }
   }
 
@@ -225,6 +230,7 @@ public final class Barrier {
   /** Replaces lost messages, and looks for fences whose notice was lost. */
   public void tick() {
     loop.checkOnLoop();
+    spareCommitsAnOutage();
     if (router.needsRoundToAll(passed < sent)) {
       requestOfAll();
     } else if (commits.needsRound()) {

@@ -195,8 +195,16 @@ public final class HeldLease {
     if (terms == null || installed != null || end.left(loop).toNanos() <= 0) {
       return false;
     }
-    return terms.use() == Lease.Use.ALWAYS
-        || (passed < sent && loop.nanos() - waitingSince >= OUTAGE_NANOS);
+    return terms.use() == Lease.Use.ALWAYS || inOutage();
+  }
+
+  /** Whether the node goes on only because it has its lease. */
+  boolean bearsOutage() {
+    return covers() && inOutage();
+  }
+
+  private boolean inOutage() {
+    return passed < sent && loop.nanos() - waitingSince >= OUTAGE_NANOS;
   }
 
   private int slot(long round) {

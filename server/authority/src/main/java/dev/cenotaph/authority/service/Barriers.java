@@ -68,6 +68,11 @@ public final class Barriers {
     replica.watch(loop, this::announce);
   }
 
+  /** Call it before the first barrier. */
+  public void keepCommitsIn(CommitFile file) {
+    commits.keepIn(file);
+  }
+
   /** Empty if this node must stay silent. */
   public Optional<BarrierReply> answer(BarrierRequest request) {
     checkArgument(request.getRound() != 0, "A barrier's round starts at 1");

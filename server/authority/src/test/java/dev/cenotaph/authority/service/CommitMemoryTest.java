@@ -2,12 +2,24 @@ package dev.cenotaph.authority.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Rider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CommitMemoryTest extends AuthorityFixture {
   @Test
@@ -25,6 +37,78 @@ class CommitMemoryTest extends AuthorityFixture {
 
     for (int sending = 0; sending < 2; sending++) {
       assertThat(ask(from(next).setCommitted(at(4))).getCommittedBefore()).isEqualTo(at(7));
+    }
+  }
+
+  @Test
+  void aMemberThatHasRestartedStillKnows(@TempDir Path dir) throws IOException {
+    Incarnation first = incarnation("ledger-0", 1);
+    Incarnation next = incarnation("ledger-0", 2);
+    afterRestart(
+        dir,
+        memory -> {
+          memory.note(incarnation("ledger-1", 1), at(3));
+          memory.note(first, at(5));
+          memory.note(first, at(7));
+        });
+    afterRestart(dir, memory -> memory.note(next, at(4)));
+
+    afterRestart(
+        dir,
+        memory -> {
+          assertThat(memory.before(next)).contains(at(7));
+          assertThat(memory.before(incarnation("ledger-0", 3))).contains(at(4));
+          assertThat(memory.before(incarnation("ledger-1", 2))).contains(at(3));
+        });
+  }
+
+  @Test
+  void aDamagedSectorCostsOnlyItsOwnCopy(@TempDir Path dir) throws IOException {
+    afterRestart(dir, memory -> memory.note(incarnation("ledger-0", 1), at(5)));
+    afterRestart(dir, memory -> memory.note(incarnation("ledger-1", 1), at(3)));
+    byte[] bytes = Files.readAllBytes(dir.resolve(CommitFile.NAME));
+    bytes[12] ^= 1;
+    Files.write(dir.resolve(CommitFile.NAME), bytes);
+
+    afterRestart(
+        dir,
+        memory -> {
+          assertThat(memory.before(incarnation("ledger-0", 2))).isEmpty();
+          assertThat(memory.before(incarnation("ledger-1", 2))).contains(at(3));
+        });
+  }
+
+  /** The disk takes nothing before the power fails, and the barrier is answered all the same. */
+  @Test
+  void soDoesOneThatLostPowerJustAfterItsAnswer(@TempDir Path dir) throws IOException {
+    var powerCut = new CompletableFuture<Void>();
+    Disk.File real = new FolderDisk(dir).open(CommitFile.NAME);
+    Disk.File slow =
+        Reflection.newProxy(
+            Disk.File.class,
+            (self, method, arguments) -> {
+              if (method.getName().equals("write")) {
+                powerCut.join();
+              }
+              return method.invoke(real, arguments);
+            });
+    try (var file = new CommitFile(Reflection.newProxy(Disk.class, (self, open, name) -> slow))) {
+      CommitMemory memory = new CommitMemory();
+      memory.keepIn(file);
+      memory.note(incarnation("ledger-0", 1), at(7));
+      List<LogMark> known = new ArrayList<>();
+      afterRestart(dir, next -> next.before(incarnation("ledger-0", 2)).ifPresent(known::add));
+      powerCut.complete(null);
+
+      KnownBug.expectedToFail("open-4", () -> assertThat(known).containsExactly(at(7)));
+    }
+  }
+
+  private static void afterRestart(Path dir, Consumer<CommitMemory> steps) throws IOException {
+    try (CommitFile file = new CommitFile(new FolderDisk(dir))) {
+      CommitMemory memory = new CommitMemory();
+      memory.keepIn(file);
+      steps.accept(memory);
     }
   }
 

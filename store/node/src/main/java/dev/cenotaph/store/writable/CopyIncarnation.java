@@ -76,8 +76,9 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private final KnownReplicas replicas;
   private final ConfirmedMark confirmed;
   private final LogRegistry registry;
-  private final HeardAnswers answers = new HeardAnswers();
+  private final HeardAnswers answers;
   private volatile boolean obsolete;
+  private boolean compared;
 
   CopyIncarnation(CopyContext context) throws IOException {
     Recovery.Result recovered =
@@ -100,6 +101,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
         new CopyLog(
             context.identity(), recovered, new CopyLoops(control, feed, apply, env), this::apply);
     store = new StoreIncarnation(context, new CopyFiles(context, log));
+    answers = new HeardAnswers(control, store.fencing()::commitsHeard);
     acks = new Acks(context.ownership(), store::subjectsOfJobs);
     link = new GrpcCopyLink(context, network, threads.network(), log);
     reseed = new Reseed(context, store.fencing());
@@ -124,9 +126,25 @@ final class CopyIncarnation implements CopyHost, Closeable {
     if (!behind || lineage.dropped(before)) {
       confirmed.set(mark);
     }
-    store.fencing().committed(mark, log.writer() != null);
-    if (log.isAlone()) {
-      answers.holdUntil(store.fencing().commitsHeard());
+    tellAuthority();
+    answers.committed();
+  }
+
+  /**
+   * A copy that has not served says nothing, so that the members keep their mark of one that has.
+   */
+  private synchronized void tellAuthority() {
+    if (store.opened()) {
+      store.fencing().committed(confirmed.get(), log.writer() != null);
+    }
+  }
+
+  /** For each round of upkeep while it serves. */
+  void compareWithAuthority() {
+    store.fencing().committedBefore().forEach(mark -> recall(mark, "The authority"));
+    if (!compared) {
+      compared = true;
+      tellAuthority();
     }
   }
 
@@ -371,7 +389,10 @@ final class CopyIncarnation implements CopyHost, Closeable {
     checkState(
         recorded.isDone(),
         "The node has yet to hear from the authority what it has lost; try again");
-    return recorded.join().map(LogMark::getOffset).orElse(0L);
+    return Stream.concat(recorded.join().stream(), store.fencing().committedBefore().stream())
+        .mapToLong(LogMark::getOffset)
+        .max()
+        .orElse(0);
   }
 
   @Override
@@ -385,6 +406,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
    */
   void close(boolean applyAll) throws IOException {
     log.stop().join();
+    answers.finish().join();
     reseed.close();
     link.close();
     control.close();

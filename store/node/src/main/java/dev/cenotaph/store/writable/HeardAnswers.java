@@ -1,37 +1,59 @@
 package dev.cenotaph.store.writable;
 
+import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
 import dev.cenotaph.store.Write;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
- * Holds an only copy's confirmations until the authority has heard of their commit. No other
- * machine would otherwise know of them, if the copy's disk were put back. Thread-safe.
+ * Holds a primary's confirmations until the authority has heard of their commit. No machine might
+ * otherwise know of them, if the disks that have them were put back. Thread-safe.
  */
 final class HeardAnswers {
-  /** The writes are stored, so an authority that has gone away must not leave them in doubt. */
-  private static final long PATIENCE_MS = 1000;
+  /** As long as a write waits for the barrier before its commit. Its outcome is then unknown. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** Once the copy no longer leads, its callers had better ask the one that does. */
+  private static final Duration PARTING_PATIENCE = Duration.ofSeconds(1);
+
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+  private record Held(
+      List<Write> writes,
+      Outcomes client,
+      BooleanSupplier leads,
+      CompletableFuture<Void> heard,
+      long sinceNanos) {}
+
+  private final Loop loop;
+  private final Supplier<CompletableFuture<Void>> tell;
+  private final Queue<Held> held = new ArrayDeque<>();
   private CompletableFuture<Void> heard = CompletableFuture.completedFuture(null);
+  private boolean untold = true;
+  private boolean looking;
+
+  /** {@code tell} completes once the authority has heard of the commits so far. */
+  HeardAnswers(Loop loop, Supplier<CompletableFuture<Void>> tell) {
+    this.loop = loop;
+    this.tell = tell;
+  }
 
   /** Call it at a commit, before that commit's writes are answered. */
-  synchronized void holdUntil(CompletableFuture<Void> commitHeard) {
-    heard = commitHeard.completeOnTimeout(null, PATIENCE_MS, TimeUnit.MILLISECONDS);
+  synchronized void committed() {
+    untold = true;
   }
 
-  private synchronized void answer(Runnable confirmation) {
-    if (heard.isDone()) {
-      confirmation.run();
-    } else {
-      heard = heard.thenRun(confirmation);
-    }
-  }
-
-  Outcomes holding(Outcomes client) {
+  Outcomes holding(Outcomes client, BooleanSupplier leads) {
     return new Outcomes() {
       @Override
       public boolean permitted() {
@@ -40,7 +62,7 @@ final class HeardAnswers {
 
       @Override
       public void accepted(List<Write> writes) {
-        answer(() -> client.accepted(writes));
+        hold(writes, client, leads);
       }
 
       @Override
@@ -53,5 +75,57 @@ final class HeardAnswers {
         client.turnedAway(writes, why);
       }
     };
+  }
+
+  private synchronized void hold(List<Write> writes, Outcomes client, BooleanSupplier leads) {
+    if (untold) {
+      untold = false;
+      heard = tell.get();
+      var unused = heard.thenRunAsync(() -> release(this::isLate), loop);
+    }
+    held.add(new Held(writes, client, leads, heard, loop.nanos()));
+    release(this::isLate);
+  }
+
+  private boolean isLate(Held answer) {
+    Duration patience = answer.leads.getAsBoolean() ? PATIENCE : PARTING_PATIENCE;
+    return loop.nanos() - answer.sinceNanos >= patience.toNanos();
+  }
+
+  private synchronized void release(Predicate<Held> givenUp) {
+    while (!held.isEmpty() && (held.element().heard.isDone() || givenUp.test(held.element()))) {
+      Held next = held.remove();
+      if (next.heard.isDone()) {
+        next.client.accepted(next.writes);
+      } else {
+        next.client.turnedAway(
+            next.writes,
+            TurnedAway.newBuilder()
+                .setCause(TurnedAway.Cause.OUTCOME_UNKNOWN)
+                .setDetail("The write is logged, and cannot be confirmed without the authority")
+                .build());
+      }
+    }
+    if (!held.isEmpty() && !looking) {
+      looking = true;
+      loop.schedule(LOOK_EVERY, this::lookAgain);
+    }
+  }
+
+  private synchronized void lookAgain() {
+    looking = false;
+    release(this::isLate);
+  }
+
+  /** Completes once all that is held so far has an answer, for a copy that has ceased to lead. */
+  synchronized CompletableFuture<Void> finish() {
+    if (held.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long now = loop.nanos();
+    return heard
+        .copy()
+        .completeOnTimeout(null, PARTING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .thenRun(() -> release(answer -> answer.sinceNanos - now <= 0));
   }
 }

@@ -63,11 +63,12 @@ final class Repair {
       throws IOException {
     this.context = context;
     data = context.data();
-    recordedOffset = primary.recordedOffset();
     fences = primary.store().fencing();
     own = primary.soundHolding();
     sources.addAll(own.withBackups(context));
     hearReplicas(primary.replicas().list(), survivors, options.without());
+    // That took a while, in which the members have said what they remember.
+    recordedOffset = primary.recordedOffset();
     List<String> silent = hearOtherCopies(primary.log().loss() == null);
     hearFormerCopies(options.without());
     Optional<Holding> inherited =

@@ -133,7 +133,8 @@ public final class WritableCopy implements NodeRole {
 
   private void write(
       CopyIncarnation now, @Nullable GroupCommit log, List<Write> writes, Outcomes outcomes) {
-    Answers answers = new Answers(now.answers().holding(outcomes));
+    Answers answers =
+        new Answers(now.answers().holding(outcomes, () -> log != null && !log.isClosed()));
     Batch sound = checks.sound(Batch.of(writes), answers);
     if (sound.isEmpty()) {
       return;
@@ -334,7 +335,7 @@ public final class WritableCopy implements NodeRole {
     if (log == null || !store.opened()) {
       return;
     }
-    store.fencing().committedBefore().forEach(mark -> current.recall(mark, "The authority"));
+    current.compareWithAuthority();
     context
         .room()
         .owe(
@@ -485,7 +486,8 @@ public final class WritableCopy implements NodeRole {
   }
 
   CompletableFuture<Void> leave() {
-    return current.log().leave();
+    CopyIncarnation now = current;
+    return now.log().leave().thenCompose(left -> now.answers().finish());
   }
 
   @Override

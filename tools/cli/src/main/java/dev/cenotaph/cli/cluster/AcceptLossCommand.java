@@ -128,8 +128,9 @@ public final class AcceptLossCommand extends NodeCommand {
                     "The log had reached offset %d at least. The writes after offset %d are lost.",
                     report.recordedOffset(),
                     end)
-                : (added.isEmpty() ? "No" : "No later")
-                    + " write that the authority knew of is lost. The log's last moments may be.");
+                : "The authority knows of no write after offset "
+                    + end
+                    + ". If any was confirmed, it is lost.");
       }
     }
     for (String absent : report.absent()) {

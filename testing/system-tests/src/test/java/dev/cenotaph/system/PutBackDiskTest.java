@@ -1,0 +1,63 @@
+package dev.cenotaph.system;
+
+import static dev.cenotaph.system.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.launcher.Topology;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.store.data.Layout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PutBackDiskTest {
+  private static final List<String> NODES =
+      List.of("ledger-0", "authority-0", "authority-1", "authority-2");
+
+  @TempDir Path dir;
+
+  /** The node stays out if the authority's record has the write too, and else raises an alert. */
+  @Test
+  void aLostWriteIsNoticedThoughEveryProcessHasRestarted() throws Exception {
+    var ledger = new StoreSpec("ledger", StoreKind.KEY_VALUE, 1, null);
+    try (TestCluster cluster = TestCluster.up(dir, new Topology(3, List.of(ledger)))) {
+      cluster.put("ledger-0", "ann", 1, "kept").expect(200);
+      Layout disk = Layout.of(cluster.layout.config("ledger-0"));
+      soon()
+          .ignoreException(NoSuchFileException.class)
+          .untilAsserted(() -> copy(disk.writes(), dir.resolve("old-writes")));
+      copy(disk.auditSpool(), dir.resolve("old-spool"));
+      cluster.put("ledger-0", "ann", 1, "lost").expect(200);
+      for (String node : NODES) {
+        cluster.node(node).kill();
+      }
+
+      cluster.wipe("ledger-0");
+      copy(dir.resolve("old-writes"), disk.writes());
+      copy(dir.resolve("old-spool"), disk.auditSpool());
+      for (String node : NODES) {
+        cluster.node(node).start();
+      }
+
+      Path messages = cluster.node("ledger-0").folder().messages();
+      soon()
+          .untilAsserted(
+              () ->
+                  assertThat(Files.readString(messages))
+                      .containsAnyOf("The authority knows of confirmed writes", "may be lost"));
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    FileTrees.delete(to);
+    for (Path path : FileTrees.walk(from)) {
+      Files.copy(path, to.resolve(from.relativize(path)));
+    }
+  }
+}
