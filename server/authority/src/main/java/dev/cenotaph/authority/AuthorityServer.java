@@ -126,13 +126,17 @@ public final class AuthorityServer implements AutoCloseable {
         archiver == null ? () -> archived : archiver::lastMark;
     Function<String, CompletableFuture<Mark>> archivedBy =
         name -> name.equals(members.self()) ? ownMark.get() : members.peer(name).archived();
+    Supplier<CompletableFuture<Mark>> restorable =
+        archiver == null ? () -> archived : archiver::restorable;
+    Function<String, CompletableFuture<Mark>> restorableBy =
+        name -> name.equals(members.self()) ? restorable.get() : members.peer(name).restorable();
     if (archiver != null) {
       logic
           .witnesses()
           .archiveTo(
               new ArchiveWitness(
                   archiver::flush,
-                  () -> members.known().names().stream().map(archivedBy).toList(),
+                  () -> members.known().names().stream().map(restorableBy).toList(),
                   mark -> fences.read(view -> view.controls().applied(mark)).orElse(false)));
     }
     Server rpc =
@@ -141,7 +145,7 @@ public final class AuthorityServer implements AutoCloseable {
             node.grants(),
             List.of(
                 replication.service(),
-                new PeerService(logic, ownMark),
+                new PeerService(logic, ownMark, restorable),
                 new MovesService(logic),
                 levels,
                 new WitnessService(logic.witnesses()),

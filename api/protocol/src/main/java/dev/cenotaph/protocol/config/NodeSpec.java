@@ -89,6 +89,11 @@ public record NodeSpec(
    * one token.
    */
   public String identity() {
-    return standby() ? name.substring(0, name.length() - STANDBY.length()) : name;
+    return identityOf(name);
+  }
+
+  /** The {@link #identity} of the process with this name. */
+  public static String identityOf(String name) {
+    return name.endsWith(STANDBY) ? name.substring(0, name.length() - STANDBY.length()) : name;
   }
 }

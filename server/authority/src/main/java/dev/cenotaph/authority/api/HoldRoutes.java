@@ -148,10 +148,13 @@ final class HoldRoutes {
   }
 
   private void confirm(Context context) {
-    Calls.allowParameters(context, "holds_only");
+    Calls.allowParameters(context, "holds_only", "despite_waiting");
     change(
         context,
-        Control.newBuilder().setConfirmHolds(true).setHoldsOnly(flag(context, "holds_only")));
+        Control.newBuilder()
+            .setConfirmHolds(true)
+            .setHoldsOnly(flag(context, "holds_only"))
+            .setDespiteWaiting(flag(context, "despite_waiting")));
     counts(context);
   }
 

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * Lets the members' archives witness a change.
  *
  * @param flusher brings this node's archive up to date
- * @param marks asks each member for the last mark in its archive
+ * @param marks asks each member for the last mark that its archive could restore
  * @param applied tells the marks of this history
  */
 public record ArchiveWitness(
@@ -21,25 +21,30 @@ public record ArchiveWitness(
     Predicate<Mark> applied)
     implements ArchiveLink {
   @Override
-  public CompletableFuture<Boolean> mostHold(long number) {
+  public CompletableFuture<Copies> copiesOf(long number, Copies enough) {
     List<CompletableFuture<Mark>> answers = marks.get();
-    CompletableFuture<Boolean> most = new CompletableFuture<>();
+    CompletableFuture<Copies> found = new CompletableFuture<>();
     AtomicInteger holders = new AtomicInteger();
-    AtomicInteger others = new AtomicInteger();
+    AtomicInteger heard = new AtomicInteger();
     for (CompletableFuture<Mark> answer : answers) {
       var unused =
           answer.whenComplete(
               (mark, failure) -> {
                 if (failure == null && mark.getNumber() >= number && applied.test(mark)) {
-                  if (2 * holders.incrementAndGet() > answers.size()) {
-                    most.complete(true);
-                  }
-                } else if (2 * others.incrementAndGet() >= answers.size()) {
-                  most.complete(false);
+                  holders.incrementAndGet();
+                }
+                boolean last = heard.incrementAndGet() == answers.size();
+                Copies copies = copies(holders.get(), answers.size());
+                if (last || copies.compareTo(enough) >= 0) {
+                  found.complete(copies);
                 }
               });
     }
-    return most;
+    return found;
+  }
+
+  private static Copies copies(int holders, int members) {
+    return 2 * holders > members ? Copies.MOST : holders > 0 ? Copies.SOME : Copies.NONE;
   }
 
   @Override

@@ -65,6 +65,7 @@ public final class Archiver implements AutoCloseable {
   private volatile boolean backupFailed;
   private volatile boolean failing;
   private volatile @Nullable Mark lastMark;
+  private volatile Mark restorable = Mark.getDefaultInstance();
   private Future<?> backingUp = CompletableFuture.completedFuture(null);
   private volatile long currentAtNanos = System.nanoTime();
   private volatile @Nullable String problem = "The node has not caught up";
@@ -110,6 +111,14 @@ public final class Archiver implements AutoCloseable {
         : CompletableFuture.completedFuture(mark);
   }
 
+  /**
+   * The last command that a recovery could take from this archive. It may be before the {@link
+   * #lastMark}, which needs no backup, and is read after a shipment's commands.
+   */
+  public CompletableFuture<Mark> restorable() {
+    return CompletableFuture.completedFuture(restorable);
+  }
+
   Path folder() {
     return folder.path();
   }
@@ -141,6 +150,7 @@ public final class Archiver implements AutoCloseable {
       }
       problem = why;
       failing = true;
+      restorable = Mark.getDefaultInstance();
       closeShipper();
     }
   }
@@ -156,19 +166,24 @@ public final class Archiver implements AutoCloseable {
     long auditThrough = replication.auditLog().end().index();
     current &= succeeds(replication.fence().catchUp());
     checkStateHas(open.last());
+    Mark shipped = replication.betweenFenceCommands(() -> state().getMark());
     open.ship(head, current ? auditThrough : LogPosition.NONE.index());
     lastMark = open.last().getMark();
     if (!open.isInPlace()) {
       return "Its file was replaced while the node wrote to it";
     }
     long backup = folder.newestBackup();
+    boolean unbroken = backup >= open.last().getUnbrokenFrom();
+    if (unbroken) {
+      restorable = shipped;
+    }
     if (current && backingUp.isDone()) {
       backUpIfDue(open);
     }
     if (!current) {
       return "The node cannot confirm that its state is up to date";
     }
-    if (backup < open.last().getUnbrokenFrom()) {
+    if (!unbroken) {
       return backupFailed ? BACKUP_FAILED : "It waits for a backup";
     }
     currentAtNanos = beganNanos;

@@ -12,7 +12,6 @@ import dev.cenotaph.authority.audit.AuditMerge;
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.Replication;
 import dev.cenotaph.authority.replication.StoppedGroup;
-import dev.cenotaph.authority.service.Quorums;
 import dev.cenotaph.authority.state.ForgottenMove;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Change;
@@ -171,13 +170,10 @@ public final class AuthorityRecovery implements Closeable {
             .collect(toSet());
     Chain longest =
         rebuild.merge(
-            era(survey)
-                .setRevision(number)
-                .addAllKnownShards(shards)
-                .setTotalLoss(lostUnknownWitnesses(state)),
+            era(survey).setRevision(number).addAllKnownShards(shards),
             order.ruling,
             external,
-            this::presentNodes,
+            storeNodes(),
             by);
     ofStores.addAll(hosting.settle(state, behind, by));
     layout.writtenOff().forEach(rebuild::writeOff);
@@ -304,20 +300,10 @@ public final class AuthorityRecovery implements Closeable {
         .orElse(0);
   }
 
-  /** A state that knows no store node cannot miss those that are named as lost. */
-  private boolean lostUnknownWitnesses(Image state) {
-    return state.asLoaded().startedNodes().isEmpty() && !Quorums.vouch(storeNodes(), order.lost);
-  }
-
-  /** A drained node is no lost witness, since the nodes that stayed have witnessed its moves. */
-  private Set<String> presentNodes(Set<String> known) {
-    return storeNodes().containsAll(known) ? known : storeNodes();
-  }
-
   private Set<String> storeNodes() {
     return config.cluster().nodes().stream()
         .filter(node -> node.store() != null)
-        .map(NodeSpec::identity)
+        .map(NodeSpec::name)
         .collect(toSet());
   }
 

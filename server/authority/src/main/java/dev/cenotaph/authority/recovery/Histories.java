@@ -1,8 +1,10 @@
 package dev.cenotaph.authority.recovery;
 
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.recovery.Steps.Step;
@@ -11,19 +13,19 @@ import dev.cenotaph.authority.service.Quorums;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.ControlView;
 import dev.cenotaph.authority.state.RegistryLines;
+import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.SubjectCalls;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Event;
-import dev.cenotaph.authority.state.v1.RegistryLine;
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.protocol.config.NodeSpec;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -147,12 +149,12 @@ record Histories(
         && image.asLoaded().position() == 0
         && images.stream()
             .filter(other -> other.isBackup() || other.asLoaded().position() > 0)
-            .map(Histories::foundedAtMs)
-            .anyMatch(other -> other.isPresent() && !other.equals(foundedAtMs(image)));
+            .mapToLong(Histories::foundedAtMs)
+            .anyMatch(other -> other != 0 && other != foundedAtMs(image));
   }
 
-  private static Optional<Long> foundedAtMs(Image image) {
-    return RegistryLines.of(image.asLoaded()).stream().findFirst().map(RegistryLine::getAtMs);
+  private static long foundedAtMs(Image image) {
+    return RegistryLines.foundedAtMs(image.asLoaded());
   }
 
   /** Whether a store has seen a command that was committed in place of one of this image's. */
@@ -217,34 +219,57 @@ record Histories(
    * Whether every witness of an acknowledged erasure may be lost, or have started on an empty disk.
    * The authority's own disks cannot rule that out, since they may have been put back.
    *
-   * @param present gives today's nodes for those that the image knows
+   * <p>An image that has every survivor's mark knows who the witnesses were, since a node becomes
+   * one only once half of the others have seen it join. Otherwise any configured node may have
+   * been.
+   *
+   * @param configured the names of the store nodes and second agents in the configuration
    */
-  boolean mayLackErasures(Image image, UnaryOperator<Set<String>> present) {
+  boolean mayLackErasures(Image image, Set<String> configured) {
     View loaded = image.asLoaded();
-    Set<String> nodes = new HashSet<>(present.apply(loaded.startedNodes()));
-    if (nodes.isEmpty()) {
-      stores.forEach(store -> nodes.add(store.name()));
+    Set<String> nodes = loaded.startedNodes();
+    if (nodes.isEmpty() || !witnessed.stream().allMatch(loaded.controls()::remembers)) {
+      nodes = inService(configured, loaded);
     }
-    Set<String> silent = new HashSet<>(nodes);
+    Set<String> silent = new HashSet<>(Sets.union(nodes, configured));
     Streams.forEachPair(
         stores.stream(),
         witnessed.stream(),
         (store, mark) -> {
-          if (mark.getNumber() > 0
-              && !isOfAnotherFounding(mark, image)
-              && (store.length() > 0 || loaded.position() == 0)) {
+          if (isOfSameFounding(mark, image) && (store.length() > 0 || loaded.position() == 0)) {
             silent.remove(store.name());
           }
         });
-    return !Quorums.vouch(nodes, silent);
+    return !Quorums.vouch(nodes, configured, silent);
   }
 
-  /** An authority that is started empty gives marks to nodes that have lost their own. */
-  private boolean isOfAnotherFounding(Mark mark, Image base) {
-    return foundedAtMs(base).isPresent()
-        && images.stream()
+  private static Set<String> inService(Set<String> configured, View view) {
+    Set<String> retired =
+        view.stores().stream()
+            .filter(store -> store.retired() != null)
+            .map(StoreStatus::name)
+            .collect(toSet());
+    return configured.stream()
+        .map(NodeSpec::identityOf)
+        .filter(node -> !retired.contains(StoreSpec.storeOfNode(node)))
+        .collect(toSet());
+  }
+
+  /**
+   * An authority that is started empty gives marks to nodes that have lost their own. Those of
+   * 0.4.0 name no founding, and so go by the disk that issued them.
+   */
+  private boolean isOfSameFounding(Mark mark, Image base) {
+    LongStream issuers =
+        images.stream()
             .filter(other -> !other.isBackup() && other.era() == 0 && applied(other, mark))
-            .anyMatch(other -> !foundedAtMs(other).equals(foundedAtMs(base)));
+            .mapToLong(Histories::foundedAtMs);
+    return mark.getNumber() > 0
+        && LongStream.concat(issuers, LongStream.of(mark.getFoundedAtMs(), foundedAtMs(base)))
+                .filter(atMs -> atMs != 0)
+                .distinct()
+                .count()
+            <= 1;
   }
 
   /**

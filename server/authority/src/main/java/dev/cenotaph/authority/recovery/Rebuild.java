@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** Makes one state of all the sources, by carrying out a {@link Plan} on their base. */
 final class Rebuild {
@@ -49,7 +48,7 @@ final class Rebuild {
       Recover.Builder recover,
       Ruling ruling,
       Set<String> externalStores,
-      UnaryOperator<Set<String>> presentNodes,
+      Set<String> configuredNodes,
       String by) {
     Chain longest = sources.longest();
     recover.addAllIdLeaps(sources.ids(longest, recover.getRevision()).leaps());
@@ -70,7 +69,7 @@ final class Rebuild {
 
     Histories histories = sources.histories();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
-    recover.setTotalLoss(recover.getTotalLoss() || histories.mayLackErasures(state, presentNodes));
+    recover.setTotalLoss(histories.mayLackErasures(state, configuredNodes));
     SurvivingOrders orders = new SurvivingOrders(state, sources.forks(), histories.stores(), notes);
     recover.addAllKnownDisks(orders.disks());
     if (recover.getBehind()) {

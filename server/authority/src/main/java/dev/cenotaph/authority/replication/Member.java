@@ -29,6 +29,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -167,6 +168,10 @@ final class Member implements Group, AutoCloseable {
 
   CommittedLog log() {
     return new RatisLog(requireNonNull(server).log(), applied);
+  }
+
+  <T> T betweenCommands(Supplier<T> reader) {
+    return requireNonNull(server).betweenCommands(reader);
   }
 
   void saveTo(Path raft) throws IOException {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -137,6 +138,10 @@ final class RatisMachine extends BaseStateMachine {
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     applied.advanceByCommand(new LogPosition(entry.getTerm(), entry.getIndex()));
     return answer;
+  }
+
+  synchronized <T> T betweenCommands(Supplier<T> reader) {
+    return reader.get();
   }
 
   @Override

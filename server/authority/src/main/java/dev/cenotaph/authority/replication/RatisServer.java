@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -361,6 +362,10 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
 
   void saveTo(Path folder) throws IOException {
     machine.saveTo(folder);
+  }
+
+  <T> T betweenCommands(Supplier<T> reader) {
+    return machine.betweenCommands(reader);
   }
 
   RaftLog log() {

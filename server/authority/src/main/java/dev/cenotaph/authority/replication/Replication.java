@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** An authority node's membership of the fence group and the audit group. */
 public final class Replication implements AutoCloseable {
@@ -55,6 +56,11 @@ public final class Replication implements AutoCloseable {
 
   public Group audit() {
     return audit;
+  }
+
+  /** Reads the state at a moment when the {@link #fenceLog} shows all that it has applied. */
+  public <T> T betweenFenceCommands(Supplier<T> reader) {
+    return fence.betweenCommands(reader);
   }
 
   /** Only once started. */

@@ -37,6 +37,12 @@ final class HoldLedger {
       "The authority was recovered and may have lost legal holds, so it erases nobody. Check the"
           + " holds, confirm them in the console or with \"cenotaph hold confirm\", and ask again";
 
+  private static final String STILL_WAITING =
+      "The stores stay closed, because they would serve the subjects whose requests still wait. See"
+          + " \"cenotaph erasures --state waiting\" and \"--state held\". If one repeats a lost"
+          + " erasure, let it start first. If none does, run \"cenotaph hold confirm"
+          + " --despite-waiting\"";
+
   /** The limit on holds in force for a command that names none. */
   private static final int DEFAULT_MAX_ACTIVE = 100_000;
 
@@ -232,6 +238,10 @@ final class HoldLedger {
       return conflict(whyUnconfirmed());
     }
     boolean opens = storesClosed && !order.getHoldsOnly();
+    // Nothing can have been repeated while the holds were unconfirmed.
+    if (opens && !unconfirmed && !order.getDespiteWaiting() && !requests.waiting().isEmpty()) {
+      return conflict(STILL_WAITING);
+    }
     if (unconfirmed || order.getUnwitnessed() || opens) {
       unconfirmed = false;
       storesClosed &= !opens;

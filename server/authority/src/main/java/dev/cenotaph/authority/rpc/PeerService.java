@@ -22,8 +22,13 @@ import java.util.function.Supplier;
 public final class PeerService extends PeerGrpc.PeerImplBase {
   private final AuthorityNode node;
   private final Supplier<CompletableFuture<Mark>> archived;
+  private final Supplier<CompletableFuture<Mark>> restorable;
 
-  public PeerService(AuthorityNode node, Supplier<CompletableFuture<Mark>> archived) {
+  public PeerService(
+      AuthorityNode node,
+      Supplier<CompletableFuture<Mark>> archived,
+      Supplier<CompletableFuture<Mark>> restorable) {
+    this.restorable = restorable;
     this.archived = archived;
     this.node = node;
   }
@@ -39,6 +44,12 @@ public final class PeerService extends PeerGrpc.PeerImplBase {
   public void archived(ArchivedRequest request, StreamObserver<Mark> reply) {
     Callers.require(Role.NODE);
     Replies.send(archived.get(), reply);
+  }
+
+  @Override
+  public void restorable(ArchivedRequest request, StreamObserver<Mark> reply) {
+    Callers.require(Role.NODE);
+    Replies.send(restorable.get(), reply);
   }
 
   @Override

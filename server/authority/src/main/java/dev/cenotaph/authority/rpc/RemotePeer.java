@@ -60,7 +60,16 @@ public final class RemotePeer implements Peer {
 
   /** The last mark in the node's archive. Release 0.4.0 gives none, and checks its own. */
   public CompletableFuture<Mark> archived() {
-    return call(PeerGrpc.getArchivedMethod(), ArchivedRequest.getDefaultInstance(), DEADLINE)
+    return askArchive(PeerGrpc.getArchivedMethod());
+  }
+
+  /** The last mark that the node's archive could restore. Release 0.4.0 gives none. */
+  public CompletableFuture<Mark> restorable() {
+    return askArchive(PeerGrpc.getRestorableMethod());
+  }
+
+  private CompletableFuture<Mark> askArchive(MethodDescriptor<ArchivedRequest, Mark> method) {
+    return call(method, ArchivedRequest.getDefaultInstance(), DEADLINE)
         .exceptionallyCompose(
             failure ->
                 Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED

@@ -82,9 +82,9 @@ final class Access {
     return outcome;
   }
 
-  /** See {@link Witnesses#confirm}. */
-  CompletableFuture<Boolean> confirm(Outcome outcome) {
-    return witnesses.confirm(outcome.getMark());
+  /** See {@link Witnesses#confirmable}. */
+  CompletableFuture<Lack> confirm(Outcome outcome) {
+    return witnesses.confirmable(outcome.getMark());
   }
 
   /**
@@ -103,14 +103,7 @@ final class Access {
   }
 
   private CompletableFuture<Void> vouchFor(long mark) {
-    return witnesses
-        .acknowledgeable(mark)
-        .thenAccept(
-            witnessed -> {
-              if (!witnessed) {
-                throw UnavailableException.unwitnessed("The change");
-              }
-            });
+    return witnesses.acknowledgeable(mark).thenAccept(lack -> lack.check("The change"));
   }
 
   /**

@@ -155,16 +155,15 @@ public final class Controls {
 
   /**
    * For a change that spares a subject from erasure, whose loss must never pass unnoticed. It fails
-   * as unavailable, with the change in force, unless half of the store nodes have witnessed it.
+   * as unavailable, with the change in force, unless half of the store nodes have witnessed it, and
+   * any archive has it.
    */
   public CompletableFuture<Outcome> confirmed(Outcome outcome, String what) {
     return access
         .confirm(outcome)
         .thenApply(
-            witnessed -> {
-              if (!witnessed) {
-                throw UnavailableException.unwitnessed(what);
-              }
+            lack -> {
+              lack.check(what);
               return outcome;
             });
   }

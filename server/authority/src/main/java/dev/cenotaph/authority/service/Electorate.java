@@ -1,6 +1,7 @@
 package dev.cenotaph.authority.service;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -50,13 +51,21 @@ final class Electorate {
         Quorums.byHalf(view.startedNodes(), holds), Quorums.byHalf(view.electors(), holds));
   }
 
-  /** The same, but no one store holds it back, even the only one. */
-  long confirmedDespiteOneStore(View view) {
-    return Math.min(despiteOneStore(view.startedNodes()), despiteOneStore(view.electors()));
+  /**
+   * The same, but neither one of several stores holds it back, nor a first agent whose second is
+   * among the {@code processes}.
+   */
+  long confirmedDespiteOneStore(View view, Set<String> processes) {
+    return Math.min(
+        despiteOneStore(view.startedNodes(), processes),
+        despiteOneStore(view.electors(), processes));
   }
 
-  private long despiteOneStore(Set<String> nodes) {
-    return Math.max(Quorums.byHalf(nodes, holds), Quorums.byAllButOneStore(nodes, holds));
+  private long despiteOneStore(Set<String> nodes, Set<String> processes) {
+    return Longs.max(
+        Quorums.byHalf(nodes, holds),
+        Quorums.byAllButOneStore(nodes, holds),
+        Quorums.byHalf(Quorums.withSecondAgents(nodes, processes), holds));
   }
 
   /** For when a node has shown its mark. */

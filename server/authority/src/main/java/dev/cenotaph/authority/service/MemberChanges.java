@@ -103,7 +103,7 @@ final class MemberChanges {
   private CompletableFuture<Void> witnessed(long mark) {
     return witnesses
         .await(mark)
-        .thenCompose(offered -> witnesses.confirm(mark))
+        .thenCompose(offered -> witnesses.heldByHalf(mark))
         .thenAccept(
             confirmed -> {
               if (!confirmed) {

@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.service;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.google.common.collect.Sets;
 import dev.cenotaph.authority.replication.Budget;
 import dev.cenotaph.authority.state.CopyId;
@@ -9,6 +11,7 @@ import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.config.ClusterMap;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.Mark;
 import java.time.Duration;
@@ -47,7 +50,7 @@ final class RollbackCheck {
   private static final String WAITING =
       "The whole authority has started, and serves nothing until more than half of the store"
           + " nodes, of at least two stores if there are two, have shown that its disks are not"
-          + " old. Start them, and mount any archive. If you cannot, and you"
+          + " old. Start them and any second agents, and mount any archive. If you cannot, and you"
           + " know that no disk was put back, run \"cenotaph hold confirm\"";
 
   private static final String WAITING_FOR_ARCHIVE =
@@ -76,6 +79,12 @@ final class RollbackCheck {
   /** The copies whose last mark this history lacks. */
   private final Set<CopyId> contradicting = new HashSet<>();
 
+  /** The second agents in this node's configuration. */
+  final Set<String> secondAgents;
+
+  /** Those that have shown no mark of this history since this process started. */
+  private final Set<String> silentSecondAgents;
+
   private final Set<String> askedMembers = new HashSet<>();
   private final Set<String> clearedMembers = new HashSet<>();
   private final Runnable countSoon;
@@ -93,6 +102,12 @@ final class RollbackCheck {
     this.cluster = cluster;
     this.replica = replica;
     this.links = links;
+    secondAgents =
+        cluster.nodes().stream()
+            .filter(NodeSpec::standby)
+            .map(NodeSpec::name)
+            .collect(toUnmodifiableSet());
+    silentSecondAgents = new HashSet<>(secondAgents);
     countSoon = Replica.coalesced(loop, this::count);
     settled =
         new Watermark(
@@ -183,6 +198,13 @@ final class RollbackCheck {
     }
   }
 
+  /** The same for a second agent, which has a mark of its own. */
+  void heardSecondAgent(String name, Mark mark) {
+    if (mark.getNumber() > 0 && silentSecondAgents.remove(name)) {
+      countSoon.run();
+    }
+  }
+
   /** This history lacks the copy's mark. Returns whether that is news. */
   boolean contradicted(CopyId copy) {
     agreeing.remove(copy);
@@ -234,7 +256,7 @@ final class RollbackCheck {
           && (anyCalled || view.storesInService().isEmpty());
     }
     Set<String> electors = view.electors();
-    Set<String> silent = new HashSet<>();
+    Set<String> silent = new HashSet<>(silentSecondAgents);
     for (CopyId copy : view.startedCopies()) {
       // An elector with no mark has lost it, and with it whatever it witnessed.
       boolean newcomer = blank.contains(copy) && !electors.contains(copy.node());
@@ -244,7 +266,9 @@ final class RollbackCheck {
       }
     }
     BiPredicate<Set<String>, Set<String>> enough =
-        resumedBesideCleared() ? Quorums::mostVouch : Quorums::vouch;
+        resumedBesideCleared()
+            ? Quorums::mostVouch
+            : (nodes, unheard) -> Quorums.vouch(nodes, secondAgents, unheard);
     return enough.test(started, silent) && (electors.isEmpty() || enough.test(electors, silent));
   }
 

@@ -22,11 +22,4 @@ public final class UnavailableException extends RuntimeException {
   static UnavailableException tooMany(String what) {
     return new UnavailableException("Too many " + what + " are waiting on this authority node");
   }
-
-  static UnavailableException unwitnessed(String what) {
-    return new UnavailableException(
-        what
-            + " is in force, but not confirmed. More than half of the store nodes are silent, so its loss with the"
-            + " authority's disks could go unnoticed. Start them, and ask again. If they are running, see whether an alert asks for a recovery");
-  }
 }

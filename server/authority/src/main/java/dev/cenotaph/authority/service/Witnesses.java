@@ -1,15 +1,19 @@
 package dev.cenotaph.authority.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.authority.service.ArchiveLink.Copies;
 import dev.cenotaph.authority.state.CopyId;
+import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.Incarnation;
@@ -152,44 +156,69 @@ public final class Witnesses {
    * Whether half of the store nodes hold a mark, or come to within seconds. Only then is its loss
    * sure to be noticed. Any thread may call.
    */
-  CompletableFuture<Boolean> confirm(long mark) {
-    return soon(() -> CompletableFuture.completedFuture(reaches(electorate::confirmed, mark)));
+  CompletableFuture<Boolean> heldByHalf(long mark) {
+    return soon(() ->
+            completedFuture(reaches(electorate::confirmed, mark) ? Lack.NOTHING : Lack.WITNESSES))
+        .thenApply(Lack.NOTHING::equals);
+  }
+
+  /** Like {@link #heldByHalf}, but an archive must have the command too, if one is kept. */
+  CompletableFuture<Lack> confirmable(long mark) {
+    return soon(
+        () ->
+            reaches(electorate::confirmed, mark)
+                ? inAnArchive(mark)
+                : completedFuture(Lack.WITNESSES));
   }
 
   /**
-   * Like {@link #confirm}, but the nodes of all stores but one will do, and so will the archive.
-   * Any thread may call.
+   * Like {@link #confirmable}, but the nodes of all stores but one will do as witnesses, and so
+   * will most members' archives.
    */
-  CompletableFuture<Boolean> acknowledgeable(long mark) {
+  CompletableFuture<Lack> acknowledgeable(long mark) {
     return soon(
         () ->
-            reaches(electorate::confirmedDespiteOneStore, mark)
-                ? CompletableFuture.completedFuture(true)
-                : archive.mostHold(mark));
+            reaches(view -> electorate.confirmedDespiteOneStore(view, check.secondAgents), mark)
+                ? inAnArchive(mark)
+                : archive
+                    .copiesOf(mark, Copies.MOST)
+                    .thenApply(copies -> copies == Copies.MOST ? Lack.NOTHING : Lack.WITNESSES));
+  }
+
+  private CompletableFuture<Lack> inAnArchive(long mark) {
+    return archive
+        .copiesOf(mark, Copies.SOME)
+        .thenApply(copies -> copies == Copies.NONE ? Lack.ARCHIVE : Lack.NOTHING);
   }
 
   private boolean reaches(Function<View, Long> confirmed, long mark) {
     return replica.read(view -> confirmed.apply(view) >= mark).orElse(false);
   }
 
-  private CompletableFuture<Boolean> soon(Supplier<CompletableFuture<Boolean>> test) {
-    CompletableFuture<Boolean> passed = new CompletableFuture<>();
-    loop.execute(() -> repeat(test, loop.nanos() + CONFIRMATION.toNanos(), passed));
-    return passed;
+  private CompletableFuture<Lack> soon(Supplier<CompletableFuture<Lack>> test) {
+    CompletableFuture<Lack> verdict = new CompletableFuture<>();
+    loop.execute(() -> repeat(test, loop.nanos() + CONFIRMATION.toNanos(), verdict));
+    return verdict;
   }
 
+  /** The tests overlap, so that a silent member delays no verdict that the others can give. */
   private void repeat(
-      Supplier<CompletableFuture<Boolean>> test, long until, CompletableFuture<Boolean> passed) {
+      Supplier<CompletableFuture<Lack>> test, long until, CompletableFuture<Lack> verdict) {
+    if (verdict.isDone()) {
+      return;
+    }
+    boolean last = loop.nanos() - until >= 0;
     var unused =
         test.get()
             .thenAccept(
-                held -> {
-                  if (held || loop.nanos() - until >= 0) {
-                    passed.complete(held);
-                  } else {
-                    loop.schedule(POLL.dividedBy(10), () -> repeat(test, until, passed));
+                lack -> {
+                  if (last || lack == Lack.NOTHING) {
+                    verdict.complete(lack);
                   }
                 });
+    if (!last && !verdict.isDone()) {
+      loop.schedule(POLL.dividedBy(10), () -> repeat(test, until, verdict));
+    }
   }
 
   private CompletableFuture<AttestReply> judge(Attestation request) {
@@ -229,7 +258,9 @@ public final class Witnesses {
     }
     Mark counted = request.getSecondAgent() ? Mark.getDefaultInstance() : call.shown;
     node.holds = Math.max(node.holds, counted.getNumber());
-    if (!request.getSecondAgent()) {
+    if (request.getSecondAgent()) {
+      rememberSecondAgent(request);
+    } else {
       node.silentAt = loop.nanos() + SILENCE.toNanos();
     }
     if (request.getChallenge() == challenge) {
@@ -242,6 +273,15 @@ public final class Witnesses {
     hurrySoon.run();
     electorate.reviewSoon(ready);
     return call.reply;
+  }
+
+  private void rememberSecondAgent(Attestation request) {
+    String name = NodeSpec.standbyName(request.getNode());
+    Node agent = nodes.computeIfAbsent(name, unheard -> new Node(contactDueAt));
+    agent.holds = Math.max(agent.holds, request.getMark().getNumber());
+    if (request.getChallenge() == challenge) {
+      check.heardSecondAgent(name, request.getMark());
+    }
   }
 
   private CompletableFuture<AttestReply> forgotten(Attestation request, Access ready) {
@@ -261,7 +301,12 @@ public final class Witnesses {
         request.getNode());
     Control.Builder alarm = Control.newBuilder().setForgotten(request);
     // Feature level 4 would refuse the alarm with these.
-    alarm.getForgottenBuilder().getMarkBuilder().clearSigningKeys().clearKeysSeal();
+    alarm
+        .getForgottenBuilder()
+        .getMarkBuilder()
+        .clearSigningKeys()
+        .clearKeysSeal()
+        .clearFoundedAtMs();
     return ready
         .commit(Change.newBuilder().setBy(request.getNode()).setControl(alarm).build())
         .thenApply(recorded -> reply);
@@ -289,8 +334,9 @@ public final class Witnesses {
         .map(
             view -> {
               SealKey key = view.controls().sealKey();
-              return key.listingKeys(
-                  key.sealed(view.controls().saved().getMark()), signingKeys.get());
+              Mark.Builder mark = view.controls().saved().getMark().toBuilder();
+              mark.setFoundedAtMs(RegistryLines.foundedAtMs(view));
+              return key.listingKeys(key.sealed(mark.build()), signingKeys.get());
             });
   }
 

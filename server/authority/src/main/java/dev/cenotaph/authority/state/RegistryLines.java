@@ -34,6 +34,11 @@ public final class RegistryLines {
     return lines;
   }
 
+  /** The time of the first line, which tells one authority from another, or 0 if there is none. */
+  public static long foundedAtMs(View view) {
+    return of(view).stream().findFirst().map(RegistryLine::getAtMs).orElse(0L);
+  }
+
   /** Whether one of the lines is about the same change, whoever made it and when. */
   public static boolean tellsOf(List<RegistryLine> lines, RegistryLine change) {
     return lines.stream()

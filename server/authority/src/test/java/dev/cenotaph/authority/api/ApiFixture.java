@@ -109,7 +109,7 @@ final class ApiFixture implements AutoCloseable {
             CompletableFuture.completedFuture(Mark.getDefaultInstance()),
             new AuthorityNode.Loops(loop, loop));
     // The scripted stores keep no marks.
-    authority.witnesses().archiveTo(mark -> CompletableFuture.completedFuture(true));
+    authority.witnesses().archiveTo((mark, enough) -> CompletableFuture.completedFuture(enough));
     audit = new AuditLog(refusals, auditGroup, loop, authority::checkCurrent);
     AuthorityApi api = own(new AuthorityApi(node.config(), authority.operations(), audit));
     proof = own(new ProofApi("test", authority.operations(), audit));

@@ -58,7 +58,9 @@ class WebhookDeliveryTest extends ApiTest {
     awaitAccepted("erasure.held bob");
     assertThat(accepted).doesNotContain("erasure.acknowledged ann");
 
-    api.authority.witnesses().archiveTo(mark -> CompletableFuture.completedFuture(true));
+    api.authority
+        .witnesses()
+        .archiveTo((mark, enough) -> CompletableFuture.completedFuture(enough));
 
     awaitAccepted("erasure.acknowledged ann");
   }

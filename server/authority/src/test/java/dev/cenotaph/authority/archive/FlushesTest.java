@@ -2,7 +2,6 @@ package dev.cenotaph.authority.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.core.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,15 +29,6 @@ class FlushesTest {
 
     thread.remove().run();
     assertThat(madeWhileShipping.get(0)).isDone();
-  }
-
-  @Test
-  void aChangeThatAHungArchiveLacksIsNotAcknowledged() {
-    flushes = new Flushes(thread::add, () -> {}, Duration.ofMillis(50));
-
-    boolean acknowledged = flushes.request().handle((any, failure) -> failure == null).join();
-
-    KnownBug.expectedToFail("open-3", () -> assertThat(acknowledged).isFalse());
   }
 
   @Test

@@ -72,6 +72,20 @@ class LostFactsTest {
   }
 
   @Test
+  void norIfItsDisksHaveBeenWipedAgain(@TempDir Path dir) {
+    try (Timeline mistake = new Timeline(dir)) {
+      found.store("ledger-0", mistake.refuse("bo").register("ledger"));
+      assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+    }
+  }
+
+  @Test
+  void aLostSecondAgentMayHaveBeenTheOnlyStoresOnlyWitness() {
+    found.store("ledger-0", before).configured.add("ledger-0-standby");
+    assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+  }
+
+  @Test
   void storesThatKeptTheirFencesAreNotClosed() {
     View restored = found.store("ledger-0", now).recover().state().view();
     assertThat(restored.controls().holds().storesClosed()).isEmpty();

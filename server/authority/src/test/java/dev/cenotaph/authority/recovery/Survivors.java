@@ -2,6 +2,7 @@ package dev.cenotaph.authority.recovery;
 
 import dev.cenotaph.authority.replication.LogPosition;
 import dev.cenotaph.authority.replication.StoppedGroup;
+import dev.cenotaph.authority.state.RegistryLines;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.v1.Mark;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -20,6 +22,7 @@ final class Survivors implements AutoCloseable {
   final List<Chain> stores = new ArrayList<>();
   final List<Mirrored> mirrors = new ArrayList<>();
   final List<Mark> marks = new ArrayList<>();
+  final Set<String> configured = new HashSet<>();
   private final List<Image> opened = new ArrayList<>();
   private final Path dir;
   int hubs;
@@ -67,7 +70,11 @@ final class Survivors implements AutoCloseable {
 
   Survivors store(String name, Timeline history) {
     stores.add(history.store(name));
-    marks.add(history.mark());
+    configured.add(name);
+    marks.add(
+        history.mark().toBuilder()
+            .setFoundedAtMs(RegistryLines.foundedAtMs(history.view()))
+            .build());
     return this;
   }
 
@@ -86,7 +93,7 @@ final class Survivors implements AutoCloseable {
     var hosting = new SurvivingHosting(hubs, sorted.standing(), stores);
     rebuild.notes().addAll(hosting.registerForgotten(sorted.base(), "olga"));
     boolean behind = sorted.histories().mayBeBehind(sorted.base());
-    rebuild.merge(Recover.newBuilder().setRevision(era), ruling, Set.of(), nodes -> nodes, "olga");
+    rebuild.merge(Recover.newBuilder().setRevision(era), ruling, Set.of(), configured, "olga");
     rebuild.notes().addAll(hosting.settle(sorted.base(), behind, "olga"));
     return new Result(sorted.base(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
   }

@@ -6,15 +6,36 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cenotaph.authority.state.FenceState;
 import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.protocol.v1.Standing;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClosedStoresTest extends AuthorityFixture {
-  @Test
-  void afterATotalLossNoNodeStartsUntilTheLostErasuresAreRepeated() {
+  @BeforeEach
+  void recoverFromATotalLoss() {
+    Hold.Builder hold = Hold.newBuilder().setSubject("bo");
+    answer(authority.controls().change(Control.newBuilder().setPlace(hold), "olga"));
     Command.Builder recovery = Command.newBuilder().setFormat(FenceState.FORMAT);
     recovery.addChangesBuilder().getRecoverBuilder().setRevision(1L << 40).setTotalLoss(true);
     cluster.commit(recovery.build().toByteString());
+  }
+
+  @Test
+  void aRepeatedErasureThatStillWaitsKeepsTheStoresClosed() {
+    confirmHolds(true);
+    answer(authority.erase(List.of(change("bo", 0)), "olga"));
+    assertThatThrownBy(() -> confirmHolds(false)).hasMessageContaining("--despite-waiting");
+    assertThatThrownBy(this::startLedger).hasMessageContaining("Repeat the lost erasures");
+
+    Control.Builder order = Control.newBuilder().setConfirmHolds(true).setDespiteWaiting(true);
+    answer(authority.controls().change(order, "olga"));
+    assertThat(startLedger()).isEqualTo(Standing.CURRENT);
+  }
+
+  @Test
+  void afterATotalLossNoNodeStartsUntilTheLostErasuresAreRepeated() {
     assertThatThrownBy(this::startLedger).hasMessageContaining("--holds-only");
 
     confirmHolds(true);

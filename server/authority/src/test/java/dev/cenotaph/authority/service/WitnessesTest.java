@@ -9,10 +9,12 @@ import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.SealKey;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
+import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.TokenChange;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.MacKey;
+import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
@@ -144,19 +146,90 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
-  void norOneThatWasMadeWhileTheOnlyStoreWasDown(@TempDir Path folder) {
+  void noErasureIsAcknowledgedWhileTheOnlyStoreIsDown() {
+    answer(authority.retire("search", "ann"));
+    cluster.vouch(greet("ledger-0", NONE).getNewest(), "ledger-0", "ledger-1");
+    loop.pass(Duration.ofSeconds(5));
+    assertUnconfirmed(erasureBy(remote()), "store nodes are silent");
+    assertThat(answer(authority.erasure(1)).orElseThrow().getPendingStoresList())
+        .containsExactly("ledger");
+
+    CompletableFuture<?> again = erasureBy(remote());
+    cluster.vouch(greet("ledger-0", NONE).getNewest(), "ledger-0");
+    loop.pass(Duration.ofMillis(200));
+    assertThat(again).isCompleted();
+  }
+
+  @Test
+  void theOnlyStoresSecondAgentsAreWitnessesAndSoMustVouch() {
     answer(authority.retire("search", "ann"));
     Mark old = greet("ledger-0", NONE).getNewest();
+    List<String> firsts = List.of("ledger-0", "ledger-1");
+    List<NodeSpec> seconds =
+        firsts.stream()
+            .map(
+                node ->
+                    new NodeSpec(
+                        NodeSpec.standbyName(node), "ledger", 0, "", "", List.of(), "", ""))
+            .toList();
+    cluster.members.forEach(
+        member -> member.start(new ClusterMap(MAP.id(), MAP.stores(), seconds)));
+    authority = node(0).operations();
+    loop.pass(Duration.ofSeconds(1));
     cluster.vouch(old, "ledger-0", "ledger-1");
     loop.pass(Duration.ofSeconds(5));
-    List<ByteString> snapshot = List.copyOf(cluster.committed);
-    assertThat(erasureBy(remote())).isCompleted();
+    assertThat(node(0).notServing()).isPresent();
 
-    putBack(snapshot, folder);
-    cluster.vouch(old, "ledger-0", "ledger-1");
-    loop.pass(Duration.ofSeconds(1));
+    firsts.forEach(node -> vouchAsSecondAgent(node, old));
+    loop.pass(Duration.ofSeconds(5));
+    CompletableFuture<?> erasure = erasureBy(remote());
+    assertThat(erasure).isNotDone();
+    firsts.forEach(node -> vouchAsSecondAgent(node, newest()));
+    loop.pass(Duration.ofMillis(200));
+    assertThat(erasure).isCompleted();
+  }
 
-    KnownBug.expectedToFail("open-2", () -> assertThat(node(0).notServing()).isPresent());
+  private void vouchAsSecondAgent(String node, Mark mark) {
+    cluster.vouch(Attestation.newBuilder().setNode(node).setMark(mark).setSecondAgent(true));
+  }
+
+  @Test
+  void aChangeThatEveryNodeHasWitnessedIsNotConfirmedUntilAnArchiveHasIt() {
+    Mark late = attend();
+    archivesHold(late, NONE, MADE_UP);
+    CompletableFuture<?> erasure = erasureBy(remote());
+    CompletableFuture<?> hold =
+        settled(hold().thenCompose(placed -> authority.controls().confirmed(placed, "The hold")));
+    attend();
+    assertUnconfirmed(erasure, "No archive has it");
+    assertUnconfirmed(hold, "No archive has it");
+
+    CompletableFuture<?> again = erasureBy(remote());
+    archivesHold(late, NONE, attend());
+    assertThat(again).isCompleted();
+  }
+
+  @Test
+  void aSilentMemberDoesNotHideThatAnotherArchiveHasCaughtUp() {
+    var answers = List.of(CompletableFuture.completedFuture(NONE), new CompletableFuture<Mark>());
+    node(0)
+        .witnesses()
+        .archiveTo(new ArchiveWitness(ArchiveLink.NONE::flush, () -> answers, mark -> true));
+    CompletableFuture<?> erasure = erasureBy(remote());
+    Mark mark = attend();
+    assertThat(erasure).isNotDone();
+    archivesHold(mark, NONE, NONE);
+    assertThat(erasure).isCompleted();
+  }
+
+  private void assertUnconfirmed(CompletableFuture<?> change, String why) {
+    loop.pass(Duration.ofSeconds(6));
+    assertThatThrownBy(() -> answer(change))
+        .hasMessageContainingAll("in force, but not confirmed", why);
+  }
+
+  private Mark newest() {
+    return authority.controls().peek(view -> view.controls().saved().getMark()).orElseThrow();
   }
 
   @Test
@@ -191,7 +264,7 @@ class WitnessesTest extends AuthorityFixture {
   void mostArchivesWitnessAnErasureWhileEveryStoreIsDown() {
     letElectorsFallSilent();
     CompletableFuture<?> erasure = erasureBy(remote());
-    Mark mark = authority.controls().peek(view -> view.controls().saved().getMark()).orElseThrow();
+    Mark mark = newest();
 
     archivesHold(mark, NONE, MADE_UP);
     assertThat(erasure).isNotDone();
@@ -531,7 +604,7 @@ class WitnessesTest extends AuthorityFixture {
     return erasure();
   }
 
-  private CompletableFuture<?> hold() {
+  private CompletableFuture<Outcome> hold() {
     Hold.Builder hold = Hold.newBuilder().setSubject("ann");
     return authority.controls().change(Control.newBuilder().setPlace(hold), "olga");
   }

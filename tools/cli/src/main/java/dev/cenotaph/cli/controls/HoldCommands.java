@@ -130,6 +130,12 @@ public final class HoldCommands {
             "After a total loss, keep the stores closed while you repeat the lost erasures.")
     boolean holdsOnly;
 
+    @Option(
+        names = "--despite-waiting",
+        description =
+            "After --holds-only, open the stores though requests wait, since none repeats a lost erasure.")
+    boolean despiteWaiting;
+
     @Mixin Consent consent = new Consent();
 
     @Override
@@ -142,8 +148,8 @@ public final class HoldCommands {
                     ? "have you repeated every erasure that the recovery lacked (--holds-only lets you)? The stores will serve everyone else."
                     : "was the authority recovered after any disks were put back?"));
       }
-      JsonNode confirmed =
-          httpApi().post("/v1/holds/confirm" + (holdsOnly ? "?holds_only=true" : ""), Map.of());
+      String query = holdsOnly ? "?holds_only=true" : despiteWaiting ? "?despite_waiting=true" : "";
+      JsonNode confirmed = httpApi().post("/v1/holds/confirm" + query, Map.of());
       print(
           confirmed,
           "Confirmed. Holds in force: %s. Erasures are accepted.%s"

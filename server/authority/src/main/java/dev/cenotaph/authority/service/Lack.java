@@ -1,0 +1,28 @@
+package dev.cenotaph.authority.service;
+
+/**
+ * What a committed change still needs outside the authority's disks, before anyone may rely on it.
+ */
+enum Lack {
+  NOTHING(""),
+  WITNESSES(
+      "More than half of the store nodes are silent, so its loss with the authority's disks could"
+          + " go unnoticed. Start them, and ask again. If they are running, see whether an alert"
+          + " asks for a recovery"),
+  ARCHIVE(
+      "No archive has it yet, so a loss of every machine would undo it. Run \"cenotaph archive"
+          + " status\" to see why, mend that, and ask again");
+
+  private final String advice;
+
+  Lack(String advice) {
+    this.advice = advice;
+  }
+
+  /** Throws, unless nothing is lacking. {@code what} names the change, and begins a sentence. */
+  void check(String what) {
+    if (this != NOTHING) {
+      throw new UnavailableException(what + " is in force, but not confirmed. " + advice);
+    }
+  }
+}
