@@ -28,12 +28,13 @@ export function timeline(erasure, trail) {
   const audited = trail.items
     .filter((event) => !isRefusal(event))
     .map((e) => [
-      e.at,
+      e.at ?? e.recovered_at,
       [
         words(e.type),
         e.erasure_id && e.erasure_id !== erasure.id && ` (${e.erasure_id})`,
         e.store && ` in ${e.store}`,
         e.by && ` by ${e.by}`,
+        e.recovered_at && ", some time before",
       ],
     ]);
   const steps = [

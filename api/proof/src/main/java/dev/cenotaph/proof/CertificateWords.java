@@ -114,7 +114,7 @@ public record CertificateWords(JsonNode certificate) {
       cautions.add(
           say(
               "%s reopened the subject at %s. Data written since then is not covered.",
-              reopened.path("by"), reopened.path("at")));
+              reopened.path("by"), reopened.path("at").asText("an unknown time")));
     }
     return cautions;
   }

@@ -76,7 +76,7 @@ class PostgresFaultsTest {
   /** The run above meets such refusals only by chance, because it reads before it writes. */
   @Test
   void rowsRefusedWhileClosedAreAuditedAfterARestore(@TempDir Path dir) throws Exception {
-    try (PostgresStage opened = new PostgresStage(dir)) {
+    try (PostgresStage opened = PostgresStage.withArchive(dir)) {
       stage = opened;
       stage.server.baseBackup();
       stage.cluster.node("authority-0").kill();

@@ -35,6 +35,15 @@ final class PostgresStage implements AutoCloseable {
 
   /** The methods that name no store are about the first, which is called bank. */
   PostgresStage(Path dir, String... otherStores) throws Exception {
+    this(dir, false, otherStores);
+  }
+
+  /** For a test that erases while the only agent is down. */
+  static PostgresStage withArchive(Path dir) throws Exception {
+    return new PostgresStage(dir, true);
+  }
+
+  private PostgresStage(Path dir, boolean archived, String... otherStores) throws Exception {
     this.dir = dir;
     try {
       for (String store : Lists.asList(BANK, otherStores)) {
@@ -51,7 +60,9 @@ final class PostgresStage implements AutoCloseable {
                   .formatted(
                       forEachStore("{\"name\": \"STORE\", \"kind\": \"external\"}"),
                       forEachStore("\"STORE\": {\"seconds\": 2, \"use\": \"always\"}")));
-      cluster = TestCluster.up(dir.resolve("cluster"), Topology.read(topology));
+      Path home = dir.resolve("cluster");
+      Topology stores = Topology.read(topology);
+      cluster = archived ? TestCluster.upWithArchive(home, stores) : TestCluster.up(home, stores);
       closer.register(cluster::close);
       closer.register(() -> agents.keySet().forEach(this::killAgent));
       for (String store : servers.keySet()) {

@@ -38,7 +38,7 @@ class PostgresTest {
 
   @Test
   void aRestoreFromBeforeTheAttachTurnsErasuresPartial(@TempDir Path dir) throws Exception {
-    try (PostgresStage stage = new PostgresStage(dir)) {
+    try (PostgresStage stage = PostgresStage.withArchive(dir)) {
       TestCluster cluster = stage.cluster;
       String id = cluster.erase("ann");
       cluster.awaitComplete(id);

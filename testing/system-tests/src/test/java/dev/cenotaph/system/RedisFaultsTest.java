@@ -67,7 +67,8 @@ class RedisFaultsTest {
              "schedules": {"cache": {"patrol_every_s": 1}}}""");
     ExecutorService threads = Executors.newCachedThreadPool();
     try (TestRedis redis = new TestRedis(dir, true);
-        TestCluster nodes = TestCluster.up(dir.resolve("cluster"), Topology.read(topology));
+        TestCluster nodes =
+            TestCluster.upWithArchive(dir.resolve("cluster"), Topology.read(topology));
         RedisClient pool = redis.config().connect();
         CenotaphClient client = nodes.client(nodes.tokens.writer())) {
       server = redis;

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.launcher.ArchiveFile;
 import dev.cenotaph.launcher.ExitGuard;
 import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.launcher.LocalCluster;
@@ -16,6 +17,7 @@ import dev.cenotaph.launcher.LocalNode;
 import dev.cenotaph.launcher.Plan;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.config.ArchiveSettings;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -84,6 +86,15 @@ final class TestCluster implements AutoCloseable {
 
   static TestCluster up(Path dir, Topology topology) throws IOException {
     TestCluster cluster = new TestCluster(dir, topology);
+    cluster.processes.up();
+    return cluster;
+  }
+
+  /** For a cluster with one store, whose erasures need another witness while that is down. */
+  static TestCluster upWithArchive(Path dir, Topology topology) throws IOException {
+    TestCluster cluster = new TestCluster(dir, topology);
+    Path archive = Files.createDirectory(dir.resolve("off-site"));
+    ArchiveFile.write(dir, new ArchiveSettings(archive.toString(), 86_400));
     cluster.processes.up();
     return cluster;
   }

@@ -7,6 +7,7 @@ import dev.cenotaph.authority.api.RetainedView;
 import dev.cenotaph.authority.api.StoreLeases;
 import dev.cenotaph.authority.api.WrittenOffView;
 import dev.cenotaph.authority.service.Authority;
+import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.StoreStatus;
 import dev.cenotaph.authority.state.v1.SavedControls;
 import dev.cenotaph.http.Problem;
@@ -146,9 +147,10 @@ record Certifier(String clusterId, AuditTrail trail, AcknowledgementTimes acknow
   }
 
   private static @Nullable Reopened reopening(Erasure erasure) {
+    long atMs = erasure.getReopenedBy().equals(Act.UNKNOWN_AUTHOR) ? 0 : erasure.getReopenedAtMs();
     return erasure.getReopenedAtMs() == 0
         ? null
-        : new Reopened(Calls.time(erasure.getReopenedAtMs()), erasure.getReopenedBy());
+        : new Reopened(Calls.time(atMs), erasure.getReopenedBy());
   }
 
   private static Problem partial(List<String> pending) {

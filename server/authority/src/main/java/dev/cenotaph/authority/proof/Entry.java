@@ -34,9 +34,13 @@ public record Entry(long position, long atMs, Map<String, @Nullable Object> json
     boolean erasure = Generations.isTombstone(act.generation());
     String type = erasure ? "erasure_requested" : "subject_reopened";
     Entry entry =
-        start(act.position(), type, act.subject(), act.atMs())
+        start(act.position(), type, act.subject(), act.recordedAtMs())
+            .with("at", Calls.time(act.atMs()))
             .with("generation", act.generation())
             .with("by", act.by());
+    if (act.atMs() != act.recordedAtMs()) {
+      entry.with("recovered_at", Calls.time(act.recordedAtMs()));
+    }
     return (erasure ? entry.with("erasure_id", Long.toString(act.id())) : entry).in(Log.FENCES);
   }
 

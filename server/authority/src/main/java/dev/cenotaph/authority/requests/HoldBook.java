@@ -110,7 +110,7 @@ public final class HoldBook {
                 + (unconfirmed
                     ? "Place the lost holds again, and run \"cenotaph hold confirm --holds-only\". "
                     : "")
-                + "Repeat the lost erasures, and then run \"cenotaph hold confirm\"")
+                + "Repeat the lost erasures and reopenings, and then run \"cenotaph hold confirm\"")
         : Optional.empty();
   }
 

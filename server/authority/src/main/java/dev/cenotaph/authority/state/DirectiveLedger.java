@@ -41,11 +41,14 @@ final class DirectiveLedger {
 
   /**
    * After a recovery, raises the version of a store's directives above any that its nodes may hold.
+   * An order to delete newer rows ends, since it may have been carried out, and the subject
+   * reopened since.
    */
   void leap(String store, long version) {
     put(
         store,
         byStore.getOrDefault(store, Directives.getDefaultInstance()).toBuilder()
+            .clearDeleteNewerRows()
             .setVersion(version));
   }
 

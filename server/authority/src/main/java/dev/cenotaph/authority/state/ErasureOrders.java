@@ -44,7 +44,12 @@ final class ErasureOrders {
     rechecks = number;
   }
 
-  Outcome.Builder reopen(SubjectChange change, boolean awaitsLateStores, Intent intent) {
+  /**
+   * While the {@code storesAreClosed} after a total loss, no store can confirm, and a lost
+   * reopening must be repeated before they sweep the subject's new rows.
+   */
+  Outcome.Builder reopen(
+      SubjectChange change, boolean awaitsLateStores, boolean storesAreClosed, Intent intent) {
     String subject = change.getSubject();
     long expected = change.getExpectedGeneration();
     EraseResult now = EraseJudge.present(log, subject);
@@ -58,7 +63,7 @@ final class ErasureOrders {
       List<String> pending =
           (awaitsLateStores ? duties : completion.withoutLateStores(duties))
               .stream().filter(Duty::delaysReopening).map(Duty::name).toList();
-      if (!pending.isEmpty()) {
+      if (!pending.isEmpty() && !storesAreClosed) {
         return conflict("The erasure is not complete; it waits for " + String.join(", ", pending));
       }
       List<String> called = stores.hostedCalls().underWay(now.getErasureId());

@@ -169,7 +169,12 @@ public final class FenceState {
   private Outcome.Builder apply(Change change, Intent intent, int format) {
     return switch (change.getKindCase()) {
       case ERASE -> controls.requests().erase(change, intent);
-      case REOPEN -> erasures.reopen(change.getReopen(), change.getAwaitsLateStores(), intent);
+      case REOPEN ->
+          erasures.reopen(
+              change.getReopen(),
+              change.getAwaitsLateStores(),
+              controls.requests().book().storesClosed().isPresent(),
+              intent);
       case START ->
           Outcome.newBuilder().setStarted(copies.start(change.getStart(), intent, format));
       case RECEIPT ->
@@ -190,7 +195,9 @@ public final class FenceState {
       case PURGE -> erasures.purge(change.getPurge(), change.getCountsPurge());
       case RECHECK -> erasures.recheck(change.getRecheck());
       case RECOVERED -> {
-        append(change.getRecovered().getFencesList(), intent);
+        boolean saysSo = controls.levels().saved().getLevel() >= Levels.OF_0_5;
+        append(
+            change.getRecovered().getFencesList(), intent.toBuilder().setTimeLost(saysSo).build());
         yield Outcome.newBuilder();
       }
       case RECOVER -> recover(change.getRecover(), intent);

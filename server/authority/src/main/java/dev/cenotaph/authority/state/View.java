@@ -468,6 +468,7 @@ public final class View {
         fence.getSubject(),
         fence.getGeneration(),
         intent.getBy(),
+        intent.getTimeLost() ? 0 : intent.getAtMs(),
         intent.getAtMs());
   }
 }

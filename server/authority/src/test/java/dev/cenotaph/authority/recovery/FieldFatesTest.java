@@ -51,8 +51,8 @@ class FieldFatesTest {
           new Fates(
               Directives.getDescriptor(),
               "paused rows_per_s pause_changed_at_ms limit_changed_at_ms disks lease",
-              "version old_rows new_rows hosted retired_hosted longest_lease_ms",
-              "purge_through rechecks purge_requests retries other_subjects overdue delete_newer_rows hub"));
+              "version old_rows new_rows delete_newer_rows hosted retired_hosted longest_lease_ms",
+              "purge_through rechecks purge_requests retries other_subjects overdue hub"));
 
   @Test
   void everySavedFieldHasOneFate() {

@@ -2,12 +2,13 @@ package dev.cenotaph.authority.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.authority.proof.Entry;
 import dev.cenotaph.authority.requests.RequestTerms;
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
-import dev.cenotaph.core.KnownBug;
+import dev.cenotaph.authority.state.v1.SweepControl;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -104,8 +105,19 @@ class LostFactsTest {
     long requestedAtMs = now.view().history("ann").get(0).atMs();
     Act restored = found.store("ledger-0", now).recover().state().view().history("ann").get(0);
 
-    KnownBug.expectedToFail(
-        "open-19", () -> assertThat(restored.atMs()).isLessThanOrEqualTo(requestedAtMs));
+    assertThat(restored.atMs()).isLessThanOrEqualTo(requestedAtMs);
+    assertThat(Entry.of(restored).json()).containsEntry("at", null).containsKey("recovered_at");
+  }
+
+  @Test
+  void anOrderToDeleteNewerRowsDoesNotOutliveARecovery() throws IOException {
+    SweepControl.Builder order = SweepControl.newBuilder().setStore("ledger").setDeleteNewerRows(1);
+    now.control(Control.newBuilder().setSweeps(order));
+    assertThat(now.view().directives("ledger-0").hasDeleteNewerRows()).isTrue();
+
+    View restored = found.disk("a", now).recover().state().view();
+
+    assertThat(restored.directives("ledger-0").hasDeleteNewerRows()).isFalse();
   }
 
   private static void confirm(Image state, boolean holdsOnly) {

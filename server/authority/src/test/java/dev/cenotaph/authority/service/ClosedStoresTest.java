@@ -35,6 +35,17 @@ class ClosedStoresTest extends AuthorityFixture {
   }
 
   @Test
+  void aLostReopeningCanBeRepeatedBeforeAnyStoreSweeps() {
+    confirmHolds(true);
+    List.of("ann", "cy").forEach(this::erase);
+    assertThat(answer(authority.reopen(change("ann", 2), "olga")).getGeneration()).isEqualTo(3);
+
+    confirmHolds(false);
+    assertThatThrownBy(() -> answer(authority.reopen(change("cy", 2), "olga")))
+        .hasMessageContaining("not complete");
+  }
+
+  @Test
   void afterATotalLossNoNodeStartsUntilTheLostErasuresAreRepeated() {
     assertThatThrownBy(this::startLedger).hasMessageContaining("--holds-only");
 

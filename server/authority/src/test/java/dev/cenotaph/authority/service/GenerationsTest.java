@@ -68,10 +68,10 @@ class GenerationsTest extends AuthorityFixture {
 
     assertThat(answer(node(2).operations().history("a")))
         .containsExactly(
-            new Act(1, 1, "a", 2, "ann", start),
-            new Act(2, 2, "a", 3, "bob", start + 1000),
-            new Act(3, 3, "a", 4, "ann", start + 1000),
-            new Act(4, 4, "a", 5, "bob", start + 2000));
+            new Act(1, 1, "a", 2, "ann", start, start),
+            new Act(2, 2, "a", 3, "bob", start + 1000, start + 1000),
+            new Act(3, 3, "a", 4, "ann", start + 1000, start + 1000),
+            new Act(4, 4, "a", 5, "bob", start + 2000, start + 2000));
   }
 
   @Test

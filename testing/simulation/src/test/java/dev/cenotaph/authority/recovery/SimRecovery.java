@@ -82,7 +82,12 @@ public final class SimRecovery implements AutoCloseable {
         new Sources(new Histories(images, stores, marks, members), List.of(), overruled, empty);
     stores.forEach(store -> era.addRunning(store.status()));
     new Rebuild(sources, empty)
-        .merge(era.setRevision(ERA), ruling, Set.of(), nodes -> nodes, "operator");
+        .merge(
+            era.setRevision(ERA),
+            ruling,
+            Set.of(),
+            stores.stream().map(Store::name).collect(toSet()),
+            "operator");
     Image base = sources.base();
     // Each command of the first era has made one mark.
     long kept = base.asLoaded().controls().saved().getMark().getNumber();

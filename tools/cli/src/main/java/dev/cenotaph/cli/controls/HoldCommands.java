@@ -119,7 +119,7 @@ public final class HoldCommands {
       description = {
         "After a recovery of the authority, say that the holds are right. Nobody is erased until then.",
         "First place again each hold, and cancel again each waiting request, that the recovery lost. Check the brakes too, with \"policy show\". This is audited.",
-        "After a total loss, it also says that the lost erasures have been repeated, and lets the stores serve.",
+        "After a total loss, it also says that the lost erasures and reopenings have been repeated, and lets the stores serve.",
         "After a start of the whole authority, it also stands in for store nodes that cannot vouch for its disks. If those disks were put back, erased subjects can then be served."
       },
       footer = "  cenotaph hold confirm --dir run")
@@ -127,7 +127,7 @@ public final class HoldCommands {
     @Option(
         names = "--holds-only",
         description =
-            "After a total loss, keep the stores closed while you repeat the lost erasures.")
+            "After a total loss, keep the stores closed while you repeat the lost erasures and reopenings.")
     boolean holdsOnly;
 
     @Option(
@@ -145,7 +145,7 @@ public final class HoldCommands {
         confirm(
             "Does \"cenotaph hold list --unchecked\" show every hold that should be in force, and "
                 + (opens
-                    ? "have you repeated every erasure that the recovery lacked (--holds-only lets you)? The stores will serve everyone else."
+                    ? "have you repeated every erasure and reopening that the recovery lacked (--holds-only lets you)? The stores will serve everyone else."
                     : "was the authority recovered after any disks were put back?"));
       }
       String query = holdsOnly ? "?holds_only=true" : despiteWaiting ? "?despite_waiting=true" : "";

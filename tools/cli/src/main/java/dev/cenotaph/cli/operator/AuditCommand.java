@@ -81,7 +81,7 @@ public final class AuditCommand extends ClusterCommand {
             .map(field -> field.getKey() + "=" + word(field.getValue()))
             .collect(Collectors.joining(" "));
     return "%s  %-18s %s"
-        .formatted(event.path("at").asText(), event.path("type").asText(), details);
+        .formatted(event.path("at").asText("(time unknown)"), event.path("type").asText(), details);
   }
 
   /** Free text is quoted as JSON, so that it cannot pass for another member or another line. */
