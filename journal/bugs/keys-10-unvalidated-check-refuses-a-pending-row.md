@@ -1,4 +1,4 @@
-# Open: an unvalidated check refuses a row that came before it
+# Partly open: an unvalidated check refuses a row that came before it
 
 ## Found by
 
@@ -15,9 +15,14 @@ The row gets its stamp by an update at the commit, which the new check binds.
 
 ## Fix
 
-It is open. `SET CONSTRAINTS ALL IMMEDIATE` before the check avoids it. What is left to try is to settle, before the statement, each pending
-row whose parent is there already.
+Before such a statement, each pending row whose parents are all there is settled at once. It then needs no update at the commit.
+
+## What is still open
+
+A row whose parent or referrer is written after the check still gets `23514`. Its owners are known only once the check binds every update
+of the row. The only way left is to drop the team's check around that update, and the server refuses to alter a table while its triggers run
+or wait. The migration fails whole, and works once the parent is written first.
 
 ## Test
 
-`PendingRowsTest.anUnvalidatedCheckSparesARowThatCameBeforeIt`, which is expected to fail
+`PendingRowsTest.anUnvalidatedCheckSparesARowThatCameBeforeIt`, which failed without the fix. `alsoIfItsParentComesAfterTheCheck` is expected to fail.

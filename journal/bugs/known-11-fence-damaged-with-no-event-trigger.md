@@ -52,6 +52,8 @@ Tests: `OpenBugsTest.aLoaderWritesNoUnstampedRowWhileTriggersAreDisabledWithNoEv
 "These cannot be fixed" was wrong for views. No code of ours runs in the read, but an event trigger runs in the statement that opens the view, and
 with that statement's own rights. It now sets `security_invoker`, or refuses the statement. See `ViewsTest`.
 
-Two cases remain, and in both the server runs no code of ours at either moment. One is a database whose administrator has not added the event
-triggers, of which `attach` and `doctor` warn. The other is a change to a role, for which PostgreSQL fires no event trigger. Making the event
-triggers a requirement was considered. It would shut out servers that allow none, and break a documented way to attach.
+[open-5](open-5-optional-event-triggers.md) then made the event triggers a requirement, and guarded the views that a change to a role opens.
+
+What remains is a superuser who turns the event triggers off, and then takes the fence off a table. No fix is possible for that. Any further
+guard is an object in the same catalogue, which the same transaction can drop with no code of ours running. The table is then the same as one
+that was never attached, until the agent mends it.

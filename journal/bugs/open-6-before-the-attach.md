@@ -36,8 +36,16 @@ Two ways round that were weighed. The policy could refuse to run for a cursor, b
 a session's lock by which the agent finds and ends that session. Nothing runs at `CLOSE` to release it, so every erasure would end every
 session that had ever had a cursor. Both break other subjects' work.
 
-For a cursor without `WITH HOLD`, a fix remains to be tried. Its transaction shows in `pg_locks`, so the acknowledgement could wait for it, or
-the agent could end it.
+A cursor without `WITH HOLD` has an open transaction, which shows in `pg_locks`. That does not help either:
+
+| Way | Why it cannot spare ordinary use |
+|---|---|
+| Wait for the transaction | No other session can tell one with a cursor from any other that has read the table, `pg_dump` included. The authority acknowledges once the lease has ended, so waiting would close the database and not hold the acknowledgement. |
+| End the transaction | A report or batch job that walks a table has every subject's rows in its cursor. At 300 erasures a minute, none would last a second. |
+| Have the policy look at the newest fences for each row | It does not run again for rows that the plan has sorted or hashed. For the rest, each row after an erasure would need a second connection, since the cursor's snapshot lacks the fence. |
+
+Once the server has sorted a cursor's rows, it can only give them all or fail. Failing it breaks other subjects' work at every erasure. So a
+cursor counts as one read, which began when it was declared. The table is an argument, and none of its ways was built.
 
 ## Test
 

@@ -65,23 +65,22 @@ final class Census {
   }
 
   /**
-   * If a link's column has gone, nothing tells which rows it had, so any row of nobody's counts.
+   * If an owner's column has gone, nothing tells which rows it had, so any row of nobody's counts.
    */
   private static Counts before(Sql sql, Schema.Entry entry) throws SQLException {
     Map<String, Column> stored = Schema.storedColumns(sql, entry.oid());
     List<String> owners = new ArrayList<>(List.of(Owners.NOBODY));
     PersonalTable table =
         new PersonalTable(entry.id(), entry.oid(), entry.name(), entry.rule(), stored);
-    for (Rule.Choice link : entry.rule().links()) {
+    for (Rule.Choice link : entry.rule().links().stream().filter(Rule.Choice::owns).toList()) {
       if (!Stream.of(link.stamp(), link.subject(), link.generation())
           .allMatch(name -> name == null || stored.containsKey(name))) {
         return new Counts(0, 0, 0);
-      } else if (link.owns()) {
-        owners.add(
-            link.kind() == Rule.Kind.SUBJECT
-                ? Owners.of(new Link.Subject(table, 0, link), "t")
-                : "t." + Quote.name(link.stamp()));
       }
+      owners.add(
+          link.kind() == Rule.Kind.SUBJECT
+              ? Owners.of(new Link.Subject(table, 0, link), "t")
+              : "t." + Quote.name(link.stamp()));
     }
     return count(sql, String.join(" || ", owners), entry.name());
   }

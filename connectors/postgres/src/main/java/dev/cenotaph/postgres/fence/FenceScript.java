@@ -44,6 +44,8 @@ public final class FenceScript {
       SELECT cenotaph_private.find_undated();
       """;
 
+  private static final String IF_ON_TRIAL = "SELECT cenotaph_private.outlast_migrations();\n";
+
   /**
    * An index that the fence needs.
    *
@@ -183,14 +185,17 @@ public final class FenceScript {
   }
 
   private String stampingFunctions() {
-    return new WriteJudge(schema, table).functions() + Followers.functions(table);
+    return new WriteJudge(schema, table).functions()
+        + Followers.functions(table)
+        + ClearedLinks.functions(schema, table);
   }
 
   /** Has a change of owners in the link's target handed on. It locks only that table. */
   public String following(Link.Join link) {
     return Followers.view(schema, link.target())
         + Followers.functions(table)
-        + create(link.target(), Followers.targetTriggers(schema, link));
+        + create(link.target(), Followers.targetTriggers(schema, link))
+        + IF_ON_TRIAL;
   }
 
   /**
@@ -198,12 +203,13 @@ public final class FenceScript {
    * must have their stamps, and be followed. It locks only this table, and may be repeated.
    */
   public String stamping() {
-    return stampingFunctions() + create(table, stampingTriggers()) + dropDefaults();
+    return stampingFunctions() + create(table, stampingTriggers()) + dropDefaults() + IF_ON_TRIAL;
   }
 
   private Map<String, String> stampingTriggers() {
     Map<String, String> triggers = new WriteJudge(schema, table).triggers();
     triggers.putAll(Followers.ownTriggers(table));
+    triggers.putAll(ClearedLinks.triggers(table));
     return triggers;
   }
 

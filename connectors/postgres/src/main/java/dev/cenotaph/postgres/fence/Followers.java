@@ -223,9 +223,27 @@ final class Followers {
                         Scripts.MEMBER,
                         table.joins().get(0).stamp().sql(),
                         Quote.any(table.joins(), link -> Owners.stamped(link, "t", "'?'")))))
+        .with("has_its_parents", hasItsParents(table, "NEW"))
         .with("settle_joined", Quote.join(table.joins(), "", Followers::settleJoined))
         .with("settled_stamps", Quote.join(table.joins(), ",\n      ", Followers::settledStamp))
         .sql();
+  }
+
+  /** That the row waits for no row which is yet to be written. */
+  private static String hasItsParents(PersonalTable table, String row) {
+    String parent = row + "_p";
+    return Quote.all(
+        table.joins(),
+        link ->
+            link instanceof Link.Parent && link.target() != table
+                ? "((%s) IS NOT TRUE OR EXISTS (SELECT FROM %s %s WHERE %s AND %s))"
+                    .formatted(
+                        isPending(link, row),
+                        link.target().tracked(),
+                        parent,
+                        link.finds(row, parent),
+                        hasItsParents(link.target(), parent))
+                : "(" + isPending(link, row) + ") IS NOT TRUE");
   }
 
   private static String settleJoined(Link.Join link) {

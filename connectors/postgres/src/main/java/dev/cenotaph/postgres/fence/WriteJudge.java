@@ -209,7 +209,6 @@ final class WriteJudge {
         Stream.concat(join.columns().stream(), join.conditionColumns().stream()).toList();
     return template
         .with("has_key", link instanceof Link.Referrer ? "true" : link.present("NEW"))
-        .with("had_key", link.present("OLD"))
         .with("same_key", Scripts.same(key))
         .with(
             "leads_elsewhere",

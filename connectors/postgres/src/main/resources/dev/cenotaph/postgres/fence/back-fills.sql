@@ -23,6 +23,9 @@ DECLARE
 BEGIN
   IF NOT (SELECT pg_has_role(cenotaph_private.caller(), relowner, 'USAGE') FROM pg_class WHERE oid = relation) THEN
     RAISE 'cenotaph: fill_hidden is for the owner of %', relation USING ERRCODE = 'insufficient_privilege';
+  ELSIF NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = relation AND polname IN ('cenotaph_fence', 'cenotaph_twin', 'cenotaph_seal')) THEN
+    -- No row is hidden yet, as in a trial or a new table.
+    RETURN;
   ELSIF fenced.id IS NULL THEN
     RAISE 'cenotaph: % is not attached', relation USING ERRCODE = 'wrong_object_type';
   ELSIF column_name = ANY (fenced.columns) OR EXISTS (SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid

@@ -21,6 +21,9 @@ WHERE polname = 'cenotaph_owner' AND polroles <> ARRAY[relowner];
 -- The views that the agent has given security_invoker at their readers' cost, until their owners are bound again.
 CREATE TABLE IF NOT EXISTS cenotaph.closed_view (relation regclass PRIMARY KEY);
 
+CREATE OR REPLACE FUNCTION cenotaph_private.has_invokers_rights(view_options text[]) RETURNS boolean STABLE
+RETURN (view_options::text COLLATE "C" ~* 'security_invoker=([ty1]|on)') IS TRUE;
+
 -- Views that read fenced rows with the rights of an owner who bypasses row-level security, and the
 -- roles which it binds that can use them, directly or through other views. A closed one still counts.
 CREATE OR REPLACE VIEW cenotaph_private.open_view AS
@@ -32,9 +35,7 @@ WITH RECURSIVE reads AS NOT MATERIALIZED (
 entrance (open, entrance) AS (
   SELECT v.oid, v.oid FROM cenotaph_private.hiding m JOIN reads v ON v.source = m.relation
   JOIN pg_roles o ON o.oid = v.relowner AND (rolsuper OR rolbypassrls)
-  WHERE v.relnamespace::regnamespace::text <> 'cenotaph_rules' AND (v.oid IN (TABLE cenotaph.closed_view) OR NOT EXISTS (
-    SELECT FROM pg_options_to_table(v.reloptions)
-    WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::boolean END))
+  WHERE v.relnamespace::regnamespace::text <> 'cenotaph_rules' AND (v.oid IN (TABLE cenotaph.closed_view) OR NOT cenotaph_private.has_invokers_rights(v.reloptions))
   UNION
   SELECT open, v.oid FROM entrance JOIN reads v ON v.source = entrance)
 SELECT DISTINCT open::regclass AS relation, u.oid AS role, privilege,
@@ -80,6 +81,7 @@ BEGIN
       INSERT INTO cenotaph.closed_view VALUES (item.relation) ON CONFLICT DO NOTHING;
     END IF;
   END LOOP;
+  PERFORM cenotaph_private.guard_plans(ARRAY(TABLE cenotaph_private.hiding));
 END $$;
 
 -- Whether the running statement is the fence's own. Anyone can change the setting, so it counts only for the agent's
@@ -135,7 +137,7 @@ BEGIN
   ELSIF NOT was.relforcerowsecurity AND NOT policies && '{cenotaph_anyone, cenotaph_owner}' THEN
     script := script || format('CREATE POLICY cenotaph_owner ON %s TO %s USING (true)', relation, was.relowner::regrole);
   END IF;
-  PERFORM cenotaph_private.change(script);
+  PERFORM cenotaph_private.change(script), cenotaph_private.guard_plans(ARRAY[relation::oid]);
 END $$;
 
 CREATE OR REPLACE FUNCTION cenotaph_private.guard(relation regclass, attached integer) RETURNS void

@@ -8,27 +8,33 @@ import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The right behaviour, where the known issues say that none of the fence's code runs in time. */
 class BeyondTheFenceTest extends AttachedBank {
   @Test
-  void aViewShowsNoErasedRowOnceItsOwnerBypassesRowLevelSecurity() throws Exception {
+  void anOlderSnapshotGetsNoErasedRowThroughAViewThatARoleHasOpened() throws Exception {
     server.sql(
         """
         CREATE ROLE viewer; GRANT SELECT ON notes TO viewer; REVOKE ALL ON notes FROM app;
         CREATE VIEW bodies AS SELECT body FROM notes; ALTER VIEW bodies OWNER TO viewer;
-        GRANT SELECT ON bodies TO app; ALTER ROLE viewer BYPASSRLS""");
+        GRANT SELECT ON bodies TO app""");
     fence("ann", 2);
+    sql(app, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    server.sql("ALTER ROLE viewer BYPASSRLS");
 
-    List<String> seen = sql(app, "TABLE bodies");
-    assertThat(faultDetails()).anyMatch(fault -> fault.contains("bodies"));
-
-    expectedToFail("open-5", () -> assertThat(seen).doesNotContain("note on ann"));
+    expectedToFail("open-5", () -> assertFails("42501", app, "TABLE bodies"));
   }
 
-  @Test
-  void aHeldCursorGivesNoErasedRow() throws Exception {
-    sql(app, "DECLARE held CURSOR WITH HOLD FOR SELECT body FROM notes");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECLARE held CURSOR WITH HOLD FOR SELECT body FROM notes",
+        "BEGIN; DECLARE held CURSOR FOR SELECT body FROM notes ORDER BY body DESC; MOVE held"
+      })
+  void aCursorGivesNoErasedRow(String declaration) throws Exception {
+    sql(app, declaration);
     erase("ann");
 
     List<String> seen = sql(app, "FETCH ALL held");
@@ -48,21 +54,5 @@ class BeyondTheFenceTest extends AttachedBank {
     List<String> seen = sql(connect("app"), "SELECT body FROM notes");
 
     expectedToFail("open-6", () -> assertThat(seen).doesNotContain("note on ann"));
-  }
-
-  @Test
-  void aRestoreFromBeforeRowsChangedHandsDoesNotUndoTheirErasure() throws Exception {
-    add("", "{\"name\": \"public.notes\", \"subject\": \"customer\", \"moves\": true}");
-    server.dump();
-    sql(app, "UPDATE notes SET customer = 'cy' WHERE customer = 'bo'");
-    erase("cy");
-    server.restoreDump();
-    goOnFrom(0);
-    open();
-    erase("cy");
-
-    List<String> seen = sql(connect("app"), "SELECT body FROM notes");
-
-    expectedToFail("pgops-5", () -> assertThat(seen).doesNotContain("note on bo"));
   }
 }

@@ -1,8 +1,10 @@
 package dev.cenotaph.postgres.attach;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.cenotaph.postgres.AttachedBank;
@@ -15,6 +17,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,18 +109,15 @@ class AttachLocksTest extends AttachedBank {
   /** Each read ends only once attach has waited for it, so chance leaves no gap. */
   @Test
   void itGetsTwoTablesThatAreEachAlwaysBeingRead() throws Exception {
-    store.close();
-    List<Future<?>> readers = List.of(readUntilWaitedFor("accounts"), readUntilWaitedFor("notes"));
+    assertThat(besideReaders(60, () -> new Attachment(config).attachAfter(""))).isNull();
+  }
 
-    try {
-      new Attachment(config).attachAfter("");
-    } finally {
-      busy = false;
-    }
+  @Test
+  void evenIfNoReadEndsWithinItsLongestWait() throws Exception {
+    Throwable failure = besideReaders(900, () -> new Attachment(config).attach());
 
-    for (Future<?> each : readers) {
-      each.get(1, MINUTES);
-    }
+    expectedToFail("pg7-2", () -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("Gave up after a minute");
   }
 
   @Test
@@ -148,13 +149,28 @@ class AttachLocksTest extends AttachedBank {
     }
   }
 
-  private Future<?> readUntilWaitedFor(String table) throws SQLException {
+  private @Nullable Throwable besideReaders(int waitMs, ThrowingCallable change) throws Exception {
+    store.close();
+    List<Future<?>> readers =
+        List.of(readUntilWaitedFor("accounts", waitMs), readUntilWaitedFor("notes", waitMs));
+
+    Throwable failure = catchThrowable(change);
+    busy = false;
+
+    for (Future<?> each : readers) {
+      each.get(1, MINUTES);
+    }
+    return failure;
+  }
+
+  private Future<?> readUntilWaitedFor(String table, int waitMs) throws SQLException {
     Connection client = connect("app");
     String read = "BEGIN; LOCK %s IN ACCESS SHARE MODE".formatted(table);
     String waiters =
         """
-        SELECT pid FROM pg_locks WHERE waitstart < clock_timestamp() - interval '0.06 s'
-          AND pg_backend_pid() = ANY (pg_blocking_pids(pid))""";
+        SELECT pid FROM pg_locks WHERE waitstart < clock_timestamp() - interval '%s ms'
+          AND pg_backend_pid() = ANY (pg_blocking_pids(pid))"""
+            .formatted(waitMs);
     sql(client, read);
     return start(
         () -> {

@@ -69,6 +69,16 @@ class ChangedLinksTest extends AttachedBank {
   }
 
   @Test
+  void aMentionsColumnIsDroppedThoughARowIsNobodys() throws Exception {
+    add("", CHECKS.formatted("\"subject\": \"holder\", \"reference\": \"added\""));
+    sql(app, "INSERT INTO checks VALUES (3)");
+
+    add("ALTER TABLE checks DROP added CASCADE", CHECKS.formatted("\"subject\": \"holder\""));
+
+    assertThat(sql(app, "SELECT id FROM checks")).containsOnly("2", "3");
+  }
+
+  @Test
   void aNewLinkMayNotGiveTheHiddenRowToALiveSubject() {
     assertThatIllegalArgumentException()
         .isThrownBy(

@@ -56,6 +56,25 @@ class TrialTest extends AttachedBank {
   }
 
   @Test
+  void noMigrationMakesItFailAWrite() throws Exception {
+    server.sql("ALTER TABLE pots RENAME who TO holder; ALTER TABLE entries DROP pot CASCADE");
+
+    sql(app, "INSERT INTO pots VALUES (2, 'cy'); UPDATE pots SET holder = 'ed'");
+    sql(app, "INSERT INTO entries DEFAULT VALUES; DELETE FROM pots WHERE id = 1");
+
+    assertThat(sql(app, "SELECT holder FROM pots")).containsExactly("ed");
+    assertThat(new Doctor(config).examine())
+        .anyMatch(finding -> finding.text().matches("public.pots .* 42703 .table_changed.*"));
+  }
+
+  @Test
+  void itHasNoHiddenRowToFillIn() throws Exception {
+    server.sql("ALTER TABLE pots ADD kind text; SELECT cenotaph.fill_hidden('pots', 'kind', 'x')");
+
+    assertThat(sql(app, "SELECT count(kind) FROM pots")).containsExactly("0");
+  }
+
+  @Test
   void detachEndsItToo() throws Exception {
     assertThat(new Attachment(config).objectionsToDetaching()).isEmpty();
     new Attachment(config).detach();

@@ -78,6 +78,20 @@ class PendingRowsTest extends AttachedBank {
             + USER
             + "ALTER TABLE visits ADD CHECK (home > 1) NOT VALID");
 
+    sql(owner, "COMMIT");
+
+    assertThat(erase("cy")).isEqualTo(3);
+  }
+
+  @Test
+  void alsoIfItsParentComesAfterTheCheck() throws Exception {
+    var owner = connect("postgres");
+    sql(
+        owner,
+        "BEGIN; INSERT INTO visits VALUES (1, 1); ALTER TABLE visits ADD CHECK (home > 1) NOT VALID;"
+            + HOME
+            + USER);
+
     Throwable refused = catchThrowable(() -> sql(owner, "COMMIT"));
 
     expectedToFail("keys-10", () -> assertThat(refused).isNull());

@@ -7,6 +7,8 @@ import dev.cenotaph.postgres.AttachedBank;
 import dev.cenotaph.postgres.attach.Attachment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views whose owner bypasses row-level security. */
 class ViewsTest extends AttachedBank {
@@ -59,6 +61,49 @@ class ViewsTest extends AttachedBank {
     server.sql("ALTER ROLE viewer NOBYPASSRLS");
     assertThat(faultDetails()).isEmpty();
     assertThat(sql(app, "TABLE jotter")).containsExactly("note on bo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BYPASSRLS", "SUPERUSER"})
+  void oneThatARoleHasOpenedIsRefusedWithNoAgent(String right) throws Exception {
+    server.sql(
+        "DROP ROLE IF EXISTS author; CREATE ROLE author; GRANT SELECT ON notes TO author; REVOKE ALL ON notes FROM app;"
+            + OPEN.replace(";", "; ALTER VIEW jotter OWNER TO author;"));
+    sql(app, "PREPARE read AS TABLE jotter; EXECUTE read");
+    fence("ann", 2);
+
+    server.sql("ALTER ROLE author " + right);
+    assertFails("42501", app, "TABLE jotter");
+    assertFails("42501", app, "DISCARD PLANS; EXECUTE read");
+    server.sql("GRANT SELECT ON notes TO app");
+    assertThat(sql(app, "SELECT body FROM notes")).containsExactly("note on bo");
+
+    server.sql("ALTER ROLE author NO" + right);
+    assertThat(sql(app, "EXECUTE read")).containsExactly("note on bo");
+  }
+
+  @Test
+  void soIsOneThatAMembershipHasOpenedInARestoredDatabase() throws Exception {
+    server.sql("CREATE ROLE auditors BYPASSRLS;" + OPEN.replace("TO app", "TO auditors"));
+    fence("ann", 2);
+    server.dump();
+    server.restoreDump();
+    open();
+
+    server.sql("GRANT auditors TO app");
+
+    assertFails("42501", connect("app"), "TABLE jotter");
+  }
+
+  @Test
+  void aTableWithAViewIsCopiedAnalyzedAndDropped() throws Exception {
+    server.sql(OPEN + "; CREATE TABLE copy (LIKE notes INCLUDING ALL); ANALYZE notes, copy");
+    assertThat(sql(app, "SELECT body FROM notes GROUP BY body")).hasSize(2);
+
+    server.sql(
+        "DROP VIEW jotter; ALTER TABLE notes ALTER body TYPE varchar(99); DROP TABLE notes, copy");
+
+    assertThat(server.sql("SELECT oid FROM pg_statistic_ext")).isEmpty();
   }
 
   @Test

@@ -91,6 +91,39 @@ class MovesTest extends AttachedBank {
     assertThat(sql(app, "SELECT id FROM slips")).containsExactly("200");
   }
 
+  /** These are the statements of Django's SET_NULL, and of Rails' nullify. */
+  @Test
+  void norThereIfItsTransactionDeletesWhatItLedTo() throws Exception {
+    add(
+        "INSERT INTO accounts VALUES ('pat'), ('kim'); ALTER TABLE pots ADD FOREIGN KEY (who) REFERENCES accounts",
+        """
+        {"name": "public.entries", "via": {"table": "public.pots", "on": {"pot": "id"}}, "moves": true}""");
+
+    sql(
+        app,
+        """
+        BEGIN; UPDATE pots SET who = NULL WHERE id = 1; DELETE FROM accounts WHERE customer = 'pat'; COMMIT;
+        BEGIN; UPDATE entries SET pot = NULL WHERE pot = 2; DELETE FROM pots WHERE id = 2; COMMIT""");
+
+    assertThat(List.of(erase("pat"), erase("kim"))).containsExactly(3L, 3L);
+    assertThat(sql(app, "TABLE slips")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE pots SET cents = 1", "ALTER TABLE pots ALTER cents TYPE bigint"})
+  void aRowBecomesNobodysThoughItsTransactionGoesOn(String more) throws Exception {
+    server.sql("BEGIN; UPDATE pots SET who = NULL WHERE id = 1;" + more + "; COMMIT");
+
+    assertThat(erase("pat")).isZero();
+  }
+
+  @Test
+  void aClearedLinkMayLeadToAnotherOwnerBeforeTheCommit() throws Exception {
+    sql(app, "BEGIN; UPDATE pots SET who = NULL WHERE id = 1;" + MOVE + "; COMMIT");
+
+    assertLeeHas(3);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aGrandchildThatIsWrittenMeanwhileFollowsToo(boolean movedFirst) throws Exception {

@@ -12,7 +12,7 @@ was := OLD.${stamp};
     was := ${held};
     NEW.${stamp} := CASE
       WHEN ${has_key} THEN cenotaph_private.relink(was, ${look_up}, '${reuse}', ${moves}, ${id})
-      WHEN NOT ${leads_elsewhere} THEN cenotaph_private.let_go(was, ${moves} AND ${had_key})
+      WHEN NOT ${leads_elsewhere} THEN cenotaph_private.minus(was, '{?}')
       WHEN cenotaph_private.allow_move(was, '{}', ${moves}, ${id}) THEN '{}' END;
     IF NEW.${stamp} IS NULL THEN
       RETURN NULL;

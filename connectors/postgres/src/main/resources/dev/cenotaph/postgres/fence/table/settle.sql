@@ -20,9 +20,15 @@ END ${quote};
 CREATE OR REPLACE FUNCTION ${settle}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 BEGIN
-  IF NOT (cenotaph_private.replicating() OR cenotaph_private.steps_aside(${id}, TG_RELID)) THEN
-    PERFORM ${settle_row}(TG_RELID, NEW.ctid);
+  IF cenotaph_private.replicating() THEN
+    RETURN NULL;
+  ELSIF cenotaph_private.steps_aside(${id}, TG_RELID) THEN
+    -- The statement that is about to run may add a check which would refuse a later update.
+    IF NOT ${has_its_parents} THEN
+      RETURN NULL;
+    END IF;
   END IF;
+  PERFORM ${settle_row}(TG_RELID, NEW.ctid);
   RETURN NULL;
 END ${quote};
 

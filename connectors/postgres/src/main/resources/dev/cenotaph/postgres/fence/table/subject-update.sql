@@ -18,7 +18,7 @@ was := ${old_owners};
     END IF;
   END IF;
   NEW.${stamp} := CASE WHEN NEW.${column} IS NULL
-    THEN nullif(cenotaph_private.let_go(was, ${moves} AND OLD.${column} IS NOT NULL), '{}') END;
+    THEN nullif(cenotaph_private.minus(was, '{?}'), '{}') END;
   -- Null and empty mean the same. Going from one to the other shows the server a move. See FenceScript.indexes.
   IF NEW.${stamp} IS NULL AND (OLD.${stamp} IS NULL) = (was <> ${new_owners}) THEN
     NEW.${stamp} := '{}';

@@ -1,0 +1,75 @@
+package dev.cenotaph.postgres.fence;
+
+import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.PersonalTable;
+import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Template;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Fills in table/let-go.sql, for a table that moves. */
+final class ClearedLinks {
+  /** The setting has a migration run it first. See postpone in event-triggers.sql. */
+  private static final String TRIGGER =
+      """
+      AFTER UPDATE ON ${member} ${at_commit} FOR EACH ROW
+      WHEN (${had_key} AND NOT ${has_key} AND NEW.${stamp} <> '{}' AND pg_trigger_depth() = 0 AND NOT cenotaph.sweeping()
+        AND set_config('cenotaph.pending', 'on', true) <> '') EXECUTE FUNCTION ${function}()""";
+
+  private ClearedLinks() {}
+
+  static String functions(Schema schema, PersonalTable table) {
+    return Quote.join(
+        links(table),
+        "",
+        link ->
+            Scripts.template("let-go", table)
+                .with("function", function(link))
+                .with("parent_stays", parentStays(schema, link))
+                .with("stamp", link.stamp().sql())
+                .with("has_key", link.present("t"))
+                .sql());
+  }
+
+  /** By name. */
+  static Map<String, String> triggers(PersonalTable table) {
+    Map<String, String> triggers = new LinkedHashMap<>();
+    for (Link link : links(table)) {
+      triggers.put(
+          "zzz_cen_let_go_" + link.number(),
+          Scripts.withTable(Template.of(TRIGGER), table)
+              .with("at_commit", Scripts.AT_COMMIT)
+              .with("had_key", link.present("OLD"))
+              .with("has_key", link.present("NEW"))
+              .with("stamp", link.stamp().sql())
+              .with("function", function(link))
+              .sql());
+    }
+    return triggers;
+  }
+
+  private static List<Link> links(PersonalTable table) {
+    return table.owningLinks().stream()
+        .filter(link -> table.moves() && !(link instanceof Link.Referrer))
+        .toList();
+  }
+
+  /** A subject column leads to the rows that its foreign keys refer to. */
+  private static String parentStays(Schema schema, Link link) {
+    String exists = "EXISTS (SELECT FROM %s p WHERE %s)";
+    return link instanceof Link.Join join
+        ? exists.formatted(join.target().tracked(), join.finds("OLD", "p"))
+        : Quote.all(
+            schema.foreignKeys.stream()
+                .filter(key -> key.child() == link.table() && key.parentParts().isEmpty())
+                .filter(key -> key.childColumns().equals(List.of(link.name())))
+                .toList(),
+            key -> exists.formatted(key.parent().tracked(), key.refers("OLD", "p")));
+  }
+
+  private static String function(Link link) {
+    return "cenotaph_rules.let_go_" + link.id();
+  }
+}
