@@ -39,8 +39,8 @@ export function timeline(erasure, trail) {
     ]);
   const steps = [
     ...audited,
-    ...bySecond(erasure, "verified_at", "Verified empty"),
-    ...bySecond(erasure, "purged_at", "Bytes purged"),
+    ...bySecond(erasure, "verified_at", evidence),
+    ...bySecond(erasure, "purged_at", () => "Bytes purged"),
   ]
     .sort(([a], [b]) => Date.parse(a) - Date.parse(b))
     .map(([at, text]) => h("li", null, text, moment(at)));
@@ -63,12 +63,21 @@ export function timeline(erasure, trail) {
   );
 }
 
-/** One step for all the stores that got somewhere within the same second. */
+/** @param {Erasure["stores"][string]} store */
+function evidence({ level, not_checked }) {
+  if (not_checked) return "Not checked";
+  if (level === "counted") return "Counted empty";
+  return level === "attested" ? "Attested" : "Verified empty";
+}
+
+/** One step for all the stores that got to the same place within the same second. */
 function bySecond(erasure, field, what) {
   const reached = Object.entries(erasure.stores).filter(([, store]) => store[field]);
-  return [...Map.groupBy(reached, ([, store]) => store[field].slice(0, 19)).values()].map(
-    (group) => [group[0][1][field], `${what}: ${some(group.map(([name]) => name))}`],
-  );
+  const groups = Map.groupBy(reached, ([, store]) => store[field].slice(0, 19) + what(store));
+  return [...groups.values()].map((group) => {
+    const [, first] = group[0];
+    return [first[field], `${what(first)}: ${some(group.map(([name]) => name))}`];
+  });
 }
 
 /** Takes the first page of the refusals that the erasure caused, as its certificate counts them. */

@@ -1,8 +1,8 @@
 import { ask, change, get, randomKey } from "./api.js";
 import { eraseBatch, lastResults, refusedLines, sharedBatches } from "./batch.js";
 import { readChosen } from "./chosen-file.js";
-import { download } from "./download.js";
 import { h } from "./dom.js";
+import { exportRows } from "./export.js";
 import { count, endOfDay, number } from "./format.js";
 import {
   button,
@@ -105,9 +105,10 @@ const firstTerms = ({ ticket, due_at }) =>
  * Resolves to the ticket and due date if the operator confirms, and otherwise to null. `explain`
  * takes the previews as they stand now, and those terms in words.
  */
-async function confirmed({ terms, what, previews, explain, typed = "" }) {
+async function confirmed({ terms, what, previews, explain, typed = "", spareTicket = "" }) {
   if (!terms.reportValidity()) return null;
-  const { ticket, due } = values(terms);
+  const { ticket: typedTicket, due } = values(terms);
+  const ticket = typedTicket || spareTicket;
   const shown = await withoutEndedHolds(previews);
   const passed =
     Date.parse(endOfDay(due)) < Date.now()
@@ -140,11 +141,6 @@ async function earlierRequest({ subject, generation }) {
 async function reviewOne(subject, { area, terms }) {
   const [preview] = (await ask("/v1/previews", { subjects: [subject] })).items;
   const occasion = randomKey();
-  const exportAs = (format) =>
-    download(
-      `export-${subject}.${format}`,
-      `/v1/subjects/${encodeURIComponent(subject)}/export?format=${format}`,
-    );
   async function erase() {
     const earlier = await earlierRequest(preview);
     const explain = (previews, asked) =>
@@ -180,8 +176,8 @@ async function reviewOne(subject, { area, terms }) {
       row(
         button("Erase this subject…", erase, { class: "danger" }),
         !preview.erased && [
-          button("Export for the customer", () => exportAs("html")),
-          button("Export as JSON Lines", () => exportAs("jsonl")),
+          button("Export for the customer", () => exportRows(subject, "html")),
+          button("Export as JSON Lines", () => exportRows(subject, "jsonl")),
         ],
       ),
     ),
@@ -202,12 +198,12 @@ async function reviewPerson(address, { area, signal, terms }) {
   if (signal.aborted) return;
   const what = count(subjects.length, "subject");
   const generations = new Map(previews.filter(isReopened).map((p) => [p.subject, p.generation]));
+  const spareTicket = `request-${crypto.randomUUID()}`;
   async function erase() {
-    terms.elements.ticket.value ||= `request-${crypto.randomUUID()}`;
     if (holdsAddress(values(terms).ticket))
       throw new Error("The ticket is kept for good, so it must not hold the address.");
     const explain = (current, asked) => `${warningsInWords(current, subjects.length)} ${asked}`;
-    const given = await confirmed({ terms, what, previews, explain });
+    const given = await confirmed({ terms, what, previews, explain, spareTicket });
     if (given) eraseBatch(entries, generations, given, area);
   }
   present(

@@ -101,9 +101,7 @@ public final class CertificatePage {
           "td",
           entry.getKey(),
           store.path("level").asText("fenced"),
-          (CertificateWords.answered(store) && !store.path("count_exact").asBoolean(true)
-                  ? "at least "
-                  : "")
+          (CertificateWords.countIsExact(store) ? "" : "at least ")
               + store.path("rows_removed").asText(),
           time(verified.path("at"), whyUnverified(store)),
           verified.isObject()

@@ -16,11 +16,7 @@ public record CertificateWords(JsonNode certificate) {
     List<JsonNode> stores = certificate.path("stores").valueStream().toList();
     List<JsonNode> verified =
         stores.stream().filter(store -> store.hasNonNull("verified")).toList();
-    // A certificate from 0.1.0 does not say whether its counts are exact.
-    boolean exact =
-        stores.stream()
-            .filter(CertificateWords::answered)
-            .allMatch(store -> store.path("count_exact").asBoolean(true));
+    boolean exact = stores.stream().allMatch(CertificateWords::countIsExact);
     Set<String> named = new HashSet<>();
     certificate.path("stores").fieldNames().forEachRemaining(named::add);
     certificate.path("unconfirmed_stores").forEach(store -> named.add(store.asText()));
@@ -265,8 +261,9 @@ public record CertificateWords(JsonNode certificate) {
     return store.path("status").asText().equals("retained");
   }
 
-  static boolean answered(JsonNode store) {
-    return store.hasNonNull("verified") || retains(store);
+  /** A certificate from 0.1.0 does not say. */
+  static boolean countIsExact(JsonNode store) {
+    return store.path("count_exact").asBoolean(true);
   }
 
   private static boolean keptRows(JsonNode store) {

@@ -116,6 +116,9 @@ final class HubService extends HubGrpc.HubImplBase {
 
   private static Status statusOf(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
+    if (cause instanceof UnsupportedOperationException) {
+      return Status.UNIMPLEMENTED.withDescription(cause.getMessage());
+    }
     return (cause instanceof StoreFailure ? Status.FAILED_PRECONDITION : Status.UNAVAILABLE)
         .withDescription(cause.getMessage());
   }

@@ -131,6 +131,11 @@ final class StoreReads {
     return opener.open().store().count(List.of(subject)).get(0);
   }
 
+  private boolean showsRows(String subject) throws StoreFailure {
+    ReadableStore.Count count = countNow(subject);
+    return count.rows() > 0 && shows(subject, count.generation());
+  }
+
   /** A cursor is the number of pages so far, a colon, and the store's own cursor. */
   private RowPage page(String subject, String cursor) throws StoreFailure {
     int colon = cursor.indexOf(':');
@@ -153,9 +158,8 @@ final class StoreReads {
                 : Optional.<ReadableStore.Page>empty())
             .orElse(null);
     if (page == null) {
-      ReadableStore.Count count = countNow(subject);
-      if (count.rows() > 0 && shows(subject, count.generation())) {
-        throw new StoreFailure("it has rows of the subject, and offers no export");
+      if (level == StoreLevel.ATTESTED || showsRows(subject)) {
+        throw new UnsupportedOperationException("it offers no export");
       }
       return RowPage.getDefaultInstance();
     }

@@ -306,7 +306,7 @@ class ServiceTest {
             cluster
                 .send(
                     "authority-0", cluster.tokens.operator(), "GET", "/v1/subjects/eve/export", "")
-                .expect(503)
+                .expect(409)
                 .body())
         .contains("terse", "offers no export");
   }

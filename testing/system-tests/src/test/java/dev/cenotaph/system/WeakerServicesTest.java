@@ -210,7 +210,7 @@ class WeakerServicesTest {
     await(back, "/state", "settled");
     assertThat(certificate(back).at("/stores/legacy/status").asText()).isEqualTo("not_checked");
     assertThat(rows).isEqualTo(Map.of("back", 2));
-    assertThat(stage.command(5, "export", "back")).contains("legacy", "offers no export");
+    assertThat(stage.command(4, "export", "back")).contains("legacy", "offers no export");
     stage.command(0, "export", "back", "--without", "legacy");
 
     broken.set(true);

@@ -15,6 +15,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Row;
 import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.SubjectState;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -153,6 +154,14 @@ final class Export implements Handler {
   }
 
   private static Problem unreadable(String store, Throwable failure) {
+    if (Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED) {
+      return new Problem(
+              409,
+              "%s offers no export, and may have rows of the subject. Fetch those by hand, and export the rest with --without %s"
+                  .formatted(store, store))
+          .with("reason", "no_export")
+          .with("store", store);
+    }
     return new Problem(503, "Cannot read " + store + ": " + RegisteredStores.explain(failure))
         .with("store", store);
   }

@@ -1,0 +1,20 @@
+package dev.cenotaph.proof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class CertificatePageTest {
+  @Test
+  void anAttestedStoresCountIsALowerBound() throws IOException {
+    String certificate =
+        """
+        {"erasure_id": "1", "subject": "ann", "weaker_stores": ["mailer"], "stores": {"mailer":
+          {"level": "attested", "attested": {}, "rows_removed": 2, "count_exact": false}}}""";
+
+    assertThat(CertificatePage.of(new ObjectMapper().readTree(certificate)))
+        .contains("removed at least 2 rows of ann", "<td>at least 2</td>");
+  }
+}
