@@ -11,7 +11,7 @@ import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +37,11 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSu
     void visit(StoredRow row, Extent extent) throws IOException;
   }
 
-  private record Census(Map<Long, Long> usedBytes, long rows) {}
+  private record Census(Map<Long, Long> usedBytes, long rows) {
+    long used(long pack) {
+      return usedBytes.getOrDefault(pack, 0L);
+    }
+  }
 
   /**
    * Replaces the packs that have more than this share of waste, one call at a time.
@@ -52,28 +56,46 @@ record Collector(RowEngine index, Packs packs, IndexedPacks indexedPacks, LongSu
     Set<Long> doomed = new HashSet<>();
     sizes.forEach(
         (pack, size) -> {
-          long used = census.usedBytes().getOrDefault(pack, 0L);
+          long used = census.used(pack);
           if (used == 0
               || size - used > allowedWaste * size
               || (merge && size < SMALL_PACK_BYTES)) {
             doomed.add(pack);
           }
         });
-    if (!Collections.disjoint(doomed, census.usedBytes().keySet())) {
-      Map<Long, Long> emptied = Maps.filterKeys(sizes, doomed::contains);
-      long bytes =
-          doomed.stream().mapToLong(pack -> census.usedBytes().getOrDefault(pack, 0L)).sum();
-      new Room(freeBytes).use(bytes, "move blobs", () -> copyOut(emptied, throttle));
-      if (!census(emptied, throttle).usedBytes().isEmpty()) {
+    for (Set<Long> round : rounds(doomed, census)) {
+      replace(Maps.filterKeys(sizes, round::contains), census, throttle);
+    }
+    return census.rows();
+  }
+
+  /** Each round reads the whole index, so it takes as many packs as fit half of the free space. */
+  private List<Set<Long>> rounds(Set<Long> doomed, Census census) {
+    long most = (freeBytes.getAsLong() - Room.SPARE_BYTES) / 2;
+    List<Set<Long>> rounds = new ArrayList<>();
+    long bytes = 0;
+    for (long pack : doomed.stream().sorted(Comparator.comparingLong(census::used)).toList()) {
+      if (rounds.isEmpty() || bytes + census.used(pack) > Math.max(0, most)) {
+        rounds.add(new HashSet<>());
+        bytes = 0;
+      }
+      rounds.get(rounds.size() - 1).add(pack);
+      bytes += census.used(pack);
+    }
+    return rounds;
+  }
+
+  private void replace(Map<Long, Long> sizes, Census census, Throttle throttle) throws IOException {
+    long bytes = sizes.keySet().stream().mapToLong(census::used).sum();
+    if (bytes > 0) {
+      new Room(freeBytes).use(bytes, "move blobs", () -> copyOut(sizes, throttle));
+      if (!census(sizes, throttle).usedBytes().isEmpty()) {
         throw new IOException("A blob cannot be moved, because no look-up finds its row");
       }
     }
-    if (!doomed.isEmpty()) {
-      // A crash must not bring back a row that names one of these.
-      indexedPacks.flush();
-      packs.delete(doomed, throttle);
-    }
-    return census.rows();
+    // A crash must not bring back a row that names one of these.
+    indexedPacks.flush();
+    packs.delete(sizes.keySet(), throttle);
   }
 
   private Census census(Map<Long, Long> sizes, Throttle throttle) throws IOException {

@@ -4,7 +4,6 @@ import static java.lang.Integer.MAX_VALUE;
 
 import dev.cenotaph.engines.WorkBudget;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
@@ -12,7 +11,6 @@ import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 
 /** One table of a {@link Rocks} database. */
@@ -29,14 +27,6 @@ public final class Table {
 
   public byte @Nullable [] get(byte[] key) throws RocksDBException {
     return db.get(handle, key);
-  }
-
-  public Optional<byte[]> lastKey() throws RocksDBException {
-    try (RocksIterator entries = db.newIterator(handle, tuning.wholeTable)) {
-      entries.seekToLast();
-      entries.status();
-      return entries.isValid() ? Optional.of(entries.key()) : Optional.empty();
-    }
   }
 
   EncodedBatch newEncodedBatch() {
@@ -95,9 +85,8 @@ public final class Table {
 
   /** RocksDB passes deleted entries unpaid, so a read that meets many ends its step first. */
   <T> T read(boolean oneSubject, WorkBudget budget, Reading<T> reading) throws RocksDBException {
-    try (ReadOptions bounded =
-            Tuning.reading(oneSubject).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
-        Scanner entries = new Scanner(db.newIterator(handle, bounded))) {
+    ReadOptions bounded = oneSubject ? tuning.boundedOneSubject : tuning.boundedWholeTable;
+    try (Scanner entries = new Scanner(db.newIterator(handle, bounded))) {
       return reading.from(entries);
     } catch (RocksDBException e) {
       if (e.getStatus().getCode() != Status.Code.Incomplete) {

@@ -91,6 +91,10 @@ final class Tuning implements AutoCloseable {
   final WriteOptions write = own(new WriteOptions()).setDisableWAL(true);
   final ReadOptions oneSubject = own(reading(true));
   final ReadOptions wholeTable = own(reading(false));
+  final ReadOptions boundedOneSubject =
+      own(reading(true)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
+  final ReadOptions boundedWholeTable =
+      own(reading(false)).setMaxSkippableInternalKeys(IdWalk.MOST_SKIPPED);
 
   /** The caller closes them. */
   static ReadOptions reading(boolean oneSubject) {

@@ -153,7 +153,12 @@ public final class QueueEngine implements JobQueue {
   @Override
   public long lastAddedIn(Path snapshot) throws IOException {
     try (var copy = new Rocks(snapshot, JobTables.FAMILIES)) {
-      return copy.call(() -> JobTables.of(copy).records().lastKey().map(JobTables::id).orElse(0L));
+      return copy.call(
+          () -> {
+            try (Scanner records = JobTables.of(copy).records().inOrder()) {
+              return records.seekLast() ? JobTables.id(records.key()) : 0L;
+            }
+          });
     }
   }
 
