@@ -142,6 +142,16 @@ class CongestionTest {
     assertThat(turnedAway).isZero();
   }
 
+  @Test
+  void andWithinTwoSeconds() {
+    run(5000, 150, 50);
+    run(2000, 10, 50);
+    turnedAway = 0;
+    run(3000, 10, 0);
+
+    assertThat(turnedAway).isZero();
+  }
+
   private void run(int millis, int sentPerMs, int storedPerMs) {
     for (int step = 0; step < millis; step++) {
       now += MS;

@@ -43,6 +43,8 @@ class OverloadedGateTest extends Scenario {
     }
 
     assertThat(settled).isEqualTo(CAPACITY * 2000);
+    KnownBug.expectedToFail(
+        "peak-1", () -> assertThat(backlog.size()).isLessThan(CAPACITY * 300 / STEP_MS));
     assertThat(shedAfterMs).isEmpty();
     var read = node.gate().read(filter -> completedFuture("row"));
     pass(STEP_MS);
@@ -63,6 +65,10 @@ class OverloadedGateTest extends Scenario {
     KnownBug.expectedToFail(
         "peak-1", () -> assertThat(backlog.size()).isLessThan(CAPACITY * 300 / STEP_MS));
 
+    var read = node.gate().read(filter -> completedFuture("row"));
+    pass(STEP_MS);
+    assertThat(read).isCompleted();
+
     run(100, 1, CAPACITY);
     shedAfterMs.clear();
     run(1000, 1, CAPACITY);
@@ -75,6 +81,7 @@ class OverloadedGateTest extends Scenario {
   void aStallAfterWhichTheStoreCatchesUpCostsNoWrite() {
     run(2000, CAPACITY - 1, CAPACITY);
     run(4000, CAPACITY - 1, 0);
+    KnownBug.expectedToFail("peak-1", () -> assertThat(unjudged.size()).isZero());
     run(13_000, CAPACITY - 1, CAPACITY);
 
     assertThat(shedAfterMs).isEmpty();
