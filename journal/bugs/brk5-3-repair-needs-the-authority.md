@@ -19,7 +19,8 @@ An only copy that has lost its log feeds no replica, so any list from after the 
 goes by it if the authority is silent.
 
 No fix is possible for a node that has not heard from the authority since the loss. To that node, a cluster that gained a replica while it was down
-looks the same as one that did not, and the repair must wait in the first and not in the second. A shard with three copies needs the authority to record its loss.
+looks the same as one that did not, and the repair must wait in the first and not in the second. A shard with three copies needs the authority to record its loss, and to grant the epoch in which it leads.
+In both cases an earlier repair would gain nothing, since a repaired copy is a new incarnation, which serves only once the authority has answered it.
 
 A replica that crashed under writes, and started while the authority was down, counted as silent. What it had received had to pass its gate before it was offered, and the gate
 waits for the authority. After two seconds it now offers a snapshot that takes those frames, less the records that its own fences cover. The repaired node sweeps any later erasure.

@@ -61,6 +61,19 @@ class HeirsTest {
     }
   }
 
+  /** The child answers as a node of 0.4.0 does, which takes no backup when it is asked for one. */
+  @Test
+  void aNodeThatIgnoresTheQuestionProvesNoBackup() throws Exception {
+    try (var shard = new ThreeCopies(dir, StoreKind.KEY_VALUE, TestNode.NO_TRIMMING);
+        var child = new Child()) {
+      TestNode old = followerWithRows(shard);
+      child.end = 5;
+      old.host().learn(child.map(shard));
+
+      assertThat(old.store().whyIrreplaceable()).contains("Its release is too old");
+    }
+  }
+
   private static TestNode followerWithRows(ThreeCopies shard) throws Exception {
     shard.primary().put("ann", 0, 5);
     TestNode follower = shard.followers().get(0);

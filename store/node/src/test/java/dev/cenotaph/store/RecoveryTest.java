@@ -7,11 +7,13 @@ import static dev.cenotaph.store.TestNode.delete;
 import static dev.cenotaph.store.TestNode.keys;
 import static dev.cenotaph.store.TestNode.text;
 import static dev.cenotaph.store.TestNode.until;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.config.StoreKind;
 import java.nio.file.Files;
@@ -257,14 +259,51 @@ class RecoveryTest {
   }
 
   @Test
-  void acceptingADamagedLogKeepsAllThatCameBeforeTheDamageAndEveryLaterSegment() throws Exception {
+  void acceptingADamagedLogKeepsEveryOtherFrame() throws Exception {
     meetDamageAtRow41();
-    RepairReport report = node.store().acceptLoss(RepairOptions.NONE).get();
-    node.awaitServing();
-    int nextSegment = (int) Iterables.getOnlyElement(report.fromLog()).after();
-    assertThat(nextSegment).isBetween(42, 57);
+    RepairReport report = node.repair(RepairOptions.NONE);
+
+    assertThat(report.fromLog()).containsExactly(new RepairReport.Stretch(42, 100));
     assertThat(node.keysOf("ann"))
-        .containsExactlyElementsOf(Iterables.concat(keys(0, 41), keys(nextSegment, 100)));
+        .containsExactlyElementsOf(Iterables.concat(keys(0, 41), keys(42, 100)));
+  }
+
+  @Test
+  void damageInTheLastSegmentCostsNothingIfABackupReachesPastIt() throws Exception {
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 7);
+    node.store().backup().get();
+    node.put("ann", 7, 9);
+    node.close();
+    delete(node.layout().data());
+    TestNode.damage(node.layout().writes(), "0000500005");
+
+    node.repair(RepairOptions.NONE);
+
+    assertThat(node.keysOf("ann")).isEqualTo(keys(0, 9));
+  }
+
+  @Test
+  void aRepairFindsTheFramesBehindALostHeader() throws Exception {
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 9);
+    node.close();
+    delete(node.layout().data());
+    for (Path file : FileTrees.walk(node.layout().writes())) {
+      String bytes = Files.isRegularFile(file) ? Files.readString(file, ISO_8859_1) : "";
+      int value = bytes.indexOf("00005".repeat(100));
+      if (value >= 0) {
+        int header = bytes.lastIndexOf("\u00f7\u00a3\u00e0", value);
+        String zeros = "\0".repeat(value - header);
+        Files.writeString(
+            file, bytes.substring(0, header) + zeros + bytes.substring(value), ISO_8859_1);
+      }
+    }
+
+    node.repair(RepairOptions.NONE);
+
+    assertThat(node.keysOf("ann"))
+        .containsExactlyElementsOf(Iterables.concat(keys(0, 5), keys(6, 9)));
   }
 
   @Test

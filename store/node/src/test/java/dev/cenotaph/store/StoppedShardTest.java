@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Iterables;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.KnownBug;
@@ -79,6 +80,42 @@ class StoppedShardTest {
     shard.awaitInSync(3);
     until(() -> second.count("ann") == 11);
     assertThat(keysSetAside(second)).isEqualTo(keys(0, 15));
+  }
+
+  @Test
+  void aSurvivorKeepsTheWritesBehindItsDamageAndFetchesThoseBefore() throws Exception {
+    stopWithLogUnapplied(third, 5, 8);
+    first.put("ann", 8, 12);
+    loseThePrimaryAndDamageTheSecondLog();
+    shard.start(first, second, third);
+    shard.awaitStopped();
+
+    assertThatThrownBy(() -> acceptLoss(third)).hasMessageContaining(second.name() + " holds more");
+    acceptLoss(second);
+
+    assertThat(shard.primary().keysOf("ann")).isEqualTo(keys(0, 12));
+  }
+
+  @Test
+  void anOnlySurvivorLosesOnlyItsDamagedFrame() throws Exception {
+    first.put("ann", 5, 30);
+    loseThePrimaryAndDamageTheSecondLog();
+    third.loseDisk();
+    shard.start(first, second, third);
+    shard.awaitStopped();
+
+    acceptLoss(second);
+
+    assertThat(shard.primary().keysOf("ann"))
+        .containsExactlyElementsOf(Iterables.concat(keys(0, 3), keys(4, 30)));
+  }
+
+  private void loseThePrimaryAndDamageTheSecondLog() throws Exception {
+    second.awaitCaughtUpWith(first);
+    shard.close();
+    first.loseDisk();
+    TestNode.delete(second.layout().data());
+    TestNode.damage(second.layout().writes(), "0000300003");
   }
 
   @Test

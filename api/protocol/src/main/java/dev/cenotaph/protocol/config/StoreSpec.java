@@ -32,6 +32,9 @@ public record StoreSpec(
     @JsonInclude(Include.NON_NULL) @Nullable Roster roster) {
   public static final int REPLICATED = 3;
 
+  private static final String REPLACE_IT =
+      "Add a store with three copies, have the app write its rows there, and retire this one";
+
   public StoreSpec(
       String name,
       StoreKind kind,
@@ -164,7 +167,10 @@ public record StoreSpec(
   /** Throws unless {@code raised} has three copies to this one's one, and moves none. */
   public void checkRaisedTo(StoreSpec raised) {
     checkArgument(
-        roster == null, "%s cannot be raised, since nodes have been added to it or drained", name);
+        roster == null,
+        "%s cannot be raised, since nodes have been added to it or drained. %s",
+        name,
+        REPLACE_IT);
     checkArgument(
         copies < raised.copies,
         "%s has %s of each shard on %s nodes, and only one copy can be raised to three",
@@ -175,10 +181,11 @@ public record StoreSpec(
         raised.nodeCount() >= nodeCount()
             && IntStream.range(0, shards)
                 .allMatch(shard -> raised.nodesOf(shard).get(0).equals(nodesOf(shard).get(0))),
-        "%s cannot have %s nodes, since that would move shards from the %s that it has",
+        "%s cannot have %s nodes, since that would move shards from the %s that it has. %s",
         name,
         raised.nodeCount(),
-        nodeCount());
+        nodeCount(),
+        nodeCount() < REPLICATED ? REPLACE_IT : "Keep that number of nodes");
   }
 
   /** How many nodes it was laid out with. */

@@ -8,6 +8,7 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.store.replication.Replayer;
 import dev.cenotaph.store.split.Ownership;
@@ -46,11 +47,6 @@ public record CopyContext(
     AtomicReference<List<StoreFault>> warnings,
     Loop upkeep,
     LongConsumer logSyncNanos) {
-  /**
-   * An earlier authority would take an alert that it does not know for a reason to stop erasures.
-   */
-  private static final int FIRST_LEVEL_TO_REPORT_DISKS = 5;
-
   public Ownership ownership() {
     return peers.ownership(identity.shard());
   }
@@ -84,10 +80,11 @@ public record CopyContext(
 
   /** All that the copy wants alerts raised for. */
   List<StoreFault> alerts() {
+    // An earlier authority would take an unknown alert for a reason to stop erasures.
     Stream<StoreFault> ofDisks =
         Stream.of(damage.alert(identity.shard()), room.alert(identity.shard(), layout))
             .flatMap(Optional::stream)
-            .filter(any -> peers.level() >= FIRST_LEVEL_TO_REPORT_DISKS);
+            .filter(any -> peers.level() >= Levels.OF_0_5);
     return Stream.concat(Objects.requireNonNull(warnings.get()).stream(), ofDisks).toList();
   }
 

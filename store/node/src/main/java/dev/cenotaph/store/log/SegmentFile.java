@@ -200,6 +200,18 @@ final class SegmentFile implements AutoCloseable, Framing {
         : parseHeader(bytes, position);
   }
 
+  /** The first sound header at this position or beyond it, or null if there is none. */
+  @Nullable Header firstHeaderFrom(long position) {
+    Header found = header(position);
+    for (long start = position; found == null && start < size(); start += BLOCK_BYTES) {
+      ByteBuffer block = file.readUpTo(start, BLOCK_BYTES + FRAME_HEADER_BYTES);
+      for (int at = 0; found == null && at + FRAME_HEADER_BYTES <= block.limit(); at += ALIGNMENT) {
+        found = length(block, at) < 0 ? null : header(start + at);
+      }
+    }
+    return found;
+  }
+
   private static Header parseHeader(ByteBuffer frame, long position) {
     ByteBuffer bytes = frame.duplicate().position(LENGTH_AT);
     return new Header(

@@ -199,6 +199,12 @@ final class SegmentIndex {
     return entry.getValue();
   }
 
+  /** The files that may hold records after this offset, even if their first frame is damaged. */
+  List<Long> filesAfter(long offset) throws LogTrimmedException {
+    long first = offset < start() ? 0 : holding(offset);
+    return onDisk().stream().filter(sequence -> sequence >= first).toList();
+  }
+
   /** The size of the segments that lie wholly past this offset. */
   long bytesAfter(long offset) {
     long bytes = 0;

@@ -283,9 +283,8 @@ public final class WriteLog implements AutoCloseable {
     return segments.start();
   }
 
-  /** Where the first segment past this offset starts, or the highest offset there can be. */
-  public long nextSegmentStart(long offset) {
-    return segments.nextStart(offset);
+  public SoundFrames soundAfter(long offset) throws IOException {
+    return new SoundFrames(segments, files, offset);
   }
 
   /** Says that the records just after this offset cannot be read. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -25,15 +26,17 @@ record Inheritance(CopyContext child, Fencing fences) {
    * in. It blocks.
    *
    * @param mayBeEmpty whether the operator has chosen to go on without any
-   * @param goOnWithout throws unless the repair may do without these nodes' answers
+   * @param goOnWithout throws unless the repair may do without these nodes' answers. The text is to
+   *     end its refusal.
    * @throws IllegalStateException if the operator has a step to take first
    */
-  Optional<Holding> fetch(boolean mayBeEmpty, Consumer<List<String>> goOnWithout)
+  Optional<Holding> fetch(boolean mayBeEmpty, BiConsumer<List<String>, String> goOnWithout)
       throws IOException {
     int laidOut = child.identity().store().shards();
     Portion own = Portion.first(child.identity().shard(), laidOut);
     for (Portion born = own; born.isChild(); born = Portion.first(born.otherHalf(), laidOut)) {
-      List<Holding> offers = offersOf(born.otherHalf(), goOnWithout);
+      List<Holding> offers =
+          offersOf(born.otherHalf(), silent -> goOnWithout.accept(silent, ". " + advice(own)));
       while (!offers.isEmpty()) {
         Holding best = Holding.furthest(offers.stream()).orElseThrow();
         offers.remove(best);
@@ -51,11 +54,15 @@ record Inheritance(CopyContext child, Fencing fences) {
     }
     checkState(
         mayBeEmpty || !own.isChild(),
-        "No copy has a row of this shard, which a split made. If you have kept a backup of shard %s from before the split, stop this node, copy that backup into %s, start it and ask again. To go on without one, add --from %s",
-        own.otherHalf(),
-        child.layout().backups(),
+        "No copy has a row of this shard, which a split made. %s. To go on without one, add --from %s",
+        advice(own),
         child.identity().node());
     return Optional.empty();
+  }
+
+  private String advice(Portion own) {
+    return "If you have kept a backup of shard %s from before the split, stop this node, copy that backup into %s, start it and ask again"
+        .formatted(own.otherHalf(), child.layout().backups());
   }
 
   private List<Holding> offersOf(int ancestor, Consumer<List<String>> goOnWithout) {

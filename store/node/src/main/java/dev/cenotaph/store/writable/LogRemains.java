@@ -8,8 +8,8 @@ import dev.cenotaph.store.data.CopyContext;
 import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.log.Lineage;
 import dev.cenotaph.store.log.LogDamagedException;
+import dev.cenotaph.store.log.SoundFrames;
 import dev.cenotaph.store.log.WriteLog;
-import dev.cenotaph.store.replication.Recovery;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -38,45 +38,53 @@ record LogRemains(List<RepairReport.Stretch> added, Lineage lineage) {
       LogMarker base, Lineage ofBase, Io.Action getReady, CopyContext context, Fencing fences)
       throws IOException {
     try (WriteLog log = new WriteLog(context.layout().writeLog())) {
-      boolean continues = log.fit(base) == WriteLog.Fit.FOLLOWS;
-      long after = continues ? base.offset() : log.startOffset();
-      List<RepairReport.Stretch> sound = after < base.offset() ? List.of() : soundAfter(log, after);
-      if (sound.isEmpty()) {
+      // Damage in the last segment hides the log's end, and the source may reach past it.
+      boolean continues = log.fit(base) != WriteLog.Fit.DIVERGED || log.lineage().includes(base);
+      if (!continues && log.startOffset() < base.offset()) {
         return null;
       }
-      getReady.run();
-      try (JournaledEngine engine = context.openEngine(context.data().incoming())) {
-        Lineage lineage = ofBase.through(base.offset());
-        for (RepairReport.Stretch stretch : sound) {
-          Salvage.rollForward(engine, log, stretch.after(), fences);
-          if (continues && stretch.after() == base.offset()) {
-            lineage = log.lineage().through(stretch.through());
-          } else {
-            // Under the log's own epochs, it would seem to contain a copy that has the gap's
-            // writes.
-            LogMarker marker = WriteLog.newHistory(stretch.through(), new SecureRandom());
-            engine.checkpoint(marker);
-            lineage = lineage.then(stretch.after(), marker);
-          }
+      try (SoundFrames frames = log.soundAfter(base.offset())) {
+        if (!frames.nextStretch()) {
+          return null;
         }
-        return new LogRemains(sound, lineage);
+        getReady.run();
+        try (JournaledEngine engine = context.openEngine(context.data().incoming())) {
+          Lineage lineage = ofBase.through(base.offset());
+          List<RepairReport.Stretch> added = new ArrayList<>();
+          while (frames.nextStretch()) {
+            long after = frames.offset();
+            Salvage.rollForward(engine, log, frames::read, fences);
+            added.add(new RepairReport.Stretch(after, frames.offset()));
+            if (continues && after == base.offset()) {
+              lineage = log.lineage().through(frames.offset());
+            } else {
+              // Under the log's own epochs, it would seem to have the gap's writes.
+              LogMarker marker = WriteLog.newHistory(frames.offset(), new SecureRandom());
+              engine.checkpoint(marker);
+              lineage = lineage.then(after, marker);
+            }
+          }
+          return new LogRemains(added, lineage);
+        }
       }
     } catch (LogDamagedException e) {
       return null;
     }
   }
 
-  /** Damage costs the rest of its segment. */
-  private static List<RepairReport.Stretch> soundAfter(WriteLog log, long start)
-      throws IOException {
-    List<RepairReport.Stretch> sound = new ArrayList<>();
-    for (long after = start; after < log.durableOffset(); ) {
-      long end = Recovery.readableEnd(log, after);
-      if (end > after) {
-        sound.add(new RepairReport.Stretch(after, end));
+  /** Where the copy's last sound frame ends, whatever is missing before it. It reads files. */
+  static Holding reach(CopyContext context) throws IOException {
+    String node = context.identity().node();
+    try (WriteLog log = new WriteLog(context.layout().writeLog());
+        SoundFrames hidden = log.soundAfter(log.durableOffset())) {
+      long end = hidden.end();
+      if (end > log.startOffset()) {
+        Lineage lineage = log.lineage();
+        return new Holding(node, null, new LogMarker(lineage.writerOf(end), end), lineage);
       }
-      after = log.nextSegmentStart(Math.max(after, end));
+    } catch (LogDamagedException e) {
+      // No repair could read it either.
     }
-    return sound;
+    return new Holding(node, null, LogMarker.NONE, Lineage.NONE);
   }
 }

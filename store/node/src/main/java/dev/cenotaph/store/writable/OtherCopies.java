@@ -98,7 +98,8 @@ public record OtherCopies(CopyContext context, int shard) {
     try {
       OfferRequest offer =
           ReplicationGrpc.newBlockingStub(channel).withDeadlineAfter(PATIENCE).inquire(question);
-      if (offer.getReaches().getHeir() != question.getHeir()) {
+      if (offer.getReaches().getHeir() != question.getHeir()
+          || offer.getReaches().getBackedUp() != question.getBackedUp()) {
         throw Status.UNIMPLEMENTED.withDescription("Its release is too old").asRuntimeException();
       }
       return Holding.from(node.name(), offer);
@@ -116,6 +117,12 @@ public record OtherCopies(CopyContext context, int shard) {
   /** The furthest of a copy's log, data and backups, unless it does not answer. */
   Optional<Holding> ask(String node) {
     return context.peers().node(node).flatMap(found -> ask(context.config(), shard, found));
+  }
+
+  /** See {@link LogRemains#reach}. A node of 0.4.0 answers as to {@link #ask}. */
+  Optional<Holding> askAboutLog(String node) {
+    Position question = Position.newBuilder().setShard(shard).setOfLog(true).build();
+    return context.peers().node(node).flatMap(found -> ask(context.config(), question, found));
   }
 
   /** An offset that covers every confirmed write, unless that node is silent or does not lead. */

@@ -46,10 +46,12 @@ final class Repair {
   private final long recordedOffset;
   private final List<Holding> sources = new ArrayList<>();
   private final List<Holding> elsewhere = new ArrayList<>();
+  private final List<Holding> otherLogs = new ArrayList<>();
   private final List<String> absent = new ArrayList<>();
   private final List<Holding> salvageable = new ArrayList<>();
   private final Fencing fences;
   private final Holding own;
+  private final Holding ownLog;
   private final Holding best;
   private final boolean bestIsDamaged;
   private final @Nullable LogRemains remains;
@@ -65,6 +67,7 @@ final class Repair {
     data = context.data();
     fences = primary.store().fencing();
     own = primary.soundHolding();
+    ownLog = LogRemains.reach(context);
     sources.addAll(own.withBackups(context));
     hearReplicas(primary.replicas().list(), survivors, options.without());
     // That took a while, in which the members have said what they remember.
@@ -74,7 +77,9 @@ final class Repair {
     Optional<Holding> inherited =
         hasNoRow()
             ? new Inheritance(context, fences)
-                .fetch(options.from() != null, nodes -> goOnWithout(nodes, options.without()))
+                .fetch(
+                    options.from() != null,
+                    (nodes, advice) -> goOnWithout(nodes, options.without(), advice))
             : Optional.empty();
     inherited.ifPresent(sources::add);
     List<Holding> furthest = choose(options.from());
@@ -105,18 +110,20 @@ final class Repair {
   }
 
   private @Nullable LogRemains addOwnLog(CopyIncarnation primary) throws IOException {
-    // A copy whose log continues its data applies that as it closes.
-    if (best.equals(own) && primary.hasReadableLog() && primary.log().loss() == null) {
+    if (!best.equals(own)) {
+      return LogRemains.addTo(data.incomingMarker(), lineageOfBest(), () -> {}, context, fences);
+    }
+    // A copy whose log continues its data applies that as it closes, as far as any damage.
+    if (primary.hasReadableLog() && primary.log().loss() == null && !ownLog.goesFurtherThan(own)) {
       return null;
     }
-    return best.equals(own)
-        ? LogRemains.addTo(
-            own.reaches(),
-            lineageOfBest(),
-            () -> primary.store().snapshot(data.prepare(), own.reaches()),
-            context,
-            fences)
-        : LogRemains.addTo(data.incomingMarker(), lineageOfBest(), () -> {}, context, fences);
+    LogMarker applied = primary.store().applied();
+    return LogRemains.addTo(
+        applied,
+        lineageOfBest(),
+        () -> primary.store().snapshot(data.prepare(), applied),
+        context,
+        fences);
   }
 
   /** Adds the replicas' copies to the sources. */
@@ -152,6 +159,19 @@ final class Repair {
     checkState(
         !needsSecond || onlyCopyMoves || !elsewhere.isEmpty(),
         "No other copy answers, and a shard needs two. Start one, empty if its disk is gone, and ask again if the shard is still stopped");
+    for (Holding other : elsewhere) {
+      others
+          .askAboutLog(other.node())
+          .ifPresentOrElse(otherLogs::add, () -> silent.add(other.node()));
+    }
+    if (sources.stream().allMatch(ownLog::goesFurtherThan)
+        && elsewhere.stream().allMatch(ownLog::goesFurtherThan)
+        && otherLogs.stream().noneMatch(log -> log.goesFurtherThan(ownLog))) {
+      // The newest writes are in this log's remains, so the rows come here to have them added.
+      elsewhere.forEach(this::offer);
+      elsewhere.clear();
+      otherLogs.clear();
+    }
     return silent;
   }
 
@@ -172,7 +192,8 @@ final class Repair {
   }
 
   private void requireNoBetterCopy(Holding chosen, List<String> silent, RepairOptions options) {
-    Holding furthest = Holding.furthest(elsewhere.stream()).orElse(chosen);
+    Holding furthest =
+        Holding.furthest(Stream.concat(elsewhere.stream(), otherLogs.stream())).orElse(chosen);
     checkState(
         options.from() != null || !furthest.goesFurtherThan(chosen),
         "%s holds more of the shard, so accept the loss there. This copy can be read through offset %s. If that node sends you back, its log is damaged too, so add --from NODE on the one that reads further",
@@ -182,11 +203,16 @@ final class Repair {
   }
 
   private void goOnWithout(List<String> silent, List<String> excused) {
+    goOnWithout(silent, excused, "");
+  }
+
+  private void goOnWithout(List<String> silent, List<String> excused, String advice) {
     checkState(
         excused.containsAll(silent),
         "No answer from %s, which may hold writes that no other copy has. Start it and ask again,"
-            + " or repair without it (--without NODE)",
-        String.join(", ", silent.stream().filter(node -> !excused.contains(node)).toList()));
+            + " or repair without it (--without NODE)%s",
+        String.join(", ", silent.stream().filter(node -> !excused.contains(node)).toList()),
+        advice);
     silent.stream().filter(node -> !absent.contains(node)).forEach(absent::add);
   }
 

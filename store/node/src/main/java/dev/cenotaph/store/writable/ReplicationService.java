@@ -189,14 +189,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     if (ownStore && shard.getNeedsRecord()) {
       copy.logBlank();
     }
-    (ownStore && shard.getBackedUp()
-            ? copy.current().prove(shard.getOffset())
-            : furthest(copy, shard))
+    boolean proves = ownStore && shard.getBackedUp();
+    (proves ? copy.current().prove(shard.getOffset()) : furthest(copy, shard))
         .whenComplete(
             (best, failure) -> {
               if (failure == null) {
                 OfferRequest.Builder offer = best.toOffer(shard.getShard()).toBuilder();
-                offer.getReachesBuilder().setHeir(shard.getHeir());
+                offer.getReachesBuilder().setHeir(shard.getHeir()).setBackedUp(proves);
                 reply.onNext(offer.build());
                 reply.onCompleted();
               } else {
@@ -215,7 +214,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     return (question.getOfPrimary()
             ? copy.confirmPrimary()
             : CompletableFuture.completedFuture(null))
-        .thenApplyAsync(leads -> Holding.bestOf(copy, question));
+        .thenApplyAsync(
+            leads ->
+                question.getOfLog()
+                    ? Io.call(() -> LogRemains.reach(copy.context()))
+                    : Holding.bestOf(copy, question));
   }
 
   /** It holds the upkeep thread, so that no backup or part of the log goes meanwhile. */

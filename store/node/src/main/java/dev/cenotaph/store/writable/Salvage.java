@@ -1,6 +1,7 @@
 package dev.cenotaph.store.writable;
 
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Tombstones;
@@ -11,6 +12,7 @@ import dev.cenotaph.store.data.Fencing;
 import dev.cenotaph.store.data.FolderTransfer;
 import dev.cenotaph.store.data.Layout;
 import dev.cenotaph.store.data.RollForward;
+import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.LogReader;
 import dev.cenotaph.store.log.WriteLog;
 import dev.cenotaph.store.v1.BackupPiece;
@@ -21,6 +23,7 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -91,22 +94,22 @@ final class Salvage {
     }
     if (Files.exists(folder.resolve(LOG))) {
       try (JournaledEngine engine = context.openEngine(folder);
-          WriteLog log = new WriteLog(Layout.logIn(folder.resolve(LOG)))) {
-        rollForward(engine, log, engine.marker().offset(), fences);
+          WriteLog log = new WriteLog(Layout.logIn(folder.resolve(LOG)));
+          LogReader reader = log.readAfter(engine.marker().offset())) {
+        rollForward(engine, log, reader::read, fences);
       }
       FileTrees.delete(folder.resolve(LOG));
     }
   }
 
-  /** Applies the log's records after an offset, as far as they are sound. */
-  static void rollForward(JournaledEngine engine, WriteLog log, long after, Fencing fences)
+  /** Applies some of the log's frames, as far as they are sound. */
+  static void rollForward(
+      JournaledEngine engine, WriteLog log, Io.Call<List<Frame>> frames, Fencing fences)
       throws IOException {
     Tombstones tombstones = RollForward.tombstonesFor(engine, fences.heldTombstones());
-    try (LogReader reader = log.readAfter(after)) {
-      long end = RollForward.apply(engine, reader::read, log.valueFiles(), tombstones);
-      if (end > engine.marker().offset()) {
-        engine.checkpoint(new LogMarker(log.lineage().writerOf(end), end));
-      }
+    long end = RollForward.apply(engine, frames, log.valueFiles(), tombstones);
+    if (end > engine.marker().offset()) {
+      engine.checkpoint(new LogMarker(log.lineage().writerOf(end), end));
     }
   }
 }
