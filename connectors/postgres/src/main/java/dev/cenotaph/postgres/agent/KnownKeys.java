@@ -24,7 +24,7 @@ final class KnownKeys {
 
   private static final String SEQUENCES =
       """
-      SELECT DISTINCT seqrelid::regclass::text, coalesce(pg_sequence_last_value(seqrelid), 0), seqmax, seqincrement,
+      SELECT * FROM (SELECT DISTINCT seqrelid::regclass::text, cenotaph_private.last_key(seqrelid, seqincrement), seqmax, seqincrement,
         keyed.id, attrelid::regclass::text, attname
       FROM cenotaph.attached a, jsonb_array_elements(a.rule -> 'links') link, LATERAL (
           SELECT a.relation, link ->> 'subject'
@@ -37,14 +37,15 @@ final class KnownKeys {
           SELECT objid FROM pg_depend WHERE (classid, refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'pg_class'::regclass, attrelid, attnum)
           UNION ALL SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
           WHERE (adrelid, adnum) = (attrelid, attnum))
-        AND seqincrement > 0 AND NOT seqcycle AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'SELECT')""";
+        AND seqincrement > 0 AND NOT seqcycle AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'SELECT')) s
+      WHERE last_key IS NOT NULL""";
 
   private static final String HOLDS_NUMBERS =
       "SELECT pg_typeof(coalesce((SELECT %s FROM %s LIMIT 0), NULL)) = ANY ('{int2, int4, int8, numeric}'::regtype[])";
 
   private static final String SKIP =
       """
-      INSERT INTO cenotaph.skipped_key SELECT ?, ?, numrange(highest, skipped, '(]')
+      INSERT INTO cenotaph.skipped_key SELECT ?, ?, ?::regclass, numrange(highest, skipped, '(]')
       FROM CAST(? AS bigint) skipped, CAST(? AS bigint) " last",
         LATERAL (SELECT max(%1$s) FROM %2$s WHERE %1$s <= " last") t (highest) WHERE coalesce(highest, 0) < " last"
       """;
@@ -55,8 +56,14 @@ final class KnownKeys {
    */
   private static final String LEAVE_SKIPPED =
       """
-      SELECT setval(?::regclass, max(upper(keys))::bigint) FROM cenotaph.skipped_key, %s s
-      WHERE attached = ? AND column_name = ?::name AND keys @> (s.last_value::numeric + ?)""";
+      SELECT setval(sequence, max(upper(keys))::bigint) FROM cenotaph.skipped_key, CAST(? AS bigint) step
+      WHERE attached = ? AND sequence = ?::regclass AND keys @> (cenotaph_private.last_key(?::regclass, step)::numeric + step)
+      GROUP BY sequence""";
+
+  private static final String FOLLOW_RENAME =
+      """
+      UPDATE cenotaph.skipped_key SET column_name = ?::name WHERE attached = ? AND sequence = ?::regclass
+        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = ?::regclass AND attname = column_name)""";
 
   /** A sequence, and the column of an attached table that it fills. */
   private record Sequence(
@@ -70,6 +77,11 @@ final class KnownKeys {
               LongMath.saturatedMultiply(LEAST_MARGIN, step),
               LongMath.saturatedMultiply(growth, LOOKS_OF_MARGIN));
       return key + Math.min(margin, LongMath.saturatedSubtract(most, key) / 100);
+    }
+
+    /** The jump is no growth to reckon a margin by. */
+    Reached afterJumpTo(long key) {
+      return new Reached(key, beyond(key, 0));
     }
   }
 
@@ -99,20 +111,28 @@ final class KnownKeys {
     }
     Map<String, Reached> now = new TreeMap<>(known.sequences);
     for (Sequence sequence : read(sql)) {
-      Reached was = known.sequences.getOrDefault(sequence.name, new Reached(sequence.last, 0));
-      sql.run(
-          LEAVE_SKIPPED.formatted(sequence.name),
-          sequence.name,
-          sequence.tableId,
-          sequence.column,
-          sequence.step);
+      Reached was = reached(sequence);
+      sql.run(FOLLOW_RENAME, sequence.column, sequence.tableId, sequence.name, sequence.table);
+      sql.run(LEAVE_SKIPPED, sequence.step, sequence.tableId, sequence.name, sequence.name);
       if (sequence.last >= was.seen) {
         long bound = sequence.beyond(sequence.last, sequence.last - was.seen);
         now.put(sequence.name, new Reached(sequence.last, Math.max(was.bound, bound)));
+      } else if (sql.holds("SELECT position > 0 FROM cenotaph.state")) {
+        // A tool has set it back to the highest key that it saw, and erased subjects may have had
+        // higher.
+        now.put(sequence.name, sequence.afterJumpTo(advance(sql, sequence, was.bound)));
       }
     }
     save(new Saved(now));
     return true;
+  }
+
+  /** A sequence that has gone back by half its range has been begun again, as when it ran out. */
+  private Reached reached(Sequence sequence) {
+    Reached was = known.sequences.get(sequence.name);
+    return was == null || LongMath.saturatedSubtract(was.seen, sequence.last) > sequence.most / 2
+        ? new Reached(sequence.last, sequence.last)
+        : was;
   }
 
   private void save(Saved now) throws IOException {
@@ -140,35 +160,43 @@ final class KnownKeys {
     }
     Map<String, Reached> now = new TreeMap<>(known.sequences);
     for (Sequence sequence : read(sql)) {
-      Reached was = known.sequences.getOrDefault(sequence.name, new Reached(sequence.last, 0));
+      Reached was = reached(sequence);
       if (mayHaveLostWrites || sequence.last < was.seen) {
-        long skipped = skip(sql, sequence, was.bound);
-        // The jump is no growth to reckon a margin by.
-        now.put(sequence.name, new Reached(skipped, sequence.beyond(skipped, 0)));
+        now.put(sequence.name, sequence.afterJumpTo(skip(sql, sequence, was.bound)));
       }
     }
     save(new Saved(now));
   }
 
   /**
-   * Returns the last key that it has skipped. See skipped-keys.sql for those that apps have fetched
-   * meanwhile.
+   * Returns the last key that it has skipped. The sequence then counts as unused, until an app uses
+   * it.
    */
-  private static long skip(Sql sql, Sequence sequence, long bound) throws SQLException {
-    long last = sql.number("SELECT last_value FROM " + sequence.name);
-    long goal = Math.min(Math.max(bound, sequence.beyond(last, 0)), sequence.most - 1);
+  private static long advance(Sql sql, Sequence sequence, long bound) throws SQLException {
+    long last =
+        sql.number(
+            "SELECT cenotaph_private.last_key(?::regclass, ?)", sequence.name, sequence.step);
+    long goal = Math.min(Math.max(bound, sequence.beyond(last, 0)), sequence.most - sequence.step);
     long skipped = last + Math.max(0, goal - last) / sequence.step * sequence.step;
     if (skipped > last) {
-      sql.run("SELECT setval(?::regclass, ?)", sequence.name, skipped);
-      String column = Quote.name(sequence.column);
-      if (sql.holds(HOLDS_NUMBERS.formatted(column, sequence.table))) {
-        sql.run(
-            SKIP.formatted(column, sequence.table),
-            sequence.tableId,
-            sequence.column,
-            skipped,
-            sequence.last);
-      }
+      sql.run("SELECT setval(?::regclass, ?, false)", sequence.name, skipped + sequence.step);
+    }
+    return skipped;
+  }
+
+  /** The same, and it refuses the keys that apps have fetched meanwhile. See skipped-keys.sql. */
+  private static long skip(Sql sql, Sequence sequence, long bound) throws SQLException {
+    long fetched = sql.number("SELECT pg_sequence_last_value(?::regclass)", sequence.name);
+    long skipped = advance(sql, sequence, bound);
+    String column = Quote.name(sequence.column);
+    if (skipped > sequence.last && sql.holds(HOLDS_NUMBERS.formatted(column, sequence.table))) {
+      sql.run(
+          SKIP.formatted(column, sequence.table),
+          sequence.tableId,
+          sequence.column,
+          sequence.name,
+          skipped,
+          fetched);
     }
     return skipped;
   }

@@ -33,7 +33,8 @@ final class Refit {
     Schema inForce = Schema.read(sql);
 
     String script =
-        Switch.TAKE_OFF
+        Upgrade.HOLD_THE_AGENT
+            + Switch.TAKE_OFF
             + Preparing.UNDO
             + Trial.END
             + Sql.resource("upgrade/drop-old-code.sql")

@@ -27,6 +27,12 @@ import java.util.stream.Stream;
  * The steps that take a database from format 1, 2 or 3 to the point where the fence is replaced.
  */
 public final class Upgrade {
+  /**
+   * Comes before any change to Cenotaph's own tables. A running agent locks the state first too, so
+   * it waits here, and holds nothing that the upgrade will need.
+   */
+  public static final String HOLD_THE_AGENT = "LOCK cenotaph.state;\n";
+
   private static final String TAKE_OWNERS =
       """
       WITH taken AS (DELETE FROM cenotaph.upgrade_owners WHERE ctid = ANY (ARRAY(
@@ -234,7 +240,8 @@ public final class Upgrade {
 
   /** Takes the old fence off, and keeps the fences, progress and refusals. */
   public String leave() {
-    return undo()
+    return HOLD_THE_AGENT
+        + undo()
         + Sql.resource(format == 1 ? "upgrade/leave-format-1.sql" : "upgrade/leave-format-3.sql")
         + Sql.resource("upgrade/drop-old-code.sql");
   }

@@ -16,7 +16,7 @@ ALTER TABLE cenotaph.taken_in ADD from_dump boolean NOT NULL DEFAULT false;
 CREATE SEQUENCE cenotaph.clock;
 
 -- See skipped-keys.sql.
-CREATE TABLE cenotaph.skipped_key (attached integer NOT NULL, column_name name NOT NULL, keys numrange NOT NULL);
+CREATE TABLE cenotaph.skipped_key (attached integer NOT NULL, column_name name NOT NULL, sequence regclass NOT NULL, keys numrange NOT NULL);
 
 -- See history.sql.
 CREATE TABLE cenotaph.history (

@@ -274,6 +274,100 @@ class FailoverTest extends AttachedBank {
   }
 
   @Test
+  void aSweptKeyGoesToNobodyElseAfterAToolHasSetItsSequenceBack() throws Exception {
+    addShop();
+    long swept = number(app, "INSERT INTO carts (who) VALUES (2) RETURNING id");
+    erase("2");
+
+    server.sql("SELECT setval('carts_id_seq', max(id)) FROM carts");
+
+    assertFails("CE004", app, NEW_CART);
+    assertFails("CE001", app, "INSERT INTO items VALUES (" + swept + ")");
+    fence("2", 3);
+    sql(app, "SELECT cenotaph.carry('2', 3); INSERT INTO carts VALUES (" + swept + ", 2)");
+  }
+
+  @Test
+  void theAgentAdvancesSuchASequenceAgain() throws Exception {
+    addShop();
+    erase("1");
+    open();
+
+    server.sql("SELECT setval('users_id_seq', 1, false)");
+    store.check();
+
+    assertThat(number(app, NEW_USER)).isGreaterThan(1);
+  }
+
+  @Test
+  void aSequenceThatHasRunOutMayBeginAgainBelowZero() throws Exception {
+    addShop();
+    erase("1");
+    server.sql("SELECT setval('users_id_seq', 2147483000)");
+    open();
+    store.check();
+
+    server.sql("ALTER TABLE users ALTER id SET MINVALUE -9999 RESTART -9999");
+    sql(app, NEW_USER);
+    server.stop();
+    server.boot();
+    open();
+    store.check();
+
+    assertThat(number(connect("app"), NEW_USER)).isEqualTo(-9998);
+  }
+
+  @Test
+  void aSkippedKeyStaysRefusedOnceItsColumnIsRenamed() throws Exception {
+    addShop();
+    long fetched = number(app, "SELECT nextval('carts_id_seq')");
+    sql(app, NEW_USER);
+    server.kill();
+    server.boot();
+    open();
+
+    add(
+        "ALTER TABLE carts RENAME id TO number",
+        """
+        {"name": "public.items", "via": {"table": "public.carts", "on": {"cart": "number"}}}""");
+    store.check();
+
+    assertFails("CE004", connect("app"), "INSERT INTO carts VALUES (" + fetched + ", 7)");
+  }
+
+  @Test
+  void anUnloggedSequenceThatAPromotionLeavesUnreadableKeepsNoDatabaseClosed() throws Exception {
+    try (TestServer standby = server.newStandby()) {
+      add(
+          "CREATE UNLOGGED TABLE guests (id serial PRIMARY KEY)",
+          "{\"name\": \"public.guests\", \"subject\": \"id\"}");
+      String replayed =
+          "SELECT pg_last_wal_replay_lsn() >= '%s'"
+              .formatted(server.sql("SELECT pg_current_wal_lsn()").get(0));
+      await().atMost(Duration.ofMinutes(1)).until(() -> standby.sql(replayed).contains("t"));
+      standby.promote();
+
+      reach(standby);
+
+      assertThat(standby.sql("SELECT cenotaph.leased()")).containsExactly("t");
+    }
+  }
+
+  @Test
+  void anAppThatSuppliesItsOwnKeysGoesOnAfterEachCrash() throws Exception {
+    add(
+        "CREATE TABLE guests (id serial PRIMARY KEY)",
+        "{\"name\": \"public.guests\", \"subject\": \"id\"}");
+    for (int id = 1; id <= 2; id++) {
+      server.kill();
+      server.boot();
+      open();
+      sql(connect("app"), "INSERT INTO guests VALUES (" + id + ")");
+    }
+    assertThat(server.sql("TABLE guests")).containsExactly("1", "2");
+  }
+
+  @Test
   void aCrashThatLosesUnflushedCommitsGivesNoKeyOutAgain() throws Exception {
     addShop();
     long lost = number(app, NEW_USER);
