@@ -35,6 +35,7 @@ public final class SharedScripts {
           "repair",
           "views",
           "drops",
+          "older-partitions",
           "event-triggers",
           "watch-ddl");
 
