@@ -1262,11 +1262,29 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [url, headers, generation]
+                required: [url, generation]
                 properties:
                   url: {type: string}
-                  headers: {type: object, additionalProperties: {type: string}}
                   generation: {type: integer, minimum: 0}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/objects/{file}:
+    get:
+      operationId: downloadObject
+      tags: [hub]
+      summary: Read an object by the URL that downloads gave. It is 404 once the subject is erased or the object has changed
+      security: []
+      parameters:
+        - {name: store, in: path, required: true, schema: {type: string}}
+        - {name: file, in: path, required: true, schema: {type: string}}
+        - {name: link, in: query, required: true, schema: {type: string}}
+        - {name: Range, in: header, schema: {type: string}}
+      responses:
+        "200":
+          description: The object, with the type that it was stored with
+          content: {"*/*": {}}
+        "206":
+          description: The range that was asked for
+          content: {"*/*": {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/lists:
     post:

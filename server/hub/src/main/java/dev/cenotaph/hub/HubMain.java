@@ -103,7 +103,9 @@ public final class HubMain {
             routes -> {
               var gate = new GateRoute(tenants, participant.gate(), participant.host().fences());
               gate.addTo(routes);
-              new ObjectRoutes(gate).addTo(routes);
+              var downloads = new DownloadRoute(gate, config.self().http());
+              downloads.addTo(routes);
+              new ObjectRoutes(gate, downloads).addTo(routes);
               new StatusRoute(participant, tenants).addTo(routes);
             });
     parts.register(http::close);

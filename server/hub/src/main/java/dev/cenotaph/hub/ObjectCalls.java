@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Apps' calls to one {@link ObjectStore}. None blocks its caller. Thread-safe. */
 final class ObjectCalls {
@@ -54,8 +55,17 @@ final class ObjectCalls {
         .thenCompose(live -> remove(folder, name));
   }
 
-  CompletableFuture<Optional<ObjectStore.Download>> download(Folder folder, String name) {
-    return run(store -> store.download(folder, name));
+  CompletableFuture<Optional<String>> tag(Folder folder, String name) {
+    return run(store -> store.tag(folder, name));
+  }
+
+  CompletableFuture<Optional<ObjectStore.Content>> open(
+      Folder folder, String name, String tag, @Nullable String range) {
+    return run(store -> store.open(folder, name, tag, range));
+  }
+
+  CompletableFuture<ObjectStore.Links> links() {
+    return run(ObjectStore::links);
   }
 
   CompletableFuture<ObjectStore.Listing<String>> names(Folder folder, String cursor) {

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
 import dev.cenotaph.http.Bodies;
-import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
 import dev.cenotaph.protocol.Generations;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives apps signed URLs for a bucket's objects, and lists and deletes them, all behind the gate.
  */
-record ObjectRoutes(GateRoute gate) {
+record ObjectRoutes(GateRoute gate, DownloadRoute downloads) {
   record Change(@Nullable String subject, @Nullable Long generation, @Nullable String name) {
     Folder folder() {
       return new Folder(GateRoute.subject(subject), GateRoute.generation(generation));
@@ -29,7 +28,7 @@ record ObjectRoutes(GateRoute gate) {
 
   record Wanted(@Nullable String subject, @Nullable String name) {}
 
-  record Download(String url, Map<String, String> headers, long generation) {}
+  record Download(String url, long generation) {}
 
   record Browse(@Nullable String subject, @Nullable String cursor) {}
 
@@ -60,17 +59,23 @@ record ObjectRoutes(GateRoute gate) {
   private void download(Context context) throws IOException {
     Wanted wanted = Bodies.read(context, Wanted.class);
     String name = name(wanted.name);
+    String store = context.pathParam("store");
     read(
         context,
         wanted.subject,
         (objects, folder) -> {
           if (Generations.isTombstone(folder.generation())) {
-            throw noSuchObject();
+            throw DownloadRoute.noSuchObject();
           }
           return objects
-              .download(folder, name)
-              .thenApply(found -> found.orElseThrow(ObjectRoutes::noSuchObject))
-              .thenApply(link -> new Download(link.url(), link.headers(), folder.generation()));
+              .tag(folder, name)
+              .thenApply(found -> found.orElseThrow(DownloadRoute::noSuchObject))
+              .thenCompose(
+                  tag ->
+                      objects
+                          .links()
+                          .thenApply(links -> downloads.url(links, store, folder, name, tag)))
+              .thenApply(url -> new Download(url, folder.generation()));
         });
   }
 
@@ -109,9 +114,5 @@ record ObjectRoutes(GateRoute gate) {
   private static String name(@Nullable String given) {
     checkArgument(given != null, "\"name\" is missing");
     return given;
-  }
-
-  private static Problem noSuchObject() {
-    return new Problem(404, "The subject has no such object");
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.StoreCalls;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * given for other data. Engine loop only, except {@link #announce}.
  */
 final class Turns {
-  private static final int FIRST_LEVEL_THAT_ASKS = 5;
   private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(15);
 
@@ -54,7 +54,7 @@ final class Turns {
     if (level == 0 || !Sweeper.names(setting.listed().get().getDirectives().getOldRows(), one)) {
       return false;
     }
-    return level < FIRST_LEVEL_THAT_ASKS
+    return level < Levels.OF_0_5
         || announce(StoreCalls.newBuilder().addAsksToDelete(one.position())).isEmpty();
   }
 

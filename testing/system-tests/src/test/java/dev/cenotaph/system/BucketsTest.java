@@ -274,13 +274,30 @@ class BucketsTest {
       String url =
           ask("downloads", Map.of("subject", "linked", "name", "file")).expect(200).text("url");
       cluster.erase("linked");
-      soon().until(() -> names("linked").isEmpty());
 
-      int status = TestS3.fetch(url).statusCode();
-      KnownBug.expectedToFail("outer-14", () -> assertThat(status).isNotEqualTo(200));
+      assertThat(TestS3.fetch(url).statusCode()).isEqualTo(404);
+      assertThat(s3.keys("files", "people/linked/")).isNotEmpty();
     } finally {
       stage.command(0, "store", "resume", "files");
     }
+  }
+
+  @Test
+  void aDownloadsUrlGivesOnlyItsOwnObjectAsItWasOnAnyHub() {
+    String name = "Zoë's 100% +1;a?.txt";
+    s3.plant("files", "people/reader/" + name, "0123456789");
+    String url = ask("downloads", Map.of("subject", "reader", "name", name)).expect(200).text("url");
+    String elsewhere = url.replaceFirst("http://[^/]+", cluster.layout.spec("hub-0").http());
+
+    assertThat(TestS3.fetch(url).body()).isEqualTo("0123456789");
+    soon().ignoreExceptions().until(() -> TestS3.fetch(elsewhere).body().equals("0123456789"));
+    var part = TestS3.fetch(url, Map.of("Range", "bytes=2-4"));
+    assertThat(part.statusCode()).isEqualTo(206);
+    assertThat(part.body()).isEqualTo("234");
+    assertThat(TestS3.fetch(url, Map.of("Range", "bytes=2-4", "If-Range", "\"other\"")).body()).hasSize(10);
+    assertThat(TestS3.fetch(url.replace("link=e", "link=f")).statusCode()).isEqualTo(403);
+    s3.plant("files", "people/reader/" + name, "changed");
+    assertThat(TestS3.fetch(url).statusCode()).isEqualTo(404);
   }
 
   @Test
@@ -300,8 +317,7 @@ class BucketsTest {
                 name,
                 "",
                 other.accessKey(),
-                other.secretKey(),
-                null);
+                other.secretKey(), null, null, null);
     assertThat(add(2, "twice", whole.apply("files"), "fenced"))
         .contains("overlaps the store files");
     assertThat(add(2, "other", other, "attested")).contains("fenced or counted");

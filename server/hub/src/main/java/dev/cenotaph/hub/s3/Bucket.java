@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import dev.cenotaph.http.Download;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.connector.UnfencedStore;
@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -45,6 +46,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
   private final InnerStores inner;
   private final FolderSweep sweep;
   private final FolderPages pages;
+  private final Links links;
 
   Bucket(
       S3Calls calls,
@@ -61,6 +63,10 @@ final class Bucket implements ObjectStore, UnfencedStore {
     inner = new InnerStores(calls, settings.bucket(), files);
     sweep = new FolderSweep(calls);
     pages = new FolderPages(calls, each);
+    links =
+        new Links(
+            Hashing.hmacSha256(("cenotaph-download " + settings.secretKey()).getBytes(UTF_8)),
+            settings.downloadBase());
   }
 
   @Override
@@ -174,9 +180,20 @@ final class Bucket implements ObjectStore, UnfencedStore {
   }
 
   @Override
-  public Optional<Download> download(Folder folder, String name) throws StoreFailure {
+  public Optional<String> tag(Folder folder, String name) throws StoreFailure {
     inner.requireNoneIn(keys.of(folder));
-    return pages.filled(keys.of(folder, name)).map(calls::signDownload);
+    return pages.filled(keys.of(folder, name)).map(S3Calls.Head::tag);
+  }
+
+  @Override
+  public Optional<Content> open(Folder folder, String name, String tag, @Nullable String range)
+      throws StoreFailure {
+    return calls.open(keys.of(folder, name), tag, range);
+  }
+
+  @Override
+  public Links links() {
+    return links;
   }
 
   /**

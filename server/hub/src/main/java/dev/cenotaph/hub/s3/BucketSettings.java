@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param prefix the folder that holds the subjects' folders. It is empty, or ends with a slash.
  * @param prefixIsRight an operator's word for a prefix that looks wrong
  * @param idsAreEncoded an operator's word that no subject has a folder with an unencoded id
+ * @param downloadBase a proxy in front of the hubs, for downloaders that cannot reach them
  */
 public record BucketSettings(
     String endpoint,
@@ -24,13 +25,14 @@ public record BucketSettings(
     String accessKey,
     String secretKey,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean prefixIsRight,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean idsAreEncoded) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean idsAreEncoded,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String downloadBase) {
+  private static final String USABLE =
+      "must be https, or http to a loopback address, with no user name, query or fragment";
   private static final String SECRET = "[!-~]{1,256}";
 
   public BucketSettings {
-    checkArgument(
-        endpoint != null && ServiceAddress.isUsable(endpoint),
-        "the endpoint must be https, or http to a loopback address, with no user name, query or fragment");
+    checkArgument(endpoint != null && ServiceAddress.isUsable(endpoint), "the endpoint %s", USABLE);
     region = requireNonNullElse(region, "us-east-1");
     checkArgument(region.matches("[a-z0-9-]{1,63}"), "the region must be like eu-west-1");
     checkArgument(
@@ -48,17 +50,8 @@ public record BucketSettings(
             && secretKey != null
             && secretKey.matches(SECRET),
         "access_key and secret_key must be printable ASCII with no space");
-  }
-
-  public BucketSettings(
-      String endpoint,
-      String region,
-      String bucket,
-      String prefix,
-      String accessKey,
-      String secretKey,
-      @Nullable Boolean prefixIsRight) {
-    this(endpoint, region, bucket, prefix, accessKey, secretKey, prefixIsRight, null);
+    checkArgument(
+        downloadBase == null || ServiceAddress.isUsable(downloadBase), "download_base %s", USABLE);
   }
 
   /** Whether a subject's folder in one could hold objects of the other. */

@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
+import java.io.FilterInputStream;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.URL;
 import java.security.SecureRandom;
@@ -23,10 +25,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
@@ -34,12 +38,14 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -65,7 +71,16 @@ final class S3Calls {
 
   private static final String PLACEHOLDER = "cenotaph-placeholder";
   private static final Duration UPLOAD_LIFE = Duration.ofMinutes(15);
-  private static final Duration DOWNLOAD_LIFE = Duration.ofMinutes(1);
+  private static final List<String> CONTENT_HEADERS =
+      List.of(
+          "Content-Disposition",
+          "Content-Encoding",
+          "Content-Language",
+          "Content-Length",
+          "Content-Range",
+          "Content-Type",
+          "ETag",
+          "Last-Modified");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** XML cannot carry these. */
@@ -402,21 +417,36 @@ final class S3Calls {
     return new ObjectStore.Upload(url.toString(), Map.of("If-Match", tag));
   }
 
-  /** The condition is not signed, since a browser that follows a link could not send it. */
-  ObjectStore.Download signDownload(Head object) {
-    String id = object.version.versionId();
-    URL url =
-        signer
-            .presignGetObject(
-                sign ->
-                    sign.signatureDuration(DOWNLOAD_LIFE)
-                        .getObjectRequest(
-                            ask ->
-                                ask.bucket(bucket)
-                                    .key(object.version.key())
-                                    .versionId("null".equals(id) ? null : id)))
-            .url();
-    return new ObjectStore.Download(url.toString(), Map.of("If-Match", object.tag));
+  /** Empty unless the object has that ETag. A range that lies outside the object is ignored. */
+  Optional<ObjectStore.Content> open(String key, String tag, @Nullable String range)
+      throws StoreFailure {
+    ResponseInputStream<GetObjectResponse> body =
+        unless(
+                Set.of(404, 416),
+                "GetObject",
+                () -> s3.getObject(ask -> ask.bucket(bucket).key(key).range(range)))
+            .orElse(null);
+    if (body == null) {
+      return range == null ? Optional.empty() : open(key, tag, null);
+    }
+    if (!tag.equals(body.response().eTag())) {
+      body.abort();
+      return Optional.empty();
+    }
+    SdkHttpResponse answer = body.response().sdkHttpResponse();
+    Map<String, String> headers = new HashMap<>();
+    for (String name : CONTENT_HEADERS) {
+      answer.firstMatchingHeader(name).ifPresent(value -> headers.put(name, value));
+    }
+    InputStream abortable =
+        new FilterInputStream(body) {
+          /** The library's own would first read all that is left. */
+          @Override
+          public void close() {
+            body.abort();
+          }
+        };
+    return Optional.of(new ObjectStore.Content(answer.statusCode(), headers, abortable));
   }
 
   private static boolean isPlaceholder(Map<String, String> metadata) {

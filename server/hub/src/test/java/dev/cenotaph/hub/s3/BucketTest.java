@@ -73,7 +73,7 @@ class BucketTest {
     ObjectStore.Upload fresh = bucket.reserve(first("ann"), "fresh");
     ObjectStore.Upload again = bucket.reserve(first("ann"), "stored");
     assertThat(bucket.names(first("ann"), "").items()).containsExactly("stored");
-    assertThat(bucket.download(first("ann"), "fresh")).isEmpty();
+    assertThat(bucket.tag(first("ann"), "fresh")).isEmpty();
     assertThat(exported(bucket, "ann")).containsExactly("ann/stored");
 
     bucket.removeThrough(List.of(first("ann")), 100);
@@ -104,11 +104,11 @@ class BucketTest {
             "a+b",
             "a?b#c&d",
             "<'\"$*>");
-    Map<String, String> urls = new HashMap<>();
+    Map<String, String> tags = new HashMap<>();
     for (String id : ids) {
       store(bucket, first(id), "file");
       store(bucket, new Folder(id, 3), "file");
-      urls.put(id, bucket.download(new Folder(id, 3), "file").orElseThrow().url());
+      tags.put(id, bucket.tag(new Folder(id, 3), "file").orElseThrow());
     }
     assertThat(bucket.folders("").items())
         .hasSize(2 * ids.size())
@@ -116,11 +116,12 @@ class BucketTest {
         .hasSameElementsAs(ids);
 
     for (String id : ids) {
-      assertThat(TestS3.fetch(urls.get(id)).body()).as(id).isEqualTo("personal");
+      try (var body = bucket.open(new Folder(id, 3), "file", tags.get(id), null).orElseThrow().body()) {
+assertThat(body).as(id).hasBinaryContent(VALUE);}
       assertThat(bucket.removeThrough(List.of(new Folder(id, 3)), 100))
           .as(id)
           .containsExactly(versioned ? 4L : 2L);
-      assertThat(TestS3.fetch(urls.get(id)).statusCode()).as(id).isEqualTo(404);
+      assertThat(bucket.open(new Folder(id, 3), "file", tags.get(id), null)).as(id).isEmpty();
     }
   }
 
@@ -142,7 +143,7 @@ class BucketTest {
 
     bucket.removeThrough(List.of(first("ann")), 100);
     for (String object : names) {
-      assertThat(bucket.download(first("ann"), object)).as(object).isEmpty();
+      assertThat(bucket.tag(first("ann"), object)).as(object).isEmpty();
     }
   }
 
@@ -164,7 +165,7 @@ class BucketTest {
     Bucket bucket = open(TestS3.settings(name, server.port), StoreLevel.FENCED);
 
     assertThatIllegalArgumentException().isThrownBy(() -> bucket.reserve(first("ann"), object));
-    assertThatIllegalArgumentException().isThrownBy(() -> bucket.download(first("ann"), object));
+    assertThatIllegalArgumentException().isThrownBy(() -> bucket.tag(first("ann"), object));
   }
 
   @ParameterizedTest
@@ -216,8 +217,8 @@ class BucketTest {
 
     bucket.delete(first("ann"), "a");
 
-    assertThat(bucket.download(first("ann"), "a")).isEmpty();
-    assertThat(bucket.download(first("ann"), "a-7")).isPresent();
+    assertThat(bucket.tag(first("ann"), "a")).isEmpty();
+    assertThat(bucket.tag(first("ann"), "a-7")).isPresent();
   }
 
   @Test
@@ -242,7 +243,7 @@ class BucketTest {
     Bucket locked =
         open(
             new BucketSettings(
-                right.endpoint(), right.region(), name, "", right.accessKey(), "wrong", null),
+                right.endpoint(), right.region(), name, "", right.accessKey(), "wrong", null, null, null),
             StoreLevel.FENCED);
 
     assertThatIOException().isThrownBy(missing::check).withMessageContaining("bucket's name");
@@ -288,7 +289,7 @@ class BucketTest {
           .isThrownBy(() -> bucket.reserve(first("ann"), object));
     }
 
-    assertThat(bucket.download(first("ann"), "scans")).isEmpty();
+    assertThat(bucket.tag(first("ann"), "scans")).isEmpty();
     bucket.delete(first("ann"), "scans");
     assertThat(server.keys(name, "people/ann/")).containsExactly("people/ann/scans/1");
   }
@@ -386,8 +387,8 @@ class BucketTest {
         .forEach(key -> server.plant(name, "people/" + key, "x"));
 
     assertThat(all(cursor -> bucket.names(third, cursor))).containsExactly("both");
-    assertThat(bucket.download(third, "scan")).isEmpty();
-    assertThat(bucket.download(third, "both")).isPresent();
+    assertThat(bucket.tag(third, "scan")).isEmpty();
+    assertThat(bucket.tag(third, "both")).isPresent();
     assertThatIllegalArgumentException().isThrownBy(() -> bucket.names(third, "ann/"));
     bucket.delete(third, "both");
     assertThat(exported(bucket, "ann")).containsExactly("ann/scan");
@@ -398,17 +399,11 @@ class BucketTest {
   void aDownloadNeverGivesALaterPlaceholder(boolean versioned) throws Exception {
     Bucket bucket = create(versioned);
     store(bucket, first("ann"), "avatar");
-    ObjectStore.Download link = bucket.download(first("ann"), "avatar").orElseThrow();
+    String tag = bucket.tag(first("ann"), "avatar").orElseThrow();
     bucket.delete(first("ann"), "avatar");
     bucket.reserve(first("ann"), "avatar");
 
-    assertThat(TestS3.fetch(link).statusCode()).isIn(404, 412);
-    int withoutHeaders = TestS3.fetch(link.url()).statusCode();
-    if (versioned) {
-      assertThat(withoutHeaders).isEqualTo(404);
-    } else {
-      KnownBug.expectedToFail("buckets-10", () -> assertThat(withoutHeaders).isNotEqualTo(200));
-    }
+    assertThat(bucket.open(first("ann"), "avatar", tag, null)).isEmpty();
   }
 
   @Test
@@ -481,7 +476,7 @@ class BucketTest {
   void aSubjectThatIsNamedLikeAnotherStoresPrefixTakesNoneOfItsObjects() throws Exception {
     BucketSettings outer = server.createBucket(name, false);
     var other =
-        new BucketSettings("https://alias.invalid", null, name, "people/ann/files", "k", "s", null);
+        new BucketSettings("https://alias.invalid", null, name, "people/ann/files", "k", "s", null, null, null);
     List<ByteString> files =
         List.of(
             ByteString.copyFromUtf8("{\"url\": 1}"),
@@ -542,7 +537,7 @@ class BucketTest {
     BucketSettings usual = TestS3.settings(name, server.port);
     return open(
         new BucketSettings(
-            usual.endpoint(), null, name, prefix, usual.accessKey(), usual.secretKey(), vouchedFor),
+            usual.endpoint(), null, name, prefix, usual.accessKey(), usual.secretKey(), vouchedFor, null, null),
         StoreLevel.FENCED);
   }
 
