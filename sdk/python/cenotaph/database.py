@@ -7,7 +7,8 @@ not there yet, locks nothing, and lets a write commit after the sweep has passed
 import enum
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, closing, contextmanager
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext
+from dataclasses import dataclass
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
 Tx = TypeVar("Tx")
@@ -56,6 +57,10 @@ class Database(ABC, Generic[Tx]):
     def replace_state(self, tx: Tx, expect: str, mark: str, progress: str) -> bool:
         """Changes nothing, and returns False, unless the mark is the expected one."""
 
+    def beside(self, tx: Tx) -> AbstractContextManager[Tx]:
+        """The same transaction, for statements that must not change the results that `tx` holds."""
+        return nullcontext(tx)
+
 
 class Cursor(Protocol):
     """The part of a DB-API cursor that most code needs."""
@@ -66,6 +71,23 @@ class Cursor(Protocol):
     def fetchone(self) -> Any: ...
     def fetchall(self) -> Any: ...
     def close(self) -> None: ...
+
+
+@dataclass(frozen=True)
+class Column:
+    """A column that could hold a subject's id. The SQL is ready for `SqlDatabase.query`."""
+
+    table: str
+    name: str
+    table_sql: str
+    value_sql: str
+    integer: bool
+
+
+_UNANSWERED = (
+    "CREATE TABLE IF NOT EXISTS cenotaph_unanswered (id VARCHAR(36) PRIMARY KEY,"
+    " subject VARCHAR(128) NOT NULL, generation BIGINT NOT NULL, taken_until BIGINT NOT NULL)"
+)
 
 
 class SqlDatabase(Database[Cursor]):
@@ -80,6 +102,7 @@ class SqlDatabase(Database[Cursor]):
     BEGIN: ClassVar[Mapping[Purpose, Sequence[str]]]
     END: ClassVar[Mapping[Purpose, Sequence[str]]] = {}
     UPSERT: ClassVar[str]
+    COLUMNS: ClassVar[str | None] = None
     LOCKING: ClassVar[str] = " FOR UPDATE"
 
     def __init__(self, connect: Callable[[], Any]) -> None:
@@ -107,7 +130,7 @@ class SqlDatabase(Database[Cursor]):
                     tx.execute(statement)
 
     def lock_guard(self, tx: Cursor, subject: str) -> int:
-        self._run(tx, self.UPSERT, subject)
+        self.run(tx, self.UPSERT, subject)
         return self._guard(tx, subject, self.LOCKING)
 
     def guard(self, tx: Cursor, subject: str) -> int:
@@ -115,7 +138,7 @@ class SqlDatabase(Database[Cursor]):
 
     def set_guard(self, tx: Cursor, subject: str, generation: int) -> None:
         update = "UPDATE cenotaph_guard SET generation = ? WHERE subject = ?"
-        self._run(tx, update, generation, subject)
+        self.run(tx, update, generation, subject)
 
     def state(self, tx: Cursor) -> tuple[str, str]:
         tx.execute("SELECT mark, progress FROM cenotaph_state")
@@ -127,19 +150,47 @@ class SqlDatabase(Database[Cursor]):
         ((found,),) = tx.fetchall()
         if found != expect:
             return False
-        self._run(tx, "UPDATE cenotaph_state SET mark = ?, progress = ?", mark, progress)
+        self.run(tx, "UPDATE cenotaph_state SET mark = ?, progress = ?", mark, progress)
         return True
+
+    def beside(self, tx: Any) -> AbstractContextManager[Cursor]:
+        connection = getattr(tx, "connection", None)
+        return closing(connection.cursor()) if connection else nullcontext(tx)
+
+    def columns(self, tx: Cursor) -> list[Column]:
+        """The text and integer columns of the service's own tables."""
+        if self.COLUMNS is None:
+            return []
+        tx.execute(self.COLUMNS)
+        percent = "%%" if self.PLACEHOLDER == "%s" else "%"
+        return [
+            Column(
+                table,
+                name,
+                source.replace("%", percent),
+                value.replace("%", percent),
+                bool(integer),
+            )
+            for table, name, source, value, integer in tx.fetchall()
+            if not table.startswith("cenotaph_")
+        ]
+
+    def run(self, tx: Cursor, statement: str, *values: object) -> None:
+        """Each question mark stands for a value."""
+        tx.execute(statement.replace("?", self.PLACEHOLDER), values)
+
+    def query(self, tx: Cursor, statement: str, *values: object) -> Sequence[Any]:
+        """The rows of a statement that has the driver's own placeholders."""
+        tx.execute(statement, values)
+        return list(tx.fetchall())
 
     def _check(self, connection: Any) -> None:
         """Raises ValueError for a connection on which BEGIN would not begin a transaction."""
 
     def _guard(self, tx: Cursor, subject: str, locking: str) -> int:
-        self._run(tx, "SELECT generation FROM cenotaph_guard WHERE subject = ?" + locking, subject)
+        self.run(tx, "SELECT generation FROM cenotaph_guard WHERE subject = ?" + locking, subject)
         rows = tx.fetchall()
         return int(rows[0][0]) if rows else 1
-
-    def _run(self, tx: Cursor, statement: str, *values: object) -> None:
-        tx.execute(statement.replace("?", self.PLACEHOLDER), values)
 
 
 class SQLite(SqlDatabase):
@@ -151,6 +202,7 @@ class SQLite(SqlDatabase):
         " (subject TEXT PRIMARY KEY, generation INTEGER NOT NULL) WITHOUT ROWID",
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id INTEGER PRIMARY KEY CHECK (id = 1), mark TEXT NOT NULL, progress TEXT NOT NULL)",
+        _UNANSWERED,
         "INSERT OR IGNORE INTO cenotaph_state VALUES (1, '', '')",
     )
     BEGIN = {
@@ -160,6 +212,11 @@ class SQLite(SqlDatabase):
     }
     UPSERT = "INSERT OR IGNORE INTO cenotaph_guard VALUES (?, 1)"
     LOCKING = ""
+    COLUMNS = """
+        SELECT t.name, c.name, printf('"%w"', t.name), printf('"%w"', c.name), c.type LIKE '%INT%'
+        FROM sqlite_master t, pragma_table_info(t.name) c
+        WHERE t.type = 'table' AND t.rootpage > 0 AND t.name NOT GLOB 'sqlite_*'
+    """
 
 
 class PostgreSQL(SqlDatabase):
@@ -172,6 +229,7 @@ class PostgreSQL(SqlDatabase):
         ' (subject text COLLATE "C" PRIMARY KEY, generation bigint NOT NULL)',
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id int PRIMARY KEY CHECK (id = 1), mark text NOT NULL, progress text NOT NULL)",
+        _UNANSWERED,
         "INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING",
     )
     BEGIN = {
@@ -187,6 +245,16 @@ class PostgreSQL(SqlDatabase):
         "INSERT INTO cenotaph_guard VALUES (?, 1)"
         " ON CONFLICT (subject) DO UPDATE SET generation = cenotaph_guard.generation"
     )
+    COLUMNS = """
+        SELECT c.relname, a.attname, c.oid::regclass::text,
+            quote_ident(a.attname) || CASE t.typcategory WHEN 'N' THEN '' ELSE '::text' END,
+            t.typcategory = 'N'
+        FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid JOIN pg_type t ON t.oid = a.atttypid
+        WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pg_table_is_visible(c.oid)
+            AND c.relnamespace <> 'pg_catalog'::regnamespace AND a.attnum > 0
+            AND has_column_privilege(c.oid, a.attnum, 'SELECT')
+            AND (t.typcategory = 'S' OR t.typname IN ('uuid', 'int4', 'int8'))
+    """
 
     def _check(self, connection: Any) -> None:
         if connection.autocommit:
@@ -202,6 +270,7 @@ class MySQL(SqlDatabase):
         " (subject VARBINARY(128) PRIMARY KEY, generation BIGINT NOT NULL) ENGINE=InnoDB",
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id INT PRIMARY KEY, mark TEXT NOT NULL, progress LONGTEXT NOT NULL) ENGINE=InnoDB",
+        _UNANSWERED + " ENGINE=InnoDB",
         "INSERT IGNORE INTO cenotaph_state VALUES (1, '', '')",
     )
     BEGIN = {
@@ -223,3 +292,12 @@ class MySQL(SqlDatabase):
     UPSERT = (
         "INSERT INTO cenotaph_guard VALUES (?, 1) ON DUPLICATE KEY UPDATE generation = generation"
     )
+    COLUMNS = """
+        SELECT table_name, column_name, CONCAT('`', REPLACE(table_name, '`', '``'), '`'),
+            CONCAT('`', REPLACE(column_name, '`', '``'), '`'), data_type IN ('int', 'bigint')
+        FROM information_schema.columns JOIN information_schema.tables
+            USING (table_schema, table_name)
+        WHERE table_schema = DATABASE() AND table_type = 'BASE TABLE'
+            AND FIND_IN_SET('select', privileges)
+            AND data_type IN ('char', 'varchar', 'varbinary', 'tinytext', 'text', 'int', 'bigint')
+    """

@@ -2,7 +2,7 @@
 
 import random
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal
@@ -35,6 +35,10 @@ def _undated(verdict: Mapping[str, object]) -> bool:
     return verdict.get("undated") is not False
 
 
+def _claims(writes: Sequence[tuple[str, int]]) -> list[object]:
+    return [{"subject": checked(s), "generation": g} for s, g in writes]
+
+
 class Gate:
     """Asks whichever hub answers. No answer may be kept for a later write or read."""
 
@@ -49,25 +53,27 @@ class Gate:
         self._path = f"/v1/stores/{segment(service)}/gate"
         self._hubs = random.sample(list(hubs), len(hubs))
         self._transport = Transport(token, ca_pem, timeout_s)
-        self._unanswered: deque[object] = deque(maxlen=_MOST_UNANSWERED)
+        self._unanswered: deque[tuple[str, int]] = deque(maxlen=_MOST_UNANSWERED)
 
     def judge(
         self,
         writes: Sequence[tuple[str, int]] = (),
         reads: Sequence[str] = (),
         undated: Literal["spared", "found"] | None = None,
+        keep: Callable[[Sequence[tuple[str, int]]], bool] | None = None,
     ) -> tuple[list[Verdict], list[ReadVerdict]]:
         """Takes up to 10,000 writes, each a subject and a generation, and reads together.
 
-        `undated` says that the caller deletes no undated rows, or that it has found some.
+        `undated` says that the caller deletes no undated rows, or that it has found some. If no
+        hub answers, the writes wait in memory for their audit events, unless `keep` has saved them.
         """
         path = f"{self._path}?undated={undated}" if undated else self._path
-        claims = [{"subject": checked(s), "generation": g} for s, g in writes]
-        body = {"writes": claims, "reads": [checked(subject) for subject in reads]}
+        body = {"writes": _claims(writes), "reads": [checked(subject) for subject in reads]}
         try:
             response = self._transport.call(lambda failed: self._hubs, Request.post(path, body))
         except Unavailable:
-            self._unanswered.extend(claims)
+            if writes and not (keep and keep(writes)):
+                self._unanswered.extend(writes)
             raise
         self._hand_in()
         try:
@@ -91,15 +97,19 @@ class Gate:
             raise Unavailable("The gate did not answer for every subject")
         return verdicts, subjects
 
+    def record(self, writes: Sequence[tuple[str, int]]) -> bool:
+        """Puts writes that got no verdict on record, in one try, since a caller waits."""
+        request = Request.post(f"{self._path}?unanswered=true", {"writes": _claims(writes)})
+        try:
+            self._transport.once(self._hubs, request)
+        except Unavailable:
+            return False
+        return True
+
     def _hand_in(self) -> None:
-        """Puts the writes that got no verdict on record, in one try, since a caller waits."""
-        claims: list[object] = []
+        writes: list[tuple[str, int]] = []
         with suppress(IndexError):
-            while len(claims) < _MOST_UNANSWERED:
-                claims.append(self._unanswered.popleft())
-        if claims:
-            request = Request.post(f"{self._path}?unanswered=true", {"writes": claims})
-            try:
-                self._transport.once(self._hubs, request)
-            except Unavailable:
-                self._unanswered.extend(claims)
+            while len(writes) < _MOST_UNANSWERED:
+                writes.append(self._unanswered.popleft())
+        if writes and not self.record(writes):
+            self._unanswered.extend(writes)

@@ -1,14 +1,18 @@
 """A service's side of an erasure: its fenced writes and reads, and its answers to the hubs."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Literal, TypeVar, cast
 
+from ._forgotten import ForgottenRows, Overheard
+from ._ids import checked
 from ._pages import PAGE_ROWS, page_of
-from .database import Database, Purpose
+from ._tally import Tally
+from ._unanswered import Unanswered
+from .database import Cursor, Database, Purpose, SqlDatabase
 from .errors import Refused, Unavailable
-from .gate import Gate
+from .gate import Gate, ReadVerdict, Verdict
 
 Tx = TypeVar("Tx")
 T = TypeVar("T")
@@ -17,6 +21,10 @@ _LEFTOVERS_AT_ONCE = 10_000
 _UNDATED = (
     "The reopened subject has rows of unknown age. Once the store is fenced,"
     " say whether they are old or new with cenotaph store reopened-rows"
+)
+_UNEXPLAINED = (
+    "The reopened subject has more rows than its last write left, so a restore may have brought"
+    " erased ones back. Delete those that are old, and call the service's accept_rows"
 )
 
 # With these reasons the gate has not judged the write, or has yet to record its refusal.
@@ -60,13 +68,21 @@ class _LowRows(Exception):
         self.claims = claims
 
 
+class _Unexplained(Exception):
+    """These reopened subjects have more rows than their tallies."""
+
+    def __init__(self, claims: Sequence[tuple[str, int]]) -> None:
+        self.claims = claims
+
+
 class Service(Generic[Tx]):
-    """Fences one database. It creates its own two tables there. Any thread may use it.
+    """Fences one database. It creates its own tables there. Any thread may use it.
 
     `delete(tx, subject, limit)` deletes the subject's rows, and returns how many. It stops at
     `limit`, and deletes fewer only if none is left. `count(tx, subject)` counts them in every table,
     and shares no code with `delete`. `export(tx, subject, after, limit)` gives the next keys and
-    values in the order of the keys, which begin after the empty string.
+    values in the order of the keys, which begin after the empty string. `kept` names the tables
+    that may go on holding an erased subject's id.
     """
 
     def __init__(
@@ -78,13 +94,20 @@ class Service(Generic[Tx]):
         count: Callable[[Tx, str], int],
         export: Callable[[Tx, str, str, int], Sequence[tuple[str, bytes]]] | None = None,
         directory: Directory[Tx] | None = None,
+        kept: Collection[str] = (),
     ) -> None:
+        if isinstance(kept, str):
+            raise TypeError("kept is a list of tables' names")
         self._gate = gate
         self._directory = directory
         self._database = database
         self._delete = delete
         self._count = count
         self._export = export
+        self._tally = Tally(database, count)
+        sql = database if isinstance(database, SqlDatabase) else None
+        self._forgotten = ForgottenRows(sql, kept) if sql else None
+        self._unanswered = Unanswered(sql, gate) if sql else None
         database.prepare()
 
     @contextmanager
@@ -103,12 +126,19 @@ class Service(Generic[Tx]):
         """Like `write`, for several subjects and with one call to the gate. All pass, or none."""
         claims = sorted(generations.items())
         undated = self._pass_gate(claims)
+        dated = [claim for claim in claims if claim[0] not in undated]
         for swept in (False, True):
             try:
                 with self._database.transaction(Purpose.WRITE) as tx:
                     self._enter(tx, claims)
+                    if more := [one for one in dated if self._tally.is_exceeded(tx, *one)]:
+                        raise _Unexplained(more)
                     yield tx
+                    self._leave(tx, claims, undated)
                 return
+            except _Unexplained as unexplained:
+                self._judge(writes=unexplained.claims, undated="found")
+                raise Unavailable(_UNEXPLAINED) from None
             except _Overtaken:
                 # Asking again puts the refusal on record.
                 self._pass_gate(claims)
@@ -117,7 +147,7 @@ class Service(Generic[Tx]):
                 ) from None
             except _LowRows as low:
                 if found := [claim for claim in low.claims if claim[0] in undated]:
-                    self._gate.judge(writes=found, undated="found")
+                    self._judge(writes=found, undated="found")
                     raise Unavailable(_UNDATED) from None
                 if swept:
                     raise Unavailable("`delete` leaves old rows that `count` finds") from None
@@ -126,18 +156,37 @@ class Service(Generic[Tx]):
 
     def read(self, subject: str, query: Callable[[Tx], T]) -> Reading[T]:
         """Runs a query of the subject's rows, unless they must stay hidden."""
-        _, (now,) = self._gate.judge(reads=[subject])
+        _, (now,) = self._judge(reads=[subject])
         if now.erased:
             return Reading(now.generation, True, None)
         with self._database.transaction(Purpose.READ) as tx:
             current = now.generation == 1 or self._database.guard(tx, subject) == now.generation
             if not current and now.undated and self._count(tx, subject):
                 raise Unavailable(_UNDATED)
+            if current and not now.undated and self._tally.is_exceeded(tx, subject, now.generation):
+                raise Unavailable(_UNEXPLAINED)
             return Reading(now.generation, False, query(tx) if current else None)
+
+    def accept_rows(self, subject: str) -> None:
+        """Says that a reopened subject's rows are all new, though some did not come by `write`."""
+        with self._database.transaction(Purpose.SWEEP) as tx:
+            self._tally.take(tx, subject, self._database.lock_guard(tx, checked(subject)))
+
+    def _judge(
+        self,
+        writes: Sequence[tuple[str, int]] = (),
+        reads: Sequence[str] = (),
+        undated: Literal["spared", "found"] | None = None,
+    ) -> tuple[list[Verdict], list[ReadVerdict]]:
+        if self._unanswered is None:
+            return self._gate.judge(writes, reads, undated)
+        verdicts = self._gate.judge(writes, reads, undated, self._unanswered.keep)
+        self._unanswered.hand_in()
+        return verdicts
 
     def _pass_gate(self, claims: Sequence[tuple[str, int]]) -> set[str]:
         """Gives the subjects whose rows under a lower guard are not known to be old."""
-        verdicts, _ = self._gate.judge(writes=claims, undated="spared")
+        verdicts, _ = self._judge(writes=claims, undated="spared")
         for verdict in verdicts:
             if not verdict.accepted and verdict.reason not in _UNDECIDED:
                 raise Refused(str(verdict.reason), verdict.expected_generation)
@@ -158,6 +207,14 @@ class Service(Generic[Tx]):
             raise _LowRows(with_rows)
         for subject, generation in reopened:
             self._database.set_guard(tx, subject, generation)
+
+    def _leave(self, tx: Tx, claims: Sequence[tuple[str, int]], undated: set[str]) -> None:
+        """An undated subject may have had writers that keep no tally."""
+        for subject, generation in claims:
+            if generation > 1:
+                settle = self._tally.drop if subject in undated else self._tally.take
+                with self._database.beside(tx) as own:
+                    settle(own, subject, generation)
 
     def _delete_leftovers(self, subject: str, tombstone: int) -> None:
         """Sweeps what a restore brought back. In the write itself, that could lock others out."""
@@ -192,9 +249,17 @@ class Service(Generic[Tx]):
 
     def answer_count(self, subjects: Sequence[str]) -> Mapping[str, Any]:
         with self._database.transaction(Purpose.READ) as tx:
-            return {"results": [self._counted(tx, subject) for subject in subjects]}
+            statements: list[str] = []
+            heard = cast(Tx, Overheard(tx, statements)) if self._forgotten else tx
+            results = {subject: self._counted(heard, subject) for subject in subjects}
+            empty = [subject for subject in results if not results[subject]["rows"]]
+            if self._forgotten and empty:
+                found = self._forgotten.count(cast(Cursor, tx), empty, statements)
+                for subject, rows in found.items():
+                    results[subject]["rows"] = rows
+        return {"results": [results[subject] for subject in subjects]}
 
-    def _counted(self, tx: Tx, subject: str) -> Mapping[str, Any]:
+    def _counted(self, tx: Tx, subject: str) -> dict[str, Any]:
         rows, guard = int(self._count(tx, subject)), self._database.guard(tx, subject)
         linked = self._directory.linked if self._directory else None
         others = {"stored_as": list(linked(tx, subject))} if linked else {}
@@ -220,5 +285,7 @@ class Service(Generic[Tx]):
             return None
         with self._database.transaction(Purpose.READ) as tx:
             generation = self._database.guard(tx, subject)
+            if self._tally.is_exceeded(tx, subject, generation):
+                raise Unavailable(_UNEXPLAINED)
             rows = self._export(tx, subject, cursor, PAGE_ROWS)
         return {"generation": generation, **page_of(rows)}

@@ -49,7 +49,7 @@ class PlainRead(cenotaph.PostgreSQL):
         return self._guard(tx, subject, self.READ_LOCK)
 
     def set_guard(self, tx: Cursor, subject: str, generation: int) -> None:
-        self._run(tx, self.UPSERT, subject)
+        self.run(tx, self.UPSERT, subject)
         super().set_guard(tx, subject, generation)
 
 

@@ -89,8 +89,17 @@ def test_a_write_that_reached_no_hub_is_audited_later(
         with cluster.without(*hubs):
             soon(lambda: not any(listening(int(url.rsplit(":", 1)[1])) for url in hubs.values()))
             assert not written()
+        # Another process, which has only the database.
+        restarted = cenotaph.Service(
+            cluster.app.gate(name), shop.database, delete=shop.delete, count=shop.count
+        )
+
+        def audited() -> bool:
+            restarted.read(ann, lambda tx: None)
+            return "write_refused" in cluster.run("audit", ann, "--json")
+
+        soon(audited)
         soon(written)
-        soon(lambda: "write_refused" in cluster.run("audit", ann, "--json"))
 
 
 @pytest.mark.parametrize(

@@ -52,6 +52,8 @@ const PREPARE = `
     (subject text COLLATE "C" PRIMARY KEY, generation bigint NOT NULL);
   CREATE TABLE IF NOT EXISTS cenotaph_state
     (id int PRIMARY KEY CHECK (id = 1), mark text NOT NULL, progress text NOT NULL);
+  CREATE TABLE IF NOT EXISTS cenotaph_unanswered (id varchar(36) PRIMARY KEY,
+    subject varchar(128) NOT NULL, generation bigint NOT NULL, taken_until bigint NOT NULL);
   INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING`;
 
 /** The part of a node-postgres `Pool` that the library uses. */

@@ -24,6 +24,8 @@ export interface ReadVerdict extends Subject {
   undated?: boolean;
 }
 
+type Keep = (writes: readonly Claim[]) => Promise<boolean>;
+
 /** Asks whichever hub answers. No answer may be kept for a later write or read. */
 export class Gate {
   readonly #path: string;
@@ -45,22 +47,24 @@ export class Gate {
 
   /**
    * Takes up to 10,000 writes and reads together. `undated` says that the caller deletes no undated
-   * rows, or that it has found some.
+   * rows, or that it has found some. If no hub answers, the writes wait in memory for their audit
+   * events, unless `keep` has saved them.
    */
   async judge(
     writes: readonly Claim[],
     reads: readonly string[] = [],
     undated?: "spared" | "found",
+    keep?: Keep,
   ): Promise<{ writes: Verdict[]; reads: ReadVerdict[] }> {
     const body = {
       writes: writes.map(({ subject, generation }) => ({ subject: checked(subject), generation })),
       reads: reads.map(checked),
     };
     const path = undated ? `${this.#path}?undated=${undated}` : this.#path;
-    const response = await this.#send(path, body);
+    const response = await this.#send(path, body, keep);
     if (this.#unanswered.length > 0) {
-      const late = { writes: this.#unanswered.splice(0) };
-      void this.#send(`${this.#path}?unanswered=true`, late).catch(() => {});
+      const late = this.#unanswered.splice(0);
+      this.record(late).catch((error) => error instanceof Unavailable && this.#remember(late));
     }
     try {
       const answer = response.json<{ writes: Verdict[]; reads: ReadVerdict[] }>();
@@ -80,13 +84,22 @@ export class Gate {
     throw new Unavailable("The gate's answer is malformed");
   }
 
+  /** Puts writes that got no verdict on record. */
+  async record(writes: readonly Claim[]): Promise<void> {
+    await this.#transport.call(() => this.#hubs, post(`${this.#path}?unanswered=true`, { writes }));
+  }
+
+  #remember(writes: Claim[]): void {
+    this.#unanswered = this.#unanswered.concat(writes).slice(-MOST_UNANSWERED);
+  }
+
   /** Keeps the writes that get no verdict, to be put on record once a hub answers. */
-  async #send(path: string, body: { writes: Claim[] }) {
+  async #send(path: string, body: { writes: Claim[] }, keep?: Keep) {
     try {
       return await this.#transport.call(() => this.#hubs, post(path, body));
     } catch (error) {
-      if (error instanceof Unavailable) {
-        this.#unanswered = this.#unanswered.concat(body.writes).slice(-MOST_UNANSWERED);
+      if (error instanceof Unavailable && body.writes.length > 0 && !(await keep?.(body.writes))) {
+        this.#remember(body.writes);
       }
       throw error;
     }

@@ -1,12 +1,19 @@
-import type { Database } from "./database.js";
+import { type Database, type PostgresClient, PostgreSQL } from "./database.js";
 import { Refused, Unavailable } from "./errors.js";
+import { forgottenRows, overheard } from "./forgotten.js";
 import type { Claim, Gate } from "./gate.js";
+import { checked } from "./ids.js";
 import { PAGE_ROWS, pageOf } from "./pages.js";
+import { Tally } from "./tally.js";
+import { Unanswered } from "./unanswered.js";
 
 const LEFTOVERS_AT_ONCE = 10_000;
 const UNDATED =
   "The reopened subject has rows of unknown age. Once the store is fenced," +
   " say whether they are old or new with cenotaph store reopened-rows";
+const UNEXPLAINED =
+  "The reopened subject has more rows than its last write left, so a restore may have brought" +
+  " erased ones back. Delete those that are old, and call the service's acceptRows";
 
 /** With these reasons the gate has not judged the write, or has yet to record its refusal. */
 const UNDECIDED = new Set<string | null>(["unverified", "audit_pending"]);
@@ -18,6 +25,9 @@ export interface Tables<Tx> {
 
   /** Counts the subject's rows in every table. It shares no code with `delete`. */
   count(tx: Tx, subject: string): Promise<number>;
+
+  /** The tables that may go on holding an erased subject's id. */
+  kept?: readonly string[];
 
   /** The next rows in the order of their keys, which begin after the empty string. */
   export?(
@@ -65,19 +75,32 @@ class LowRows extends Error {
   }
 }
 
+/** These reopened subjects have more rows than their tallies. */
+class Unexplained extends Error {
+  constructor(readonly claims: Claim[]) {
+    super();
+  }
+}
+
 /** Everyone locks guards in this order, so no two transactions wait for each other. */
 const bySubject = (one: Claim, other: Claim) =>
   Number(one.subject > other.subject) - Number(one.subject < other.subject);
 
 /** Fences one database. */
 export class Service<Tx> {
+  readonly #tally: Tally<Tx>;
+  readonly #unanswered: Unanswered | null;
+
   private constructor(
     private readonly gate: Gate,
     private readonly database: Database<Tx>,
     private readonly tables: Tables<Tx>,
-  ) {}
+  ) {
+    this.#tally = new Tally(database, (tx, subject) => tables.count(tx, subject));
+    this.#unanswered = database instanceof PostgreSQL ? new Unanswered(database, gate) : null;
+  }
 
-  /** Creates the library's own two tables, unless they exist. */
+  /** Creates the library's own tables, unless they exist. */
   static async open<Tx>(gate: Gate, database: Database<Tx>, tables: Tables<Tx>) {
     await database.prepare();
     return new Service(gate, database, tables);
@@ -100,7 +123,13 @@ export class Service<Tx> {
       try {
         return await this.database.transaction("write", async (tx) => {
           await this.#enter(tx, ordered);
-          return work(tx);
+          await this.#requireExplained(
+            tx,
+            ordered.filter(({ subject }) => !undated.has(subject)),
+          );
+          const result = await work(tx);
+          await this.#leave(tx, ordered, undated);
+          return result;
         });
       } catch (error) {
         if (error instanceof Overtaken) {
@@ -108,10 +137,14 @@ export class Service<Tx> {
           await this.#passGate(ordered);
           throw new Unavailable("The subject's guard is above its generation at the gate");
         }
+        if (error instanceof Unexplained) {
+          await this.#judge(error.claims, [], "found");
+          throw new Unavailable(UNEXPLAINED);
+        }
         if (!(error instanceof LowRows)) throw error;
         const found = error.claims.filter(({ subject }) => undated.has(subject));
         if (found.length > 0) {
-          await this.gate.judge(found, [], "found");
+          await this.#judge(found, [], "found");
           throw new Unavailable(UNDATED);
         }
         if (swept) throw new Unavailable("`delete` leaves old rows that `count` finds");
@@ -122,14 +155,25 @@ export class Service<Tx> {
 
   /** Runs a query of the subject's rows, unless they must stay hidden. */
   async read<T>(subject: string, query: (tx: Tx) => Promise<T>): Promise<Reading<T>> {
-    const { generation, erased, undated } = (await this.gate.judge([], [subject])).reads[0]!;
+    const { generation, erased, undated } = (await this.#judge([], [subject])).reads[0]!;
     if (erased) return { generation, erased, value: null };
     return this.database.transaction("read", async (tx) => {
       const current = generation === 1 || (await this.database.guard(tx, subject)) === generation;
       if (!current && undated && (await this.tables.count(tx, subject)) > 0) {
         throw new Unavailable(UNDATED);
       }
+      if (current && !undated && (await this.#tally.isExceeded(tx, { subject, generation }))) {
+        throw new Unavailable(UNEXPLAINED);
+      }
       return { generation, erased, value: current ? await query(tx) : null };
+    });
+  }
+
+  /** Says that a reopened subject's rows are all new, though some did not come by `write`. */
+  acceptRows(subject: string): Promise<void> {
+    return this.database.transaction("sweep", async (tx) => {
+      const generation = await this.database.lockGuard(tx, checked(subject));
+      await this.#tally.take(tx, { subject, generation });
     });
   }
 
@@ -152,11 +196,19 @@ export class Service<Tx> {
 
   answerCount(subjects: readonly string[]): Promise<object> {
     return this.database.transaction("read", async (tx) => {
+      const client = this.database instanceof PostgreSQL ? (tx as Tx & PostgresClient) : null;
+      const statements = new Set<string>();
+      const heard = client ? overheard(client, statements) : tx;
       const results = [];
       for (const subject of subjects) {
-        const rows = await this.tables.count(tx, subject);
+        const rows = await this.tables.count(heard, subject);
         const generation = await this.database.guard(tx, subject);
-        results.push({ rows, generation, stored_as: await this.tables.linked?.(tx, subject) });
+        results.push({ rows, generation, stored_as: await this.tables.linked?.(heard, subject) });
+      }
+      const empty = results.flatMap(({ rows }, at) => (rows === 0 ? [subjects[at]!] : []));
+      if (client && empty.length > 0) {
+        const found = await forgottenRows(client, empty, statements, this.tables.kept ?? []);
+        results.forEach((result, at) => (result.rows = found.get(subjects[at]!) ?? result.rows));
       }
       return { results };
     });
@@ -167,13 +219,22 @@ export class Service<Tx> {
     return this.database.transaction("read", async (tx) => {
       const rows = await this.tables.export?.(tx, subject, cursor, PAGE_ROWS);
       if (!rows) return null;
-      return { generation: await this.database.guard(tx, subject), ...pageOf(rows) };
+      const generation = await this.database.guard(tx, subject);
+      if (await this.#tally.isExceeded(tx, { subject, generation }))
+        throw new Unavailable(UNEXPLAINED);
+      return { generation, ...pageOf(rows) };
     });
+  }
+
+  async #judge(writes: readonly Claim[], reads: string[], undated?: "spared" | "found") {
+    const verdicts = await this.gate.judge(writes, reads, undated, this.#unanswered?.keep);
+    this.#unanswered?.handIn();
+    return verdicts;
   }
 
   /** Gives the subjects whose rows under a lower guard are not known to be old. */
   async #passGate(claims: readonly Claim[]): Promise<Set<string>> {
-    const { writes } = await this.gate.judge(claims, [], "spared");
+    const { writes } = await this.#judge(claims, [], "spared");
     const refusals = writes.filter((one) => !one.accepted);
     const final = refusals.find((one) => !UNDECIDED.has(one.reason));
     if (final) throw new Refused(String(final.reason), final.expected_generation);
@@ -198,6 +259,22 @@ export class Service<Tx> {
     if (withRows.length > 0) throw new LowRows(withRows);
     for (const { subject, generation } of reopened) {
       await this.database.setGuard(tx, subject, generation);
+    }
+  }
+
+  async #requireExplained(tx: Tx, claims: readonly Claim[]): Promise<void> {
+    const exceeded = [];
+    for (const claim of claims) {
+      if (await this.#tally.isExceeded(tx, claim)) exceeded.push(claim);
+    }
+    if (exceeded.length > 0) throw new Unexplained(exceeded);
+  }
+
+  /** An undated subject may have had writers that keep no tally. */
+  async #leave(tx: Tx, claims: readonly Claim[], undated: Set<string>): Promise<void> {
+    for (const claim of claims.filter(({ generation }) => generation > 1)) {
+      if (undated.has(claim.subject)) await this.#tally.drop(tx, claim);
+      else await this.#tally.take(tx, claim);
     }
   }
 

@@ -219,6 +219,60 @@ test("a write that got no verdict is handed in once a hub answers", async () => 
   assert.deepEqual(handedIn, { writes: [claim] });
 });
 
+/** A hub that accepts everything at one generation, and notes the writes that are handed in. */
+const lenientHub =
+  (generation: number, handedIn: unknown[] = []): RequestListener =>
+  async (asked, answer) => {
+    const { writes, reads = [] } = JSON.parse(await text(asked));
+    if (asked.url?.endsWith("?unanswered=true")) handedIn.push(...writes);
+    const verdict = () => ({ accepted: true, generation, erased: false, undated: false });
+    answer.end(JSON.stringify({ writes: writes.map(verdict), reads: reads.map(verdict) }));
+  };
+
+const shopAt = (port: number, timeoutMs = 30_000) =>
+  openShop(new Gate("shop", [`http://127.0.0.1:${port}`], "any", { timeoutMs }), postgres.pool);
+
+test("a write that got no verdict outlives its process", async () => {
+  const [port, handedIn, nothing] = [ports(), [] as { subject: string }[], async () => {}];
+  const ended = await shopAt(port, 300);
+  await assert.rejects(ended.service.write("orphan", 1, nothing), Unavailable);
+
+  const next = await shopAt(port);
+  await serving(lenientHub(1, handedIn), port, async () => {
+    await next.service.read("bo", nothing);
+    const waiting = "SELECT FROM cenotaph_unanswered WHERE subject = 'orphan'";
+    await soon(async () => (await postgres.pool.query(waiting)).rowCount === 0);
+  });
+  assert.equal(handedIn.filter((write) => write.subject === "orphan").length, 1);
+});
+
+test("rows that are restored beside a reopened subject's are not shown", async () => {
+  const port = ports();
+  const shop = await shopAt(port);
+  const write = () => shop.service.write("again", 3, (tx) => shop.fill(tx, "again"));
+  const read = () => shop.service.read("again", (tx) => shop.count(tx, "again"));
+  await serving(lenientHub(3), port, async () => {
+    await Promise.all([write(), write()]);
+    await postgres.pool.query("INSERT INTO notes VALUES ('restored', 'again')");
+    for (const call of [read, write, () => shop.service.answerExport("again", "")]) {
+      await assert.rejects(call, /acceptRows/);
+    }
+    await shop.service.acceptRows("again");
+    assert.equal((await read()).value, 5);
+  });
+});
+
+test("a count has the rows of a table that the service forgot", async () => {
+  const shop = await shopAt(ports());
+  await postgres.pool.query(`CREATE TABLE "Letters" AS SELECT 'cy' AS "To", '7' AS text, 7 AS id;
+    CREATE TABLE calls AS SELECT 8 AS customer`);
+  const answer = Object(await shop.service.answerCount(["cy", "7", "8", "dee"]));
+  assert.deepEqual(
+    answer.results.map((one: { rows: number }) => one.rows),
+    [1, 0, 1, 0],
+  );
+});
+
 test("a hub that does not date rows is not taken to call them old", async () => {
   const port = ports();
   const gate = new Gate("shop", [`http://127.0.0.1:${port}`], "token");

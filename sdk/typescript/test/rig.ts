@@ -139,6 +139,7 @@ export async function openShop(gate: Gate, pool: pg.Pool) {
 
   const service = await Service.open<pg.PoolClient>(gate, new PostgreSQL(pool), {
     count: test.count,
+    kept: everything.map((table) => `old_${table}`),
     resolve: async (_tx, kind, value) =>
       `${kind} ${value}` === "email bo@example.com" ? ["bo"] : [],
     identifiers: async (_tx, subject) => ({ email: `${subject}@example.com` }),

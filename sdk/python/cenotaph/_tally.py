@@ -1,0 +1,45 @@
+"""How many rows each reopened subject had when its last write committed.
+
+Every write of a fenced service passes the library. More rows than that came by another way, such as
+a restore of one table, and may be erased ones.
+"""
+
+import hashlib
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+from .database import Database
+
+Tx = TypeVar("Tx")
+
+# A tally is kept as a guard is, so that any Database can hold it. An absent one reads as 1.
+_NO_TALLY = 1
+_NO_ROWS = 2
+
+
+class Tally(Generic[Tx]):
+    def __init__(self, database: Database[Tx], count: Callable[[Tx, str], int]) -> None:
+        self._database = database
+        self._count = count
+
+    def is_exceeded(self, tx: Tx, subject: str, generation: int) -> bool:
+        if generation == 1:
+            return False
+        tally = self._database.guard(tx, _key(subject, generation))
+        return tally != _NO_TALLY and _NO_ROWS + int(self._count(tx, subject)) > tally
+
+    def take(self, tx: Tx, subject: str, generation: int) -> None:
+        """The caller holds the subject's guard."""
+        self._set(tx, subject, generation, _NO_ROWS + int(self._count(tx, subject)))
+
+    def drop(self, tx: Tx, subject: str, generation: int) -> None:
+        self._set(tx, subject, generation, _NO_TALLY)
+
+    def _set(self, tx: Tx, subject: str, generation: int, tally: int) -> None:
+        self._database.lock_guard(tx, _key(subject, generation))
+        self._database.set_guard(tx, _key(subject, generation), tally)
+
+
+def _key(subject: str, generation: int) -> str:
+    """No subject's id has a space, and the hash keeps the key as short as one."""
+    return f"rows {generation} {hashlib.sha256(subject.encode()).hexdigest()}"

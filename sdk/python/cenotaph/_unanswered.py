@@ -1,0 +1,73 @@
+"""The writes that reached no hub, kept in the service's database until a hub has them."""
+
+import logging
+import time
+import uuid
+from collections.abc import Sequence
+
+from .database import Purpose, SqlDatabase
+from .gate import Gate
+
+_AT_ONCE = 500
+_LOOK_EVERY_S = 10
+_TAKEN_FOR_S = 60
+_LOG = logging.getLogger("cenotaph")
+
+
+class Unanswered:
+    """Any of the service's processes hands them in. It first takes them, so that no other does."""
+
+    def __init__(self, database: SqlDatabase, gate: Gate) -> None:
+        self._database = database
+        self._gate = gate
+        self._next_look = time.monotonic()
+
+    def keep(self, claims: Sequence[tuple[str, int]]) -> bool:
+        """False if the database fails too."""
+        insert = "INSERT INTO cenotaph_unanswered VALUES (?, ?, ?, 0)"
+        try:
+            with self._database.transaction(Purpose.SWEEP) as tx:
+                for claim in claims:
+                    self._database.run(tx, insert, uuid.uuid4().hex, *claim)
+        except Exception:
+            _LOG.exception("Cannot save the writes that reached no hub, so they wait in memory")
+            return False
+        self._next_look = time.monotonic()
+        return True
+
+    def hand_in(self) -> None:
+        """Call it when a hub has just answered. It never raises."""
+        if time.monotonic() < self._next_look:
+            return
+        self._next_look = time.monotonic() + _LOOK_EVERY_S
+        try:
+            if taken := self._take():
+                self._settle(list(taken), self._gate.record(list(taken.values())))
+        except Exception:
+            _LOG.exception("Cannot hand in the writes that reached no hub. They are tried again")
+
+    def _take(self) -> dict[str, tuple[str, int]]:
+        now = int(time.time())
+        free = "SELECT id, subject, generation FROM cenotaph_unanswered WHERE taken_until < ?"
+        with self._database.transaction(Purpose.READ) as tx:
+            self._database.run(tx, f"{free} ORDER BY id LIMIT {_AT_ONCE}", now)
+            rows = tx.fetchall()
+        if not rows:
+            return {}
+        take = "UPDATE cenotaph_unanswered SET taken_until = ? WHERE id = ? AND taken_until < ?"
+        taken = {}
+        with self._database.transaction(Purpose.SWEEP) as tx:
+            for key, subject, generation in rows:
+                self._database.run(tx, take, now + _TAKEN_FOR_S, key, now)
+                if tx.rowcount:
+                    taken[key] = (subject, generation)
+        return taken
+
+    def _settle(self, keys: Sequence[str], recorded: bool) -> None:
+        done = "DELETE FROM cenotaph_unanswered WHERE id = ?"
+        release = "UPDATE cenotaph_unanswered SET taken_until = 0 WHERE id = ?"
+        with self._database.transaction(Purpose.SWEEP) as tx:
+            for key in keys:
+                self._database.run(tx, done if recorded else release, key)
+        if recorded:
+            self._next_look = time.monotonic()

@@ -1,0 +1,121 @@
+"""Rows that came past the library, or that the service's own queries miss."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+
+import pytest
+from rig import RunningCluster, ports, serving, soon, unique
+from shop import Shop
+from test_service import NewDatabase, joined
+
+import cenotaph
+from cenotaph.database import Purpose, SqlDatabase
+
+NO_GATE = cenotaph.Gate("shop", [], "any")
+
+
+@pytest.fixture(params=[cenotaph.SQLite, cenotaph.PostgreSQL, cenotaph.MySQL])
+def shop(
+    request: pytest.FixtureRequest, new_database: NewDatabase, cluster: RunningCluster
+) -> Iterator[Shop]:
+    name, port = unique("shop"), ports()
+    shop = Shop(cluster.app.gate(name), request.param, new_database(request.param))
+    with serving(shop.application(), port), joined(cluster, name, port):
+        yield shop
+
+
+def reopened(shop: Shop, cluster: RunningCluster) -> str:
+    ann = unique("ann")
+    shop.write(ann)
+    cluster.erase(ann)
+    cluster.authority.reopen(ann)
+    shop.write(ann, 3)
+    return ann
+
+
+def test_old_rows_that_are_restored_alone_are_not_shown(
+    shop: Shop, cluster: RunningCluster
+) -> None:
+    ann = reopened(shop, cluster)
+    with shop.service.write(ann, 3) as tx:
+        shop.run(tx, "INSERT INTO notes VALUES ('new', ?), ('newer', ?)", ann, ann)
+        told = tx
+    assert told.rowcount in (2, -1), "The tally has changed the caller's results"
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "INSERT INTO notes VALUES ('erased', ?)", ann)
+
+    with pytest.raises(cenotaph.Unavailable, match="accept_rows"):
+        shop.shown(ann)
+    with pytest.raises(cenotaph.Unavailable, match="accept_rows"):
+        shop.write(ann, 3)
+    with pytest.raises(cenotaph.Unavailable, match="accept_rows"):
+        shop.service.answer_export(ann, "")
+    soon(lambda: "write_refused" in cluster.run("audit", ann, "--json"))
+
+    shop.service.accept_rows(ann)
+    assert shop.shown(ann) == 5
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "DELETE FROM notes")
+    assert shop.shown(ann) == 1
+
+
+@pytest.mark.parametrize("shop", [cenotaph.SQLite], indirect=True)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="outer-15")
+def test_nor_are_those_that_replace_as_many_new_ones(shop: Shop, cluster: RunningCluster) -> None:
+    ann = reopened(shop, cluster)
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "DELETE FROM notes")
+        shop.run(tx, "INSERT INTO notes VALUES ('erased', ?)", ann)
+    with suppress(cenotaph.Unavailable):
+        if shop.shown(ann) != 1:
+            pytest.fail("An erased row is shown")
+
+
+def test_no_erasure_completes_beside_a_forgotten_table(
+    shop: Shop, cluster: RunningCluster, caplog: pytest.LogCaptureFixture
+) -> None:
+    ann = unique("ann")
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "CREATE TABLE letters (sent_to VARCHAR(128))")
+    with shop.service.write(ann) as tx:
+        shop.run(tx, "INSERT INTO letters VALUES (?)", ann)
+
+    erasure = cluster.authority.erase(ann).id
+    soon(lambda: "found 1 row" in str(cluster.authority.erasure(erasure).details))
+    assert cluster.authority.erasure(erasure).state == "partial"
+    assert "letters.sent_to" in caplog.text
+    assert cluster.erase(unique("bo")).state == "complete"
+
+
+@pytest.mark.parametrize("kind", [cenotaph.SQLite, cenotaph.PostgreSQL, cenotaph.MySQL])
+def test_only_columns_of_subjects_are_searched(
+    kind: type[SqlDatabase], new_database: NewDatabase
+) -> None:
+    shop = Shop(NO_GATE, kind, new_database(kind))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "CREATE TABLE calls (id INT, customer INT, caller TEXT, minutes TEXT)")
+        shop.database.lock_guard(tx, "bo")
+        for _ in range(300):
+            shop.run(tx, "INSERT INTO calls VALUES (7, 1, 'bo', '7')")
+        shop.run(tx, "INSERT INTO calls VALUES (7, 8, 'ann', '7')")
+        shop.run(tx, "INSERT INTO notes VALUES ('cy', 'bo')")
+
+    subjects = ["ann", "Ann", "7", "8", "cy"]
+    assert counted(shop.service, *subjects) == [1, 0, 0, 1, 0]
+    keeping = cenotaph.Service(
+        NO_GATE, shop.database, delete=shop.delete, count=shop.count, kept=["calls"]
+    )
+    assert not any(counted(keeping, *subjects))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="outer-16")
+def test_a_number_is_found_under_a_name_that_count_does_not_use(new_database: NewDatabase) -> None:
+    shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "CREATE TABLE letters AS SELECT '7' AS sent_to")
+    if counted(shop.service, "7") == [0]:
+        pytest.fail("The count is zero, and a row is left")
+
+
+def counted(service: cenotaph.Service[cenotaph.Cursor], *subjects: str) -> list[int]:
+    return [one["rows"] for one in service.answer_count(subjects)["results"]]
