@@ -1,4 +1,6 @@
 package dev.cenotaph.redis;
+import redis.clients.jedis.ConnectionPoolConfig;
+import java.time.Duration;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -30,6 +32,9 @@ public record RedisConfig(
   private static final Pattern URL =
       Pattern.compile(
           "rediss?://([\\w.~-]*:([\\w.~:-]|%\\p{XDigit}{2})*@)?[\\p{Alnum}.-]+:\\d{1,5}(/\\d{1,4})?");
+
+  /** With no limit, each caller of a frozen server would wait out the timeouts of those before it. */
+  private static final Duration POOL_PATIENCE = Duration.ofSeconds(4);
 
   public RedisConfig {
     checkArgument(
@@ -63,7 +68,10 @@ public record RedisConfig(
     if (caFile != null) {
       client.sslSocketFactory(trustIn(Path.of(caFile)).getSocketFactory());
     }
+    var pool = new ConnectionPoolConfig();
+    pool.setMaxWait(POOL_PATIENCE);
     return RedisClient.builder()
+.poolConfig(pool)
         .hostAndPort(JedisURIHelper.getHostAndPort(address))
         .clientConfig(client.build())
         .build();

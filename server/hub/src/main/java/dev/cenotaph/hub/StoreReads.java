@@ -166,13 +166,6 @@ final class StoreReads {
     if ((page.items().isEmpty() && page.next().isEmpty()) || !shows(subject, page.generation())) {
       return RowPage.getDefaultInstance();
     }
-    if (opened.store() instanceof ObjectStore
-        && !page.items().isEmpty()
-        && page.generation() < fences.generation(subject)) {
-      throw new StoreFailure(
-          "a folder from before the subject's erasure has objects, which a restore may have brought back. Delete them, or move those that are new to the folder for generation "
-              + fences.generation(subject));
-    }
     if (!page.next().isEmpty() && (page.next().equals(own) || pages >= MOST_PAGES)) {
       throw new StoreFailure("the pages of its export do not end");
     }

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class DownloadLinkTest {
   private static final HashFunction SIGNER = Hashing.hmacSha256(new byte[] {1});
-  private static final DownloadLink LINK = new DownloadLink("files", new Folder("ann", 3), "scan", "tag", 100);
+  private static final DownloadLink LINK =
+      new DownloadLink("files", new Folder("ann", 3), "scan", "tag", 100);
 
   @Test
   void aLinkHoldsOnlyForItsStoreAndKeyUntilItExpires() {
@@ -25,6 +26,7 @@ class DownloadLinkTest {
   }
 
   private static void assertRefused(String text, String store, long nowMs) {
-    assertThatThrownBy(() -> DownloadLink.verified(text, SIGNER, store, nowMs)).hasMessageContaining("Ask for another");
+    assertThatThrownBy(() -> DownloadLink.verified(text, SIGNER, store, nowMs))
+        .hasMessageContaining("Ask for another");
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.hub.connector.ObjectStore;
@@ -104,7 +105,7 @@ class ReopenedSubjectsTest {
   }
 
   @Test
-  void aCountedBucketsExportFailsOnObjectsInAnErasedFolder() {
+  void aCountedBucketsExportHasWhatAnOlderProgramStoresInTheFirstFolder() {
     ObjectStore bucket =
         Reflection.newProxy(
             ObjectStore.class,
@@ -117,6 +118,16 @@ class ReopenedSubjectsTest {
         new StoreReads(StoreLevel.COUNTED, () -> opened, fences, subject -> true, name -> loop);
 
     assertThat(reads.list("never-erased", "").join().getRowsCount()).isOne();
-    assertThatThrownBy(reads.list("bo", "")::join).hasMessageContaining("generation 3");
+    assertThat(reads.list("bo", "").join().getRowsCount()).isOne();
+  }
+
+  @Test
+  void aCountedStoresExportLacksAReopenedSubjectsRestoredRows() {
+    store.rows.put("bo", 1L);
+    var reads =
+        new StoreReads(StoreLevel.COUNTED, store::opened, fences, subject -> true, name -> loop);
+
+    int rows = reads.list("bo", "").join().getRowsCount();
+    KnownBug.expectedToFail("outer-1", () -> assertThat(rows).isZero());
   }
 }

@@ -286,7 +286,8 @@ class BucketsTest {
   void aDownloadsUrlGivesOnlyItsOwnObjectAsItWasOnAnyHub() {
     String name = "Zoë's 100% +1;a?.txt";
     s3.plant("files", "people/reader/" + name, "0123456789");
-    String url = ask("downloads", Map.of("subject", "reader", "name", name)).expect(200).text("url");
+    String url =
+        ask("downloads", Map.of("subject", "reader", "name", name)).expect(200).text("url");
     String elsewhere = url.replaceFirst("http://[^/]+", cluster.layout.spec("hub-0").http());
 
     assertThat(TestS3.fetch(url).body()).isEqualTo("0123456789");
@@ -294,7 +295,8 @@ class BucketsTest {
     var part = TestS3.fetch(url, Map.of("Range", "bytes=2-4"));
     assertThat(part.statusCode()).isEqualTo(206);
     assertThat(part.body()).isEqualTo("234");
-    assertThat(TestS3.fetch(url, Map.of("Range", "bytes=2-4", "If-Range", "\"other\"")).body()).hasSize(10);
+    assertThat(TestS3.fetch(url, Map.of("Range", "bytes=2-4", "If-Range", "\"other\"")).body())
+        .hasSize(10);
     assertThat(TestS3.fetch(url.replace("link=e", "link=f")).statusCode()).isEqualTo(403);
     s3.plant("files", "people/reader/" + name, "changed");
     assertThat(TestS3.fetch(url).statusCode()).isEqualTo(404);
@@ -312,12 +314,15 @@ class BucketsTest {
     Function<String, BucketSettings> whole =
         name ->
             new BucketSettings(
-                other.endpoint(),
+                other.endpoint().replace("127.0.0.1", "localhost"),
                 other.region(),
                 name,
                 "",
                 other.accessKey(),
-                other.secretKey(), null, null, null);
+                other.secretKey(),
+                null,
+                null,
+                null);
     assertThat(add(2, "twice", whole.apply("files"), "fenced"))
         .contains("overlaps the store files");
     assertThat(add(2, "other", other, "attested")).contains("fenced or counted");

@@ -184,29 +184,11 @@ class ServiceTest {
             Map.of("store", "late", "rows", "new", "reason", "Wrong"))
         .expect(409);
 
-    stage.command(
-        0,
-        "store",
-        "reopened-rows",
-        "late",
-        ids.get("kept"),
-        "new",
-        "--reason",
-        "Signed up again",
-        "--yes");
+    dateRows("late", ids.get("kept"), "new");
     cluster.awaitComplete(ids.get("kept"));
     assertThat(late.read("kept", 3)).hasSize(2);
     assertThat(late.rows("stale")).hasSize(1);
-    stage.command(
-        0,
-        "store",
-        "reopened-rows",
-        "late",
-        ids.get("stale"),
-        "old",
-        "--reason",
-        "From 2019",
-        "--yes");
+    dateRows("late", ids.get("stale"), "old");
     cluster.awaitComplete(ids.get("stale"));
     assertThat(late.rows("stale")).isEmpty();
     assertThat(cluster.audit("kept", "reopened_rows_declared")).hasSize(1);
@@ -228,30 +210,12 @@ class ServiceTest {
     stage.awaitError(ids.get("stale"), "late", "old or new");
     assertThat(late.rows("stale")).hasSize(1);
     assertThat(late.read("stale", 3)).isEmpty();
-    stage.command(
-        0,
-        "store",
-        "reopened-rows",
-        "late",
-        ids.get("stale"),
-        "old",
-        "--reason",
-        "The same",
-        "--yes");
+    dateRows("late", ids.get("stale"), "old");
     cluster.awaitComplete(ids.get("stale"));
     assertThat(late.rows("stale")).isEmpty();
     stage.awaitError(ids.get("kept"), "late", "old or new");
     assertThat(late.guard("kept")).isEqualTo(1);
-    stage.command(
-        0,
-        "store",
-        "reopened-rows",
-        "late",
-        ids.get("kept"),
-        "new",
-        "--reason",
-        "The same two",
-        "--yes");
+    dateRows("late", ids.get("kept"), "new");
     cluster.awaitComplete(ids.get("kept"));
     assertThat(late.read("kept", 3)).hasSize(2);
     assertThat(stage.sparingVerdict("hub-0", "late", "kept", 3)).isEqualTo("undated");
@@ -486,5 +450,10 @@ class ServiceTest {
       Files.move(aside, file);
     }
     soon().until(() -> stage.sweepersOf("walled"), List.of("hub-0")::equals);
+  }
+
+  private void dateRows(String store, String erasure, String age) throws IOException {
+    stage.command(
+        0, "store", "reopened-rows", store, erasure, age, "--reason", "Looked at", "--yes");
   }
 }

@@ -531,6 +531,32 @@ class WeakerServicesTest {
     assertThat(filesWith("zelda.quux")).isEmpty();
   }
 
+  @Test
+  void aVendorIsNotPassedOverForAnAddressThatWasSweptWhileNoStoreWasTheDirectory() throws IOException {
+    addDirectory("former", "gap@example.com");
+    stage.offer("post", attested(target -> Map.of("status", "done", "reference", "R")), "--level", "attested", "--needs", "email");
+    stage.join("successor").plant("gap", 1);
+    stage.command(0, "store", "retire", "former", "--reason", "Replaced", "--yes");
+    String id = cluster.erase("gap");
+    soon().until(() -> cluster.erasure(id).get("pending_stores").toString().equals("[\"post\"]"));
+
+    addDirectory("successor", "gap@example.com");
+
+    stage.awaitError(id, "post", "has lost the subject's identifiers");
+    stage.command(0, "attest", id, "--store", "post", "--reference", "By letter", "--yes");
+    await(id, "/state", "settled");
+  }
+
+  @Test
+  void anExportThatAStoreFailsAtOnceIsNotRecordedAsMade() throws IOException {
+    ServiceServer.Routes sound = counted(new ConcurrentHashMap<>());
+    stage.offer("broken", (path, body) -> path.equals("/export") ? new Reply(500, "") : sound.answer(path, body), "--level", "counted");
+
+    stage.command(5, "export", "unsent");
+
+    assertThat(cluster.audit("unsent", "subject_exported")).isEmpty();
+  }
+
   private String filesWith(String text) throws IOException {
     return Run.of(cluster.layout.dir(), List.of("grep", "-rlsF", text, ".")).output();
   }

@@ -251,6 +251,7 @@ final class Bucket implements ObjectStore, UnfencedStore {
     prefix.requireNoUnescapedFolder(subject);
     List<Folder> had = through(everything(subject));
     List<Folder> all = live(had.get(had.size() - 1));
+    pages.requireNoneHidden(keys.of(folderAt(all, cursor)));
     Listing<S3Object> page = page(all, cursor, S3Calls.PAGE);
     int inline = Math.min(S3Connector.BATCH, page.items().size());
     List<Item> items = new ArrayList<>();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.cenotaph.hub.service.ServiceAddress;
-import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,7 @@ public record BucketSettings(
 
   /** Whether a subject's folder in one could hold objects of the other. */
   public boolean overlaps(BucketSettings other) {
-    return URI.create(endpoint).getAuthority().equals(URI.create(other.endpoint).getAuthority())
+    return ServiceAddress.sameServer(endpoint, other.endpoint)
         && bucket.equals(other.bucket)
         && (prefix.startsWith(other.prefix) || other.prefix.startsWith(prefix));
   }

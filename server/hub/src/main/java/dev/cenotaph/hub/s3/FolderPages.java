@@ -1,5 +1,6 @@
 package dev.cenotaph.hub.s3;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cenotaph.hub.connector.ObjectStore;
@@ -20,10 +21,15 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * between the pages of the other. There, each page is cut from both listings of the whole folder.
  */
 record FolderPages(S3Calls calls, SideBySide each) {
-  /** A cursor is the server's token. On a server with real folders, that is the last key. */
+  /** What a server with real folders adds to a name, for the folder of its versions. */
+  private static final String VERSIONS = ".versions";
+
+  private static final int LONGEST_PAGE = 4 * S3Calls.PAGE;
+
+  /** A cursor is the server's token. On a server with real folders, that is a key. */
   ObjectStore.Listing<S3Object> page(String folder, String cursor, int limit) throws StoreFailure {
     // A token that ends so is the server's own, and holds only for the order of its walk.
-    boolean afterKey = cursor.startsWith(folder) && !cursor.endsWith(".versions");
+    boolean afterKey = cursor.startsWith(folder) && !cursor.endsWith(VERSIONS);
     if ((cursor.isEmpty() || afterKey) && calls.isFolder(folder) && calls.mayHaveVersions()) {
       return cut(folder, cursor, limit);
     }
@@ -51,14 +57,30 @@ record FolderPages(S3Calls calls, SideBySide each) {
       }
       cursor = page.next();
     } while (!cursor.isEmpty());
-    NavigableMap<String, Long> rest = sizes.tailMap(after, false);
-    List<S3Object> page =
-        rest.entrySet().stream()
-            .limit(limit)
-            .map(one -> S3Object.builder().key(one.getKey()).size(one.getValue()).build())
-            .toList();
-    String next = rest.size() > limit ? page.get(limit - 1).key() : "";
-    return new ObjectStore.Listing<>(filled(page, doubted), next);
+    List<S3Object> page = new ArrayList<>();
+    // A hub of release 0.4.0 gives the cursor to the server, which compares it with the folders of
+    // versions. So a page ends where one text lies after all of those, and before the next key.
+    String beyond = "";
+    String last = "";
+    for (var one : sizes.tailMap(after, false).entrySet()) {
+      boolean clear = beyond.compareTo(one.getKey()) < 0;
+      if (page.size() >= (clear ? limit : LONGEST_PAGE)) {
+        return new ObjectStore.Listing<>(filled(page, doubted), clear ? beyond : last);
+      }
+      last = one.getKey();
+      beyond = Comparators.max(beyond, last + VERSIONS + "~");
+      page.add(S3Object.builder().key(last).size(one.getValue()).build());
+    }
+    return new ObjectStore.Listing<>(filled(page, doubted), "");
+  }
+
+  /** SeaweedFS lists nothing in a subfolder of this name, but says whether there is one. */
+  void requireNoneHidden(String folder) throws StoreFailure {
+    String hidden = folder + ".uploads/";
+    if (calls.isFolder(hidden) && calls.first(hidden, 1).isEmpty()) {
+      throw new StoreFailure(
+          "the subject has a folder .uploads/, which the server does not list. Rename it with the server's own tools");
+    }
   }
 
   Optional<S3Calls.Head> filled(String key) throws StoreFailure {

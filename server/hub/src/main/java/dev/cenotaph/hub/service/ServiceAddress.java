@@ -2,7 +2,9 @@ package dev.cenotaph.hub.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import dev.cenotaph.protocol.config.NodeConfig;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -36,6 +38,26 @@ public record ServiceAddress(String url, String token) {
     } catch (URISyntaxException e) {
       return false;
     }
+  }
+
+  /** Whether both lead to one service, though perhaps by different names of its host. */
+  public boolean isAt(String otherUrl) {
+    return sameServer(url, otherUrl)
+        && URI.create(url).getPath().equals(URI.create(otherUrl).getPath());
+  }
+
+  /** Other names that resolve alike may be virtual hosts, so only {@code localhost} is resolved. */
+  public static boolean sameServer(String url, String otherUrl) {
+    return serverOf(url).equals(serverOf(otherUrl));
+  }
+
+  private static String serverOf(String url) {
+    URI address = URI.create(url);
+    String host = Ascii.toLowerCase(Strings.nullToEmpty(address.getHost()));
+    int usualPort = "https".equals(address.getScheme()) ? 443 : 80;
+    return (host.equals("localhost") || host.equals("[::1]") ? "127.0.0.1" : host)
+        + ":"
+        + (address.getPort() < 0 ? usualPort : address.getPort());
   }
 
   @Override

@@ -116,8 +116,10 @@ class BucketTest {
         .hasSameElementsAs(ids);
 
     for (String id : ids) {
-      try (var body = bucket.open(new Folder(id, 3), "file", tags.get(id), null).orElseThrow().body()) {
-assertThat(body).as(id).hasBinaryContent(VALUE);}
+      try (var body =
+          bucket.open(new Folder(id, 3), "file", tags.get(id), null).orElseThrow().body()) {
+        assertThat(body).as(id).hasBinaryContent(VALUE);
+      }
       assertThat(bucket.removeThrough(List.of(new Folder(id, 3)), 100))
           .as(id)
           .containsExactly(versioned ? 4L : 2L);
@@ -243,7 +245,15 @@ assertThat(body).as(id).hasBinaryContent(VALUE);}
     Bucket locked =
         open(
             new BucketSettings(
-                right.endpoint(), right.region(), name, "", right.accessKey(), "wrong", null, null, null),
+                right.endpoint(),
+                right.region(),
+                name,
+                "",
+                right.accessKey(),
+                "wrong",
+                null,
+                null,
+                null),
             StoreLevel.FENCED);
 
     assertThatIOException().isThrownBy(missing::check).withMessageContaining("bucket's name");
@@ -303,6 +313,17 @@ assertThat(body).as(id).hasBinaryContent(VALUE);}
     KnownBug.expectedToFail("buckets-17", () -> assertThat(keys).isNotEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExportFailsOnAFolderThatTheServerWillNotList(boolean versioned) throws Exception {
+    Bucket bucket = create(versioned);
+    server.plant(name, "people/ann/.uploads/1", "x");
+
+    assertThatIOException()
+        .isThrownBy(() -> exported(bucket, "ann"))
+        .withMessageContaining("Rename");
+  }
+
   @Test
   void aCursorServesOnlyItsOwnSubject() throws Exception {
     Bucket bucket = create(false);
@@ -334,6 +355,7 @@ assertThat(body).as(id).hasBinaryContent(VALUE);}
   @Test
   void suchAHubRepeatsNoNameOfAVersionedBucket() throws Exception {
     Bucket bucket = create(true);
+    server.plant(name, "people/ann/355-walked-before-355", "");
     IntStream.range(100, 358).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
     String cursor = bucket.names(first("ann"), "").next();
     var rest =
@@ -343,7 +365,9 @@ assertThat(body).as(id).hasBinaryContent(VALUE);}
             .contents();
     var wanted = all(next -> bucket.names(first("ann"), next.isEmpty() ? cursor : next));
 
-    KnownBug.expectedToFail("rolls-3", () -> assertThat(rest).hasSameSizeAs(wanted));
+    assertThat(wanted).containsExactly("356", "357");
+    assertThat(rest).map(one -> one.key()).containsExactly("people/ann/356", "people/ann/357");
+    assertThat(all(next -> bucket.names(first("ann"), next))).hasSize(259).doesNotHaveDuplicates();
   }
 
   @Test
@@ -476,7 +500,8 @@ assertThat(body).as(id).hasBinaryContent(VALUE);}
   void aSubjectThatIsNamedLikeAnotherStoresPrefixTakesNoneOfItsObjects() throws Exception {
     BucketSettings outer = server.createBucket(name, false);
     var other =
-        new BucketSettings("https://alias.invalid", null, name, "people/ann/files", "k", "s", null, null, null);
+        new BucketSettings(
+            "https://alias.invalid", null, name, "people/ann/files", "k", "s", null, null, null);
     List<ByteString> files =
         List.of(
             ByteString.copyFromUtf8("{\"url\": 1}"),
@@ -537,7 +562,15 @@ assertThat(body).as(id).hasBinaryContent(VALUE);}
     BucketSettings usual = TestS3.settings(name, server.port);
     return open(
         new BucketSettings(
-            usual.endpoint(), null, name, prefix, usual.accessKey(), usual.secretKey(), vouchedFor, null, null),
+            usual.endpoint(),
+            null,
+            name,
+            prefix,
+            usual.accessKey(),
+            usual.secretKey(),
+            vouchedFor,
+            null,
+            null),
         StoreLevel.FENCED);
   }
 

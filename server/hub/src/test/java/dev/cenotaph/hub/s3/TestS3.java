@@ -141,7 +141,15 @@ public final class TestS3 implements AutoCloseable {
 
   static BucketSettings settings(String bucket, int port) {
     return new BucketSettings(
-        "http://127.0.0.1:" + port, "us-east-1", bucket, "people", ACCESS_KEY, SECRET_KEY, null);
+        "http://127.0.0.1:" + port,
+        "us-east-1",
+        bucket,
+        "people",
+        ACCESS_KEY,
+        SECRET_KEY,
+        null,
+        null,
+        null);
   }
 
   /** Writes past the gate, as an old program or a restore does. */
@@ -172,12 +180,12 @@ public final class TestS3 implements AutoCloseable {
   }
 
   public static HttpResponse<String> fetch(String url) {
-    return fetch(new ObjectStore.Download(url, Map.of()));
+    return fetch(url, Map.of());
   }
 
-  static HttpResponse<String> fetch(ObjectStore.Download link) {
-    var request = HttpRequest.newBuilder(URI.create(link.url()));
-    link.headers().forEach(request::header);
+  public static HttpResponse<String> fetch(String url, Map<String, String> headers) {
+    var request = HttpRequest.newBuilder(URI.create(url));
+    headers.forEach(request::header);
     return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
   }
 

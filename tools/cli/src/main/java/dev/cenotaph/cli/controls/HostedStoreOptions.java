@@ -217,7 +217,7 @@ final class HostedStoreOptions {
       Path file = HubFiles.first(layout, other);
       checkArgument(
           !Files.exists(file)
-              || !Json.MAPPER.readTree(file.toFile()).path("url").asText().equals(address.url()),
+              || !address.isAt(Json.MAPPER.readTree(file.toFile()).path("url").asText()),
           "%s has joined already, as %s",
           address.url(),
           other);
