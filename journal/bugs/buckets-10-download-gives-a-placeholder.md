@@ -4,10 +4,8 @@ Found by an independent tester of buckets. The file was deleted and reserved aga
 
 **Cause.** The URL named only the key.
 
-**Fix.** It names the version, and the answer has an `If-Match` header to send. Exports skip placeholders too.
+**Fix.** [A hub now carries each download](outer-14-download-outlasts-the-acknowledgement.md), and compares the object's ETag with the URL's. Exports skip placeholders too.
 
-**Still open** without versioning, for a client that sends no header. S3 takes no condition in a query, and signing the header would break every link that a browser follows.
-
-**Cost.** None.
+**What failed.** A first fix gave the app an `If-Match` header to send, which a browser cannot do.
 
 **Test.** `BucketTest.aDownloadNeverGivesALaterPlaceholder`.

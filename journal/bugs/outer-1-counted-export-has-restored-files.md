@@ -1,9 +1,11 @@
-# A counted bucket's export had a reopened subject's restored files
+# A counted store's export has a reopened subject's restored rows
 
-Found by the developer of the hubs, from a lead, by reading. The export covered all of the subject's folders, since older programs go on writing to the first. A restore puts erased objects there too.
+Found by the developer of the hubs, from a lead, by reading. It is open, for counted buckets and weaker services.
 
-**Fix.** The export fails on an object in an earlier folder, and names the way on. Leaving such objects out would have made a short export look whole. Their dates do not help, since a restored object gets a new one.
+**Cause.** Such a store's writers carry no generation, and a bucket's older programs go on using the subject's first folder. A restore puts erased objects there too.
 
-**Cost.** Such a subject cannot be exported until those objects are moved or deleted.
+**What failed.** A bucket's export was made to fail on any object in an earlier folder. That [stopped ordinary exports](porter-1-counted-export-is-refused.md), and was undone.
 
-**Test.** `ReopenedSubjectsTest.aCountedBucketsExportFailsOnObjectsInAnErasedFolder`.
+**Why no rule can do both.** An older program's new object and a restored one arrive by the same `PUT`, with the same new date. One must be exported and the other must not. Telling them apart needs a lasting digest of each erased object, which an erasure must not leave. Raising the store to `fenced` ends the case.
+
+**Test.** `ReopenedSubjectsTest.aCountedStoresExportLacksAReopenedSubjectsRestoredRows` is expected to fail.

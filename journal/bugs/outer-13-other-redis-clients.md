@@ -4,4 +4,6 @@ It was a caveat in the manual, and is open. They read an erased subject's keys u
 
 Redis runs no code of ours on a plain command. Making any other user with access a fault would close every server that has the default user, and the library's own user needs the same commands. Acknowledging only after the sweep would stop the reads but not the writes, and would make each acknowledgement wait for a pass over the database. Neither was built.
 
+**Why no fix is possible.** Suppose that the agent is cut off from Redis while a plain client still reaches it. The brief requires erasures to be acknowledged while a store is down, and nothing of Cenotaph can then change what that client's `GET` returns. Rights cannot end with a lease either, since an ACL has no expiry and no pattern that leaves a subject out.
+
 **Test.** `FenceTest.anotherClientCannotReadAnErasedKeyBeforeTheSweep` is expected to fail.

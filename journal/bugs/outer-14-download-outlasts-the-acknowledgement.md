@@ -1,7 +1,13 @@
-# A download's URL works after the acknowledgement
+# A download's URL worked after the acknowledgement
 
-It was a caveat in the manual, and is open. The URL lasts until the sweep, or a minute at most.
+It was a caveat in the manual. The URL lasted until the sweep, or a minute at most.
 
-S3 cannot withdraw one signed URL. The hubs would have to carry the bytes, or record each URL, so that its subject's acknowledgement waits for the sweep. Both remain to be tried.
+**Cause.** The URL led to the S3 server, which cannot withdraw one.
 
-**Test.** `BucketsTest.anEarlierDownloadsUrlEndsWithTheAcknowledgement` is expected to fail.
+**Fix.** The URL leads to a hub, which passes the gate at each use and carries the bytes. It names the object's generation and ETag, under a key that every hub derives from the bucket's secret.
+
+**Cost.** The bytes pass through a hub, which carries 36 downloads at once. A downloader must reach the hub and trust its certificate, so browsers need a proxy and `download_base`.
+
+**What failed.** Two designs were rejected on paper. A redirect to S3 leaves a URL that still works, and many clients follow none. Making the acknowledgement wait for recent URLs needs a commit for each download.
+
+**Tests.** `BucketsTest.anEarlierDownloadsUrlEndsWithTheAcknowledgement` was the expected failure. The next case there and `DownloadLinkTest` cover the new URL.

@@ -4,6 +4,8 @@ Found by an independent tester of upgrades. [An earlier fix](buckets-3-cursor-li
 
 **Fix.** A token that is a key already names its folder, so it is the cursor again. Only an opaque token gets a label, which its server should refuse. That is untested, like all of AWS.
 
-**Cost.** On SeaweedFS, two more requests for each later page. In a versioned bucket there, an old hub repeats the last name of a new hub's page. The server's own token would avoid that, but could omit names, since the two hubs list in different orders.
+In a versioned bucket on SeaweedFS, an old hub then repeated the last name, because the server compares the cursor with `NAME.versions`. A page now ends where one text lies after all such folders and before the next key, and that text is the cursor.
 
-**Test.** `BucketTest.aHubOfTheEarlierReleaseCanPassACursorToTheServer`.
+**Cost.** On SeaweedFS, two more requests for each later page. A page may run past its limit, to 4,000 names, while its names begin with an earlier one.
+
+**Test.** `BucketTest.aHubOfTheEarlierReleaseCanPassACursorToTheServer`, and `suchAHubRepeatsNoNameOfAVersionedBucket`, which was the expected failure.

@@ -13,6 +13,8 @@ A snapshot that has the erased keys also has the mark, or lacks the tombstone, s
 
 **Still open.** Such keys are deleted once if Redis joins or loses its fences, or if they are written before [the sweep that follows a reopening](doors-1-stale-key-outlives-a-reopening.md) ends.
 
+**Why the rest cannot be fixed.** A plain `SET` leaves no date or generation. Take a key that is written just before a reopening, and one just after, while the agent is away. Redis holds the same bytes in both runs, and the first must go. The same holds for a server that joins with an erased key or with a new one. Keeping the key until someone is asked would show erased data to the client that reads it. A cache can fill a lost key again, so it goes.
+
 **What failed.** Always counting such keys as current would have kept restored ones for good.
 
-**Tests.** `FenceTest.aKeyThatAnotherClientWroteAfterAReopeningIsNotTakenForAnErasedOne`, and the two after it.
+**Tests.** `FenceTest.aKeyThatAnotherClientWroteAfterAReopeningIsNotTakenForAnErasedOne`, and the two after it. `anotherClientsNewKeyOutlastsTheLossOfTheFences` is expected to fail.

@@ -1,6 +1,4 @@
 package dev.cenotaph.redis;
-import redis.clients.jedis.ConnectionPoolConfig;
-import java.time.Duration;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -11,9 +9,11 @@ import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.ConnectionPoolConfig;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.util.JedisURIHelper;
@@ -33,7 +33,9 @@ public record RedisConfig(
       Pattern.compile(
           "rediss?://([\\w.~-]*:([\\w.~:-]|%\\p{XDigit}{2})*@)?[\\p{Alnum}.-]+:\\d{1,5}(/\\d{1,4})?");
 
-  /** With no limit, each caller of a frozen server would wait out the timeouts of those before it. */
+  /**
+   * With no limit, each caller of a frozen server would wait out the timeouts of those before it.
+   */
   private static final Duration POOL_PATIENCE = Duration.ofSeconds(4);
 
   public RedisConfig {
@@ -71,7 +73,7 @@ public record RedisConfig(
     var pool = new ConnectionPoolConfig();
     pool.setMaxWait(POOL_PATIENCE);
     return RedisClient.builder()
-.poolConfig(pool)
+        .poolConfig(pool)
         .hostAndPort(JedisURIHelper.getHostAndPort(address))
         .clientConfig(client.build())
         .build();

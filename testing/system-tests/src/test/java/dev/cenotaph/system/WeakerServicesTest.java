@@ -532,9 +532,16 @@ class WeakerServicesTest {
   }
 
   @Test
-  void aVendorIsNotPassedOverForAnAddressThatWasSweptWhileNoStoreWasTheDirectory() throws IOException {
+  void aVendorIsNotPassedOverForAnAddressThatWasSweptWhileNoStoreWasTheDirectory()
+      throws IOException {
     addDirectory("former", "gap@example.com");
-    stage.offer("post", attested(target -> Map.of("status", "done", "reference", "R")), "--level", "attested", "--needs", "email");
+    stage.offer(
+        "post",
+        attested(target -> Map.of("status", "done", "reference", "R")),
+        "--level",
+        "attested",
+        "--needs",
+        "email");
     stage.join("successor").plant("gap", 1);
     stage.command(0, "store", "retire", "former", "--reason", "Replaced", "--yes");
     String id = cluster.erase("gap");
@@ -543,14 +550,18 @@ class WeakerServicesTest {
     addDirectory("successor", "gap@example.com");
 
     stage.awaitError(id, "post", "has lost the subject's identifiers");
-    stage.command(0, "attest", id, "--store", "post", "--reference", "By letter", "--yes");
+    stage.command(0, "attest", id, "--store", "post", "--reference", "By letter");
     await(id, "/state", "settled");
   }
 
   @Test
   void anExportThatAStoreFailsAtOnceIsNotRecordedAsMade() throws IOException {
     ServiceServer.Routes sound = counted(new ConcurrentHashMap<>());
-    stage.offer("broken", (path, body) -> path.equals("/export") ? new Reply(500, "") : sound.answer(path, body), "--level", "counted");
+    stage.offer(
+        "broken",
+        (path, body) -> path.equals("/export") ? new Reply(500, "") : sound.answer(path, body),
+        "--level",
+        "counted");
 
     stage.command(5, "export", "unsent");
 

@@ -67,6 +67,9 @@ final class Export implements Handler {
     // A replica would only show the reader its primary's rows again.
     names.removeIf(name -> readable && stores.spec(name).map(StoreSpec::primary).isPresent());
     SubjectState before = Calls.await(authority.subject(subject));
+    if (!before.getErased()) {
+      probe(subject, names);
+    }
     // The export is audited before the first row is sent, so one that cannot be audited does not
     // happen.
     String by = Routes.caller(context).name();
@@ -76,15 +79,16 @@ final class Export implements Handler {
     ExportWriter writer =
         readable ? ExportWriter.page(out, subject, without) : ExportWriter.jsonLines(out);
     if (!before.getErased()) {
-      copyAll(before, names, writer);
+      for (String name : names) {
+        copy(stores.open(name), before, writer);
+      }
+      requireUnchanged(before);
     }
     writer.finish();
   }
 
-  private void copyAll(SubjectState before, List<String> names, ExportWriter writer)
-      throws IOException, InterruptedException {
-    String subject = before.getSubject();
-    // A store that is down is found now, while the answer can still be a status that names it.
+  /** Finds a store that is down while the answer can still name it, and no export is on record. */
+  private void probe(String subject, List<String> names) throws InterruptedException {
     List<CompletableFuture<Boolean>> probes =
         names.stream()
             .map(name -> stores.ask(name, store -> probeIfCheap(store, subject)))
@@ -95,11 +99,6 @@ final class Export implements Handler {
         read(name, stores.open(name).list(subject, "", 1));
       }
     }
-
-    for (String name : names) {
-      copy(stores.open(name), before, writer);
-    }
-    requireUnchanged(before);
   }
 
   /** Gives false for a store that would send a whole page, of which an export has room for one. */

@@ -9,6 +9,7 @@ import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.testimony.Testimonies;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Hosting;
@@ -107,7 +108,7 @@ record HostingOrders(
   }
 
   /** Registering a hosted store again may make it the directory, or add to what it needs. */
-  Optional<String> amend(Register request, Registry registry, Intent intent) {
+  Optional<String> amend(Register request, Registry registry, Intent intent, boolean strict) {
     Hosting asked = request.getHosting();
     if (!request.hasHosting() || asked.hasJoinedAt()) {
       return Optional.empty();
@@ -136,6 +137,9 @@ record HostingOrders(
                     .filter(kind -> !before.getNeedsList().contains(kind))
                     .toList())
             .build();
+    if (strict && after.getDirectory() && !before.getDirectory()) {
+      doubtMissingIdentifiers(registry);
+    }
     if (!after.equals(before)) {
       register.accept(known.toBuilder().setHosting(after).build());
       events.add(
@@ -145,6 +149,26 @@ record HostingOrders(
               .putDetails("needs", String.join(",", after.getNeedsList())));
     }
     return Optional.empty();
+  }
+
+  /**
+   * The new directory has been swept with no wait for the stores that need its identifiers. So
+   * their open erasures count as called for, and its "no address" settles none of them.
+   */
+  private void doubtMissingIdentifiers(Registry registry) {
+    for (Registration store :
+        registry.active().filter(one -> one.getHosting().getNeedsCount() > 0).toList()) {
+      Member copy = registry.copiesOf(store).present().get(0);
+      Positions.range(store.getHosting().getJoinedAt() + 1, log.position())
+          .minus(nodes.get(copy).progress())
+          .stream()
+          .forEach(
+              position ->
+                  testimonies.edit(
+                      copy.number(),
+                      position,
+                      next -> next.setLastCalledIn(Math.max(1, next.getLastCalledIn()))));
+    }
   }
 
   private Outcome.Builder move(HostingOrder order, Registry registry, Intent intent) {

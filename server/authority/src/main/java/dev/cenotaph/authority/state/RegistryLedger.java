@@ -102,7 +102,8 @@ final class RegistryLedger {
       registry = registry.with(copies.add(registry.hubs().get(), request.getPlacesList(), intent));
       return Outcome.newBuilder();
     }
-    Optional<String> obstacle = hostingOrders().amend(request, registry, intent);
+    Optional<String> obstacle =
+        hostingOrders().amend(request, registry, intent, HostedCalls.strict(controls));
     if (obstacle.isPresent()) {
       return conflict(obstacle.get());
     }
