@@ -699,7 +699,7 @@ paths:
       tags: [authority]
       summary: "After a recovery, say that the holds are right, so that erasures can go on"
       security: [{token: [operator]}]
-      parameters: [{name: holds_only, in: query, schema: {type: boolean}, description: "After a total loss, keep the stores closed while the lost erasures are repeated"}, {$ref: "#/components/parameters/CallKey"}]
+      parameters: [{name: holds_only, in: query, schema: {type: boolean}, description: "After a total loss, keep the stores closed while the lost erasures are repeated"}, {name: despite_waiting, in: query, schema: {type: boolean}, description: "After holds_only, open the stores though requests wait, since none repeats a lost erasure"}, {$ref: "#/components/parameters/CallKey"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/HoldCounts"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -2815,7 +2815,8 @@ components:
       required: [type, at]
       properties:
         type: {type: string}
-        at: {type: string, format: date-time}
+        at: {type: [string, "null"], format: date-time, description: "Null if a recovery found the erasure or reopening without its time"}
+        recovered_at: {type: string, format: date-time, description: "The time of that recovery"}
         subject: {type: [string, "null"]}
         store: {type: [string, "null"]}
         by: {type: string}
