@@ -41,3 +41,11 @@ describe the connector before [owners were stored on the row](../postgres-stamps
 [replaced](../postgres-tests.md).
 
 Tests: `AttachLocksTest.itWaitsForALongTransactionWithNoAppQueuedBehindIt` and `AttachLocksTest.noAppIsEndedForADeadlock`.
+
+## What is still open
+
+That change shortened the readers of the first test from 0.9 s to 60 ms. With 0.9 s, `attach` gives up after a minute, names the readers and
+loses nothing. `AttachLocksTest.evenIfNoReadEndsWithinItsLongestWait` is that case again, and is expected to fail.
+
+It cannot pass while the manual promises that apps queue behind `attach` for 400 ms at most. The server queues every later query behind a
+waiting lock, and these readers end only after a longer wait. A longer wait would trade a failed command for stalled apps.

@@ -10,6 +10,7 @@ import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Quote;
+import dev.cenotaph.postgres.model.Rule;
 import dev.cenotaph.postgres.online.Pages;
 import dev.cenotaph.postgres.online.Session;
 import dev.cenotaph.postgres.online.Step;
@@ -174,6 +175,7 @@ public final class Attachment {
                 new ArrayList<>(sql.texts(Sql.resource("attach/objections.sql")));
             if (Faults.ofTheFence(sql).isEmpty()) {
               objections.addAll(erasedRows(sql));
+              objections.addAll(clearedRows(sql));
               objections.addAll(ownersThatOnlyStampsName(sql));
             } else {
               objections.add(
@@ -194,6 +196,19 @@ public final class Attachment {
         objections.add(
             table.name
                 + " has erased subjects' rows that are kept or yet to be swept, which apps would see again");
+      }
+    }
+    return objections;
+  }
+
+  private static List<String> clearedRows(Sql sql) throws SQLException {
+    List<String> objections = new ArrayList<>();
+    for (PersonalTable table : Schema.read(sql).tables) {
+      if (table.marksRows()
+          && Pages.anyRow(sql, table.name + " t WHERE " + Rule.ANONYMIZED.in("t")).isPresent()) {
+        objections.add(
+            table.name
+                + " has columns that an erasure has cleared, and no later attach could keep them from being filled in again");
       }
     }
     return objections;

@@ -19,7 +19,7 @@ import java.util.Set;
 final class BlankCheck {
   /**
    * What stands against one value in every blanked row. A sweep writes it with no check of foreign
-   * keys.
+   * keys, or of deferrable constraints.
    */
   private static final String AGAINST_A_VALUE =
       """
@@ -28,8 +28,8 @@ final class BlankCheck {
         WHERE conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey)
         UNION ALL
         SELECT format('is unique under %s, so its value needs the row''s key, as in "erased:{id}"', indexrelid::regclass)
-        FROM pg_index WHERE ? AND indrelid = attrelid AND indisunique AND indnkeyatts = 1 AND indpred IS NULL
-          AND (indkey[0] = attnum OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass
+        FROM pg_index WHERE ? AND indrelid = attrelid AND (indisunique AND indnkeyatts = 1 AND indpred IS NULL OR NOT indimmediate)
+          AND (attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]) OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass
             AND objid = indexrelid AND (refobjid, refobjsubid) = (attrelid, attnum)))) r (reason)
       WHERE attrelid = ?::bigint AND attname = ?""";
 

@@ -72,7 +72,7 @@ record Change(
     change.requireSameTables(sql);
     change.requireClassified(sql);
     change.requireNoColumnPutAside(sql);
-    LinkCheck.require(sql, change.schema, change::accepts);
+    LinkCheck.require(sql, change.schema, change.schema.tables, change::accepts);
     Replication.requireNoneStopped(sql, change.schema);
     RuleCheck.require(sql, change.schema, change.schema.tables);
     if (format >= Format.STAMPED) {

@@ -50,10 +50,11 @@ public final class Drift {
       sql.aside(
           () -> {
             Schema schema = new Schema(sql, entries);
+            List<PersonalTable> tables = schema.tables.stream().filter(matters).toList();
             // A new key to a subject is harmless: its rows keep only that subject's erasure
             // partial.
-            LinkCheck.require(sql, schema, table -> true);
-            RuleCheck.require(sql, schema, schema.tables.stream().filter(matters).toList());
+            LinkCheck.require(sql, schema, tables, table -> true);
+            RuleCheck.require(sql, schema, tables);
             return true;
           });
       return Optional.empty();

@@ -31,9 +31,10 @@ final class LinkCheck {
   private LinkCheck() {}
 
   /** A table that passes the test may refer to subjects by a key that it does not list. */
-  static void require(Sql sql, Schema schema, Predicate<PersonalTable> mayBlock)
+  static void require(
+      Sql sql, Schema schema, List<PersonalTable> tables, Predicate<PersonalTable> mayBlock)
       throws SQLException {
-    for (PersonalTable table : schema.tables) {
+    for (PersonalTable table : tables) {
       checkArgument(
           !Boolean.FALSE.equals(table.rule.listed().generationColumn()),
           "%s has \"generation_column\": false, but every personal table gets columns. Take that out,"

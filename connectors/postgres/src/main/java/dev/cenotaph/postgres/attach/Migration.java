@@ -107,6 +107,7 @@ final class Migration {
       // Inside a function, a COMMIT is an error, and cannot leave the tables unfenced.
       sql.script("DO " + Quote.body("BEGIN EXECUTE " + Quote.body(statements) + "; END"));
       sql.script("SET LOCAL search_path = pg_catalog, pg_temp;" + ChangedIds.STOP_WATCHING);
+      requireNoneDropped(sql, attached);
     }
     List<Schema.Entry> earlier = renames.in(attached);
     Change change =
@@ -129,6 +130,7 @@ final class Migration {
       Preparation preparation = new Preparation(sql, change, table);
       preparation.rows().requireFit();
       steps.addAll(preparation.stepsUnderLocks());
+      steps.addAll(new ReplacedLinks(sql, change, table).handOver());
       if (outdated.contains(table)) {
         steps.addAll(stampAgain(table));
       }
@@ -137,6 +139,7 @@ final class Migration {
     for (PersonalTable table : change.schema().tables) {
       if (!change.accepts(table)) {
         before.requireNoneLostOrShown(sql, table);
+        new ReplacedLinks(sql, change, table).requireNoOwnerLost(sql);
       }
       if (changed.contains(table)) {
         ChangedIds.requireNoneAhead(sql, table);
@@ -146,6 +149,18 @@ final class Migration {
     sql.script(Switch.script(sql, change));
     sql.script(statements.isBlank() ? "" : ChangedIds.TAKE_STAMPS_ALONG);
     return true;
+  }
+
+  private static void requireNoneDropped(Sql sql, List<Schema.Entry> attached) throws SQLException {
+    for (Schema.Entry entry : attached) {
+      checkArgument(
+          entry.isGone()
+              || sql.holds(
+                  "SELECT EXISTS (SELECT FROM pg_class WHERE oid = ?::bigint)", entry.oid()),
+          "The statements drop %s, and a copy of it may not say whose each row is. Alter that table in place, or"
+              + " make it a partition of a new parent. If it is to go, drop it before you attach",
+          entry.name());
+    }
   }
 
   /** Whether the statements name the table, or the file gives it other links. */

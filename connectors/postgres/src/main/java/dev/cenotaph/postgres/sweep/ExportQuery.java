@@ -10,6 +10,7 @@ import dev.cenotaph.postgres.catalog.Table;
 import dev.cenotaph.postgres.catalog.UndatedRows;
 import dev.cenotaph.postgres.fence.SharedRowGuard;
 import dev.cenotaph.postgres.model.Column;
+import dev.cenotaph.postgres.model.Link;
 import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
@@ -31,6 +32,12 @@ public final class ExportQuery {
       FROM pg_index, unnest(indkey) WITH ORDINALITY k (number, n), pg_attribute
       WHERE indrelid = ?::bigint AND indisprimary AND n <= indnkeyatts AND attrelid = indrelid AND attnum = number
       ORDER BY n""";
+  private static final String WITH_THOSE_GENERATED_FROM_IT =
+      """
+      SELECT a.attname FROM pg_attribute source JOIN pg_attribute a USING (attrelid)
+      WHERE attrelid = ?::bigint::oid AND source.attname = ? AND (a.attnum = source.attnum OR a.attgenerated <> '' AND EXISTS (
+        SELECT FROM pg_attrdef d JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+        WHERE (adrelid, adnum) = (attrelid, a.attnum) AND (refobjid, refobjsubid) = (attrelid, source.attnum)))""";
   private static final String ROWS =
       """
       (SELECT to_json(ARRAY[${name}, ${key_texts}])::text AS key, t." generation", ${json},
@@ -75,6 +82,7 @@ public final class ExportQuery {
     checkArgument(keyParts == key.size(), "That is no key of %s", tableName);
     OwnedRows.followIndexes(sql, table.root());
     return query(
+        sql,
         schema,
         table,
         key,
@@ -89,7 +97,7 @@ public final class ExportQuery {
             List.of("(SELECT '' AS key, 0::bigint, '', NULL::text[] AS sharers WHERE false)"));
     List<Table> tables = Table.all(sql, schema);
     for (Table table : Multimaps.index(tables, each -> each.root().id).values()) {
-      queries.add(query(schema, table, keyOf(sql, table), "true"));
+      queries.add(query(sql, schema, table, keyOf(sql, table), "true"));
     }
     sql.followIndexes(true);
     return "SELECT * FROM (" + String.join(" UNION ALL ", queries) + ") every_row";
@@ -104,14 +112,16 @@ public final class ExportQuery {
     return key.isEmpty() ? BY_PLACE : key;
   }
 
-  private static String query(Schema schema, Table table, List<KeyPart> key, String condition) {
+  private static String query(
+      Sql sql, Schema schema, Table table, List<KeyPart> key, String condition)
+      throws SQLException {
     PersonalTable root = table.root();
     String order = Quote.list(key, part -> "t." + part.name);
     String fields =
         Template.of(FIELDS)
             .with("key", order)
             .with("sharers", sharers(root))
-            .with("others", othersColumns(root))
+            .with("others", othersColumns(sql, table))
             .with("is_whole", SharedRowGuard.check(schema, root))
             .with("table", table.name())
             .with("owners", Owners.of(root, "t"))
@@ -134,22 +144,21 @@ public final class ExportQuery {
         : "(to_jsonb(t.\" row\") - (%s))::text".formatted(leftOut);
   }
 
-  /** The names of the columns of the row {@code t} that are someone else's alone. */
-  private static String othersColumns(PersonalTable table) {
-    List<Column> owned =
-        table.links.stream().flatMap(link -> link.owned().stream()).distinct().toList();
-    return "array_remove(ARRAY[%s]::text[], NULL)"
-        .formatted(
-            Quote.list(
-                owned,
-                column ->
-                    "CASE WHEN NOT %s THEN %s END"
-                        .formatted(
-                            OwnedRows.has(
-                                table.links.stream()
-                                    .filter(link -> link.owned().contains(column))
-                                    .toList()),
-                            Quote.text(column.name()))));
+  /**
+   * The names of the columns of the row {@code t} that are someone else's alone, or made of those.
+   */
+  private static String othersColumns(Sql sql, Table part) throws SQLException {
+    List<Link> links = part.root().links;
+    List<String> names = new ArrayList<>();
+    for (Column column :
+        links.stream().flatMap(link -> link.owned().stream()).distinct().toList()) {
+      String isOwn =
+          OwnedRows.has(links.stream().filter(link -> link.owned().contains(column)).toList());
+      for (String name : sql.texts(WITH_THOSE_GENERATED_FROM_IT, part.oid(), column.name())) {
+        names.add("CASE WHEN NOT %s THEN %s END".formatted(isOwn, Quote.text(name)));
+      }
+    }
+    return "array_remove(ARRAY[" + String.join(", ", names) + "]::text[], NULL)";
   }
 
   /** The live owners whose erasure would change the row {@code t}. */

@@ -1,7 +1,8 @@
 -- Follows the ids that the statements of "attach --after" change. See ChangedIds.java.
 CREATE TEMP TABLE cenotaph_changed_id (was text COLLATE "C", now text COLLATE "C", PRIMARY KEY (was, now)) ON COMMIT DROP;
 
--- The arguments are the table, the number of a subject column, and the name of that one's generation column.
+-- The arguments are the table, the number of a subject column, and the names of its generation column and of its stamp.
+-- The last is empty for a mention.
 CREATE FUNCTION cenotaph_private.follow_id() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -16,7 +17,10 @@ BEGIN
     EXECUTE format('SELECT $1.%1$I::text, $2.%1$I::text, CASE WHEN $1.%2$I = $2.%2$I THEN $1.%2$I END', subject, TG_ARGV[2])
       INTO was, now, had USING OLD, NEW;
   END IF;
-  IF (was <> now AND had IS NOT NULL AND cenotaph_private.erased(ARRAY[had || ':' || was]) = '{}') IS NOT TRUE THEN
+  IF now IS NULL AND had || was IS NOT NULL AND TG_ARGV[3] <> '' THEN
+    -- A row keeps the owner whose id is cleared.
+    RETURN jsonb_populate_record(NEW, jsonb_build_object(TG_ARGV[3], ARRAY[had || ':' || was]));
+  ELSIF (was <> now AND had IS NOT NULL AND cenotaph_private.erased(ARRAY[had || ':' || was]) = '{}') IS NOT TRUE THEN
     RETURN NEW;
   END IF;
   present := coalesce(cenotaph_private.answer('generation', jsonb_build_array(now))::bigint, 1);
@@ -29,8 +33,8 @@ BEGIN
 END $$;
 
 SELECT cenotaph_private.for_tree(relation, format(
-  'CREATE TRIGGER zzz_cen_id_%s BEFORE UPDATE ON %%s FOR EACH ROW EXECUTE FUNCTION cenotaph_private.follow_id(%s, %1$s, %3$L)',
-  attnum, relation::oid, link ->> 'generation'))
+  'CREATE TRIGGER zzz_cen_id_%s BEFORE UPDATE ON %%s FOR EACH ROW EXECUTE FUNCTION cenotaph_private.follow_id(%s, %1$s, %3$L, %4$L)',
+  attnum, relation::oid, link ->> 'generation', CASE WHEN link -> 'owns' = 'true' THEN link ->> 'stamp' ELSE '' END))
 FROM cenotaph.attached, jsonb_array_elements(rule -> 'links') link, pg_attribute
 WHERE attrelid = relation AND attname = link ->> 'subject'
   AND link ->> 'generation' IN (SELECT attname FROM pg_attribute WHERE attrelid = relation);

@@ -29,9 +29,11 @@ BEGIN
   ELSIF fenced.id IS NULL THEN
     RAISE 'cenotaph: % is not attached', relation USING ERRCODE = 'wrong_object_type';
   ELSIF column_name = ANY (fenced.columns) OR EXISTS (SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid
-      AND attnum = ANY (conkey) WHERE conrelid = relation AND contype = 'f' AND convalidated AND attname = column_name) THEN
-    RAISE 'cenotaph: % is in the table''s rule, or under a foreign key', column_name USING ERRCODE = 'invalid_parameter_value',
-      HINT = 'Fill it in with "cenotaph postgres attach --after", or add the foreign key afterwards.';
+      AND attnum = ANY (conkey) WHERE conrelid = relation AND attname = column_name
+        -- The server checks these by triggers, which are off.
+        AND (contype = 'f' AND convalidated OR contype IN ('u', 'x') AND condeferrable)) THEN
+    RAISE 'cenotaph: % is in the table''s rule, or under a foreign key or a deferrable constraint', column_name USING ERRCODE = 'invalid_parameter_value',
+      HINT = 'Fill it in with "cenotaph postgres attach --after", or add that constraint afterwards.';
   END IF;
   EXECUTE format('SELECT cenotaph_rules.fill_hidden_%s($1, $2, $3)', fenced.id) USING relation, column_name, value;
 END $$;

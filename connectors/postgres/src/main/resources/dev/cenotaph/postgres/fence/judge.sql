@@ -321,7 +321,11 @@ BEGIN
   running := format('%s %s %s', extract(epoch FROM statement_timestamp()), part::oid, hashtextextended(context, 0));
   IF current_setting('cenotaph.columns_named', true) = running THEN
     RETURN;
-  ELSIF cenotaph_private.caller_is_bound() AND EXISTS (
+  ELSIF (context || current_query()) ~* 'execute' THEN
+    context := concat_ws(';', context, (SELECT string_agg(statement, ';') FROM pg_prepared_statements
+      WHERE from_sql AND cenotaph_private.mentions(context || current_query(), name::name)));
+  END IF;
+  IF cenotaph_private.caller_is_bound() AND EXISTS (
       SELECT FROM pg_class c WHERE c.oid = ANY (ARRAY[part, pg_partition_root(part)]::oid[]) AND CASE WHEN (
         SELECT max(attnum) FILTER (WHERE attname !~ '^cenotaph_') > min(attnum) FILTER (WHERE attname ~ '^cenotaph_')
         FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped)

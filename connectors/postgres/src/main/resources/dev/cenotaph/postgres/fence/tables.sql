@@ -299,6 +299,15 @@ CREATE OR REPLACE FUNCTION cenotaph_private.sweep_was_watched() RETURNS boolean 
     AND (current_setting('cenotaph.may_copy')::boolean OR NOT cenotaph_private.sweep_runs_triggers())
 $$;
 
+-- For a trigger that has outlived the table whose stamps it changes. That table may have been renamed, or restored.
+CREATE OR REPLACE FUNCTION cenotaph_private.was_dropped(table_id integer, name text) RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  IF to_regclass(name) IS NOT NULL THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM cenotaph.attached WHERE id = table_id AND relation::text = relation::oid::text);
+END $$;
+
 -- A function names its tables as text, so each is made again when one is renamed. Apps' writes would fail otherwise.
 CREATE OR REPLACE FUNCTION cenotaph_private.follow_names() RETURNS void LANGUAGE plpgsql
 SET standard_conforming_strings = on AS $$

@@ -206,6 +206,21 @@ class DriftTest extends AttachedBank {
   }
 
   @Test
+  void andWhileItsKeyWouldGiveRowsToAnotherOwner() throws Exception {
+    add(
+        "CREATE TABLE chats (a text, b text); INSERT INTO chats VALUES ('ann', 'bo')",
+        "{\"name\": \"public.chats\", \"subject\": [\"a\", \"b\"], \"owned\": {}}");
+    server.sql(
+        "ALTER TABLE notes ALTER customer SET DEFAULT 'bo', ADD FOREIGN KEY (customer) REFERENCES accounts ON DELETE SET DEFAULT");
+    fence("ann", 2);
+
+    store.engine().conceal(Duration.ofMinutes(1));
+
+    assertThat(sql(app, "SELECT concat(a, b) FROM chats")).containsExactly("bo");
+    assertThat(faultDetails()).singleElement().asString().contains("notes_customer_fkey");
+  }
+
+  @Test
   void andDoSoIfThatTableHasSharedRowsToo() throws Exception {
     add(
         "CREATE TABLE chats (a text, b text); CREATE TABLE calls (a text, b text); INSERT INTO chats VALUES ('ann', 'bo')",

@@ -96,6 +96,16 @@ class MigrationTest extends AttachedBank {
     assertThat(server.sql("SELECT cenotaph_owner FROM moves")).containsExactly("{1:ed}", "{1:ed}");
   }
 
+  @Test
+  void aTableThatItRebuildsIsRefusedWithAWayOn() {
+    String rebuild =
+        "CREATE TABLE copy AS SELECT customer, body FROM notes; DROP TABLE notes; ALTER TABLE copy RENAME TO notes";
+
+    assertThatException()
+        .isThrownBy(() -> new Attachment(config).attachAfter(rebuild))
+        .withMessageContainingAll("drop public.notes", "partition of a new parent");
+  }
+
   private void addPots(String type, String prefix) throws Exception {
     add(
         """

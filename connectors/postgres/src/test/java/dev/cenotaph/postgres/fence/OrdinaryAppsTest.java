@@ -162,6 +162,8 @@ class OrdinaryAppsTest extends AttachedBank {
 
     assertFails("42P10", app, "INSERT INTO notes VALUES ('bo', 'lost', 1)");
     assertFails("42P10", app, "insert into public.\"notes\" select 'bo', 'lost', 1 * 2");
+    sql(app, "PREPARE jot AS INSERT INTO notes VALUES ('bo', 'lost', $1)");
+    assertFails("42P10", app, "EXECUTE jot (1)");
 
     sql(
         app,

@@ -30,6 +30,23 @@ class AddressesTest extends AttachedBank {
   }
 
   @Test
+  void anotherRowOfItsOwnersWaitsForNoForeignKeyThoughRowsJoinIt() throws Exception {
+    add(
+        "CREATE TABLE depots (id int PRIMARY KEY); CREATE TABLE orders (who text, depot int REFERENCES depots); CREATE TABLE bells (depot int)",
+        """
+        {"name": "public.orders", "subject": "who"},
+        {"name": "public.depots", "via": {"table": "public.orders", "on": {"id": "depot"}}, "owned": {}},
+        {"name": "public.bells", "via": {"table": "public.depots", "on": {"depot": "id"}}, "owned": {}}""");
+    String order = "INSERT INTO orders VALUES ('pat', 1);";
+    sql(app, "BEGIN; INSERT INTO depots VALUES (1);" + order + "COMMIT");
+    sql(connect("app"), "BEGIN; SELECT FROM depots FOR KEY SHARE");
+
+    sql(app, "SET lock_timeout = '5s';" + order);
+
+    assertThat(sql(app, "SELECT who FROM orders")).hasSize(2);
+  }
+
+  @Test
   void oneIsWrittenTogetherWithItsResidentUnlessStrangersAreAllowed() throws Exception {
     String home = "INSERT INTO homes VALUES (3, 'Ash');";
     assertFails("CE005", app, home);

@@ -67,6 +67,22 @@ class MovesTest extends AttachedBank {
   }
 
   @Test
+  void aParentChangesNotBothOwnerAndPartitionThoughATriggerRespellsItsOwner() throws Exception {
+    add(
+        """
+        CREATE TABLE jars (id int PRIMARY KEY, who text) PARTITION BY LIST (id);
+        CREATE TABLE jars_1 PARTITION OF jars FOR VALUES IN (1); CREATE TABLE jars_2 PARTITION OF jars DEFAULT;
+        CREATE TABLE coins (jar int); INSERT INTO jars VALUES (1, 'pat'); INSERT INTO coins VALUES (1);
+        CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.who := lower(NEW.who); RETURN NEW; END';
+        CREATE TRIGGER tidy BEFORE INSERT ON jars FOR EACH ROW EXECUTE FUNCTION tidy()""",
+        """
+        {"name": "public.jars", "subject": "who", "moves": true},
+        {"name": "public.coins", "via": {"table": "public.jars", "on": {"jar": "id"}}}""");
+
+    assertFails("CE006", app, "UPDATE jars SET id = 2, who = 'Lee'");
+  }
+
+  @Test
   void anUpdateCannotRewriteAStamp() throws Exception {
     for (String stamp : List.of("'{1:kim}'", "'{}'", "NULL")) {
       var unused =

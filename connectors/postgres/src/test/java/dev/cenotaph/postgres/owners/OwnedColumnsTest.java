@@ -66,6 +66,33 @@ class OwnedColumnsTest extends AttachedBank {
   }
 
   @Test
+  void aColumnThatIsGeneratedFromOneIsExportedWithIt() throws Exception {
+    server.sql("ALTER TABLE loans ADD search text GENERATED ALWAYS AS (upper(purpose)) STORED");
+
+    assertThat(export("di")).noneMatch(row -> row.contains("SURGERY"));
+    assertThat(export("cy")).anyMatch(row -> row.contains("SURGERY"));
+  }
+
+  @Test
+  void aDetachThatWouldForgetWhichWereClearedIsObjectedTo() throws Exception {
+    erase("di");
+
+    assertThat(new Attachment(config).objectionsToDetaching())
+        .anyMatch(objection -> objection.matches("public.loans .* filled in again"));
+  }
+
+  @Test
+  void theirOwnersGoOnChangingOnceTheirTablesAreDropped() throws Exception {
+    server.sql("DROP TABLE loans, homes CASCADE");
+
+    sql(app, "UPDATE pots SET who = 'lee'; INSERT INTO people VALUES ('ed', 1)");
+    sql(app, "DELETE FROM people WHERE id = 'cy'");
+
+    assertThat(sql(app, "SELECT id FROM people UNION SELECT who FROM pots"))
+        .containsOnly("di", "ed", "lee");
+  }
+
+  @Test
   void anExportLeavesOutThoseOfOtherOwners() throws Exception {
     assertThat(export("di"))
         .filteredOn(row -> row.contains("borrower"))

@@ -107,6 +107,26 @@ class KeptLedgerTest extends AttachedBank {
   }
 
   @Test
+  void fillingInMakesNoDuplicatesBehindADeferredConstraint() throws Exception {
+    server.sql("ALTER TABLE entries ADD code text UNIQUE INITIALLY DEFERRED");
+    erase("1");
+    erase("2");
+
+    assertFails("22023", app, "SELECT cenotaph.fill_hidden('entries', 'code', 'none')");
+  }
+
+  @Test
+  void norDoesABlank() throws Exception {
+    server.sql(
+        "ALTER TABLE users ADD land text DEFAULT 'UK', ADD UNIQUE (land, credit) INITIALLY DEFERRED");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("", USERS.formatted(BLANKS)))
+        .withMessageContaining("users_land_credit_key");
+    add("", USERS.formatted("\"credit\": null"));
+  }
+
+  @Test
   void neitherCallChangesWhatAKeptRowHas() throws Exception {
     server.sql("ALTER TABLE entries ADD state text DEFAULT 'open'");
     erase("1");

@@ -10,7 +10,7 @@ DECLARE
   marked boolean;
   voice text[];
 BEGIN
-  IF (cenotaph.sweeping() AND TG_OP <> 'INSERT') OR cenotaph_private.replicating() THEN
+  IF (cenotaph.sweeping() AND TG_OP <> 'INSERT') OR cenotaph_private.replicating() OR cenotaph_private.was_dropped(${id}, ${name}) THEN
     RETURN NULL;
   END IF;
   FOR side IN (again OR TG_OP = 'INSERT')::integer .. (TG_OP <> 'DELETE')::integer LOOP
@@ -45,5 +45,8 @@ END ${quote};
 CREATE OR REPLACE FUNCTION ${function}_misses(${key_types}) RETURNS boolean STRICT LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS ${quote}
 BEGIN
+  IF cenotaph_private.was_dropped(${id}, ${name}) THEN
+    RETURN false;
+  END IF;
   RETURN NOT EXISTS (SELECT FROM ${table} t, (SELECT ${key}) referrer WHERE ${referred});
 END ${quote};

@@ -9,7 +9,8 @@ DECLARE
   voice text[];
 BEGIN
   -- A sweep changes each row for itself, and a pending row's children are settled at the commit.
-  IF was = now OR '?' = ANY (was) OR cenotaph.sweeping() OR cenotaph_private.replicating() THEN
+  IF was = now OR '?' = ANY (was) OR cenotaph.sweeping() OR cenotaph_private.replicating()
+      OR cenotaph_private.was_dropped(${id}, ${name}) THEN
     RETURN NULL;
   ELSIF current_setting('transaction_isolation') <> 'read committed' THEN
     PERFORM cenotaph_private.refuse_move(coalesce(was[1], nullif(now[1], '?')), ${target_id},

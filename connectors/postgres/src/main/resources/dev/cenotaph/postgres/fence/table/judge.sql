@@ -53,11 +53,11 @@ BEGIN
   IF TG_OP = 'INSERT' THEN
     -- An update that takes a row to another partition inserts it there, and runs no trigger after the update.
     IF current_setting('cenotaph.moving_${id}', true) <> '' THEN
+      IF current_setting('cenotaph.moving_owner_${id}', true) <> '' THEN
+        PERFORM cenotaph_private.refuse_move(nullif(current_setting('cenotaph.moving_owner_${id}'), '?'), ${id},
+          'A row that others join cannot change its owner and its partition in one update.');
+      END IF;
       IF current_setting('cenotaph.moving_${id}') = ${links} THEN
-        IF current_setting('cenotaph.moving_owner_${id}', true) <> '' THEN
-          PERFORM cenotaph_private.refuse_move(nullif(current_setting('cenotaph.moving_owner_${id}'), '?'), ${id},
-            'A row that others join cannot change its owner and its partition in one update.');
-        END IF;
         RETURN NEW;
       END IF;
     END IF;
