@@ -74,7 +74,7 @@ public final class CommitFile implements AutoCloseable {
   }
 
   private void write() {
-    for (CopyId copy : unwritten.keySet()) {
+    for (CopyId copy : List.copyOf(unwritten.keySet())) {
       byte[] record = unwritten.remove(copy).toByteArray();
       ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
       sector.putInt(LENGTH_AT, record.length).put(RECORD_AT, record).putInt(0, checksum(sector));

@@ -68,7 +68,7 @@ final class CopyCalls {
     if (nodes.accepts(member, request)) {
       controls.levels().started(member.id(), request);
       if (nodes.restartsWithRows(member, request)) {
-        stores.splits(intent).started(member.store(), request.getShards());
+        stores.splits(intent).started(member.store(), request.getShards(), log);
         member = Objects.requireNonNull(stores.registry().member(member.id()));
         stores.placeShards();
       }
@@ -86,6 +86,7 @@ final class CopyCalls {
         .start(member, request, epoch.get().number(), atMs, revision::next)
         .setHead(log.head())
         .setEra(epoch.get().number())
+        .setExempt(nodes.get(member).disk().exempt().toMessage())
         .setShard(shards.book().state(member.id()))
         .setRegisteredAt(Math.max(member.sweepsFirstThrough(), epoch.get().position()));
   }

@@ -10,9 +10,11 @@ import dev.cenotaph.authority.state.v1.SavedDisk;
 import dev.cenotaph.authority.state.v1.Stamp;
 import dev.cenotaph.authority.state.v1.WriteOff;
 import dev.cenotaph.authority.state.v1.WrittenOff;
+import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.KnownDisks;
 import dev.cenotaph.protocol.v1.BackupRecord;
+import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.KnownDisk;
 import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.StartRequest;
@@ -370,6 +372,34 @@ record CopyLedger(
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Exempts every copy from what its store has confirmed without it. Data from before a split makes
+   * more copies answer for a subject, and the copy that has it sweeps those before it serves.
+   */
+  void exemptFromConfirmed(StoreCopies copies, FenceLog log) {
+    for (Member member : copies.counted()) {
+      NodeState node = nodes.get(member);
+      Positions spared =
+          Positions.of(
+              Positions.range(1, log.position()).minus(node.covered()).stream()
+                  .filter(position -> hasConfirmed(copies, position, log.get(position)))
+                  .toArray());
+      DiskState disk = node.disk();
+      nodes.set(
+          member,
+          node.on(
+              disk.record().toBuilder()
+                  .setInherited(disk.inherited().plus(spared).toMessage())
+                  .setExempt(disk.exempt().plus(spared).toMessage())));
+    }
+  }
+
+  private boolean hasConfirmed(StoreCopies copies, long position, Fence fence) {
+    return copies.counted(copies.holders(copies.shardOf(fence.getSubject()), position)).stream()
+        .map(nodes::get)
+        .allMatch(node -> node.covers(position) && !node.kept().withholds(position));
   }
 
   private Copy late(StoreCopies copies, Place place, NodeState state, Stamp stamp) {

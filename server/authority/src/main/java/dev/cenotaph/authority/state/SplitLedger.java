@@ -15,6 +15,7 @@ import dev.cenotaph.authority.state.v1.Split;
 import dev.cenotaph.authority.state.v1.SplitStep;
 import dev.cenotaph.authority.state.v1.Splitting;
 import dev.cenotaph.authority.state.v1.Stamp;
+import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.shards.Cuts;
 import dev.cenotaph.protocol.v1.Cut;
@@ -241,9 +242,12 @@ final class SplitLedger {
    * Takes in the modulus that a starting copy's data holds. If that is from before a split, the
    * data has been put back, and both halves answer for erasures until it is clean again.
    */
-  void started(Registration store, int heldModulus) {
+  void started(Registration store, int heldModulus, FenceLog log) {
     if (store.getSplitsCount() == 0 || heldModulus == store.getShards()) {
       return;
+    }
+    if (keepsHistory()) {
+      ledger.exemptFromConfirmed(registry.copiesOf(store), log);
     }
     Registration.Builder next = store.toBuilder();
     next.getSplitsBuilderList().stream()

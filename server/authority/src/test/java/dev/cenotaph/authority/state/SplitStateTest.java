@@ -190,6 +190,20 @@ class SplitStateTest extends CopiesFixture {
   }
 
   @Test
+  void andLeavesItCompleteSinceThatCopySweepsBeforeItServes() {
+    splitWholly(1);
+    long childs = eraseFor(1, 2);
+    confirmAll(1);
+    long open = eraseFor(1, 2);
+
+    StartReply old = apply(Change.newBuilder().setStart(onDisk(0, 100).setShards(1))).getStarted();
+
+    assertThat(waitsFor(childs)).isEmpty();
+    assertThat(waitsFor(open)).isNotEmpty();
+    assertThat(Positions.from(old.getExempt())).isEqualTo(Positions.of(childs));
+  }
+
+  @Test
   void anErasureThatIsOpenWhenOldDataComesBackFirstCompletesWithBothHalves() {
     splitWholly(1);
     long childs = eraseFor(1, 2);
