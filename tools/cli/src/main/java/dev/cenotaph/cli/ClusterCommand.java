@@ -1,6 +1,8 @@
 package dev.cenotaph.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
@@ -14,9 +16,11 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -40,12 +44,39 @@ public abstract class ClusterCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print each result as one line of JSON.")
   protected boolean json;
 
+  private @Nullable FileChannel editLock;
+
   protected abstract void run() throws Exception;
 
   @Override
   public final Integer call() throws Exception {
-    run();
+    try {
+      run();
+    } finally {
+      unlockFiles();
+    }
     return 0;
+  }
+
+  /**
+   * Makes other commands that rewrite the folder's files wait until this one ends. Call it before
+   * reading what is to be rewritten.
+   */
+  protected final void lockFiles() throws IOException {
+    if (Layout.exists(dir)) {
+      editLock = FileChannel.open(dir.resolve("edit.lock"), CREATE, WRITE);
+      if (editLock.tryLock() == null) {
+        progress().println("Waiting for another command that is changing the files in " + dir);
+        editLock.lock();
+      }
+    }
+  }
+
+  /** Lets those commands go on sooner, as before a long wait. */
+  protected final void unlockFiles() throws IOException {
+    if (editLock != null) {
+      editLock.close();
+    }
   }
 
   protected final ClusterFile clusterFile() {

@@ -51,6 +51,7 @@ public final class ArchiveCommands {
     @Override
     protected void run() throws IOException {
       ArchiveSettings settings = new ArchiveSettings(folder, backupEveryS);
+      lockFiles();
       ArchiveFile.write(dir, settings);
       print(settings, "The archive is " + folder + ". " + RESTART);
     }
@@ -63,6 +64,7 @@ public final class ArchiveCommands {
   static final class Off extends ClusterCommand {
     @Override
     protected void run() throws IOException {
+      lockFiles();
       ArchiveFile.write(dir, null);
       print(Collections.singletonMap("folder", null), "The authority has no archive. " + RESTART);
     }

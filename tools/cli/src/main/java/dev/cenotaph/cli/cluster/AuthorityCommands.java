@@ -113,6 +113,7 @@ public final class AuthorityCommands {
       checkArgument(
           !local || (host == null && hostDir == null && basePort == null),
           "--host, --host-dir and --base-port are for a cluster from \"cenotaph init\"");
+      lockFiles();
       AuthorityEdits files = new AuthorityEdits(dir);
       Optional<NodeConfig> awaited = awaited(files);
       NodeConfig draft = awaited.isPresent() ? awaited.get() : unfinishedOrNew(files, local);
@@ -123,6 +124,7 @@ public final class AuthorityCommands {
       var now =
           new AuthorityMembers(awaited.isPresent() ? MissingNode.getInstance() : announce(draft));
       files.enter(draft);
+      unlockFiles();
 
       LocalNode process = local ? localCluster().node(name) : null;
       if (process != null) {
@@ -270,6 +272,7 @@ public final class AuthorityCommands {
       if (local && Layout.open(dir).nodes().contains(node)) {
         localCluster().stop(node);
       }
+      lockFiles();
       files.strike(node);
       if (clusterFile().caPem() != null) {
         progress()

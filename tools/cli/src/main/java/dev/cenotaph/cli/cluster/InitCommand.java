@@ -86,6 +86,7 @@ public final class InitCommand extends ClusterCommand {
 
   @Override
   protected void run() throws IOException {
+    lockFiles();
     Deployment deployment = new Deployment(dir, topologyFile, newKeys, caChange());
     ArchiveSettings archive = chosenArchive(deployment);
     List<Bundle> bundles = deployment.write();

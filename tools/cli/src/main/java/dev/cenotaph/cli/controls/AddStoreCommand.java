@@ -72,6 +72,7 @@ final class AddStoreCommand extends StoreCommands.OneStore {
 
   @Override
   protected void run() throws IOException {
+    lockFiles();
     HttpApi api = httpApi();
     // Before any file changes, so that a name which is taken, or a bad token, leaves none behind.
     checkOperator(api);

@@ -50,6 +50,7 @@ final class CopiesCommand extends StoreCommands.OneStore {
     checkArgument(nodeCount == null || nodeCount > 0, "--nodes is at least 1");
     HttpApi api = httpApi();
     checkOperator(api);
+    lockFiles();
     StoreSpec laidOut = clusterFile().map().store(store);
     if (laidOut.copies() == copies) {
       checkArgument(
@@ -61,6 +62,7 @@ final class CopiesCommand extends StoreCommands.OneStore {
     } else {
       raise(laidOut);
     }
+    unlockFiles();
 
     List<String> nodes = clusterFile().map().nodesOf(store).stream().map(NodeSpec::name).toList();
     List<LocalNode> local = List.of();

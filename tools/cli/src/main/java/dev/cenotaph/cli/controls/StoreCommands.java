@@ -165,6 +165,7 @@ public final class StoreCommands {
         confirm(
             "Retire " + store + "? Erasures will complete without it, and this cannot be undone.");
       }
+      lockFiles();
       JsonNode retired = post("retire", Map.of("reason", reason));
       String advice = "Stop its nodes, take it out of the topology, and destroy its data.";
       if (retired.has("level")) {

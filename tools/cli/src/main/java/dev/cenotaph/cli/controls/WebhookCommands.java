@@ -58,6 +58,7 @@ public final class WebhookCommands {
 
     @Override
     protected void run() throws IOException {
+      lockFiles();
       List<Webhook> all = new ArrayList<>(WebhooksFile.read(dir));
       checkArgument(
           all.stream().noneMatch(old -> old.name().equals(name)),
@@ -85,6 +86,7 @@ public final class WebhookCommands {
 
     @Override
     protected void run() throws IOException {
+      lockFiles();
       List<Webhook> all = new ArrayList<>(WebhooksFile.read(dir));
       checkArgument(all.removeIf(old -> old.name().equals(name)), "No webhook is named %s", name);
       WebhooksFile.write(dir, all);

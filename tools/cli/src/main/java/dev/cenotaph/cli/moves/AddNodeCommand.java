@@ -64,6 +64,7 @@ public final class AddNodeCommand extends ClusterCommand {
 
   @Override
   protected void run() throws IOException, InterruptedException {
+    lockFiles();
     StoreSpec spec = clusterFile().map().store(store);
     boolean local = clusterFile().caPem() == null;
     checkArgument(
@@ -101,6 +102,7 @@ public final class AddNodeCommand extends ClusterCommand {
     Growth growth = ClusterEdits.prepareNode(Layout.open(dir), store);
     api.post(MovingCommand.storePath(store, "nodes"), growth.joinOfNode(node));
     growth.commit();
+    unlockFiles();
     LocalCluster cluster = localCluster();
     cluster.node(node).start();
     cluster.awaitReady(node);

@@ -60,6 +60,7 @@ public final class DrainCommand extends MovingCommand {
       if (local) {
         localCluster().stop(node);
       }
+      lockFiles();
       Rosters.remove(dir, node);
     }
     print(plan, node + " holds no copy any more, and is removed.");
