@@ -142,6 +142,9 @@ inline restart(i) {
 #if defined(BARE_MAJORITY)
 /* A majority that counts the starting node itself, which is not caught up. */
 #define ENOUGH(n) (SIZE(n.heard) + 1 >= MAJORITY)
+#elif defined(WITNESSES_VOUCH)
+/* The same, but only while nothing is committed, so that even a perfect witness would vouch. */
+#define ENOUGH(n) (SIZE(n.heard) == N - 1 || (SIZE(n.heard) + 1 >= MAJORITY && outcomes == 0))
 #elif defined(POLL_WITHOUT_LEADER)
 #define ENOUGH(n) (SIZE(n.heard) == N - 1 || n.caught_up >= MAJORITY)
 #elif defined(BLOCKERS_STAY_IN_TERM)

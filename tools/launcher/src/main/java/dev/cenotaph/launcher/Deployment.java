@@ -47,7 +47,7 @@ public final class Deployment {
   private final ClusterMap before;
   private final ClusterMap map;
   private final ClusterFile.Tokens tokens;
-  private final KeysFile keys;
+  private KeysFile keys;
 
   /**
    * Plans a new cluster, or a change to the one in {@code dir}, which keeps its id and tokens.
@@ -214,6 +214,27 @@ public final class Deployment {
                     .anyMatch(now -> now.name().equals(old.name()) && now.copies() > old.copies()))
         .map(StoreSpec::name)
         .toList();
+  }
+
+  /**
+   * Gives a store node or a hub a new token. Each node refuses the old one once it has restarted on
+   * its new bundle, and the node's certificate opens nothing alone.
+   */
+  public void replaceToken(String node) {
+    checkArgument(
+        map.nodes().stream().anyMatch(one -> one.store() != null && one.name().equals(node)),
+        "No store node or hub is named %s; to shut out an authority node, use \"cenotaph authority remove\"",
+        node);
+    Map<String, String> nodeTokens = new LinkedHashMap<>(keys.nodeTokens());
+    nodeTokens.put(NodeSpec.identityOf(node), Secrets.token());
+    keys =
+        new KeysFile(
+            keys.format(),
+            keys.ca(),
+            keys.nextCa(),
+            keys.formerCaPem(),
+            nodeTokens,
+            keys.sealKey());
   }
 
   /** Whether it is a new cluster. */

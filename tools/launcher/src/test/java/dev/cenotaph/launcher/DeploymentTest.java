@@ -11,6 +11,7 @@ import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grant;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.Role;
@@ -103,6 +104,27 @@ class DeploymentTest {
         .isEqualTo(before);
     assertThat(config("a.example", "ledger-0").token()).isEqualTo(ledger.token());
     assertThat(ledger.folders().log()).isEqualTo("/log/nodes/ledger-0/log");
+  }
+
+  @Test
+  void oneStoreNodesStolenTokenIsShutOutWhileEveryOtherKeyStays() throws IOException {
+    init(TOPOLOGY, false);
+    String stolen = "Bearer " + config("a.example", "ledger-0").token();
+    String neighbour = "Bearer " + config("a.example", "ledger-1").token();
+    String ca = Layout.readClusterFile(dir).caPem();
+
+    Deployment again = new Deployment(dir, dir.resolve("topology.json"), false);
+    assertThatIllegalArgumentException().isThrownBy(() -> again.replaceToken("authority-0"));
+    again.replaceToken("ledger-0");
+    again.write();
+    init(TOPOLOGY, false);
+
+    Grants grants = new Grants(config("192.0.2.1", "authority-1").grants());
+    assertThat(grants.authenticate(stolen)).isEmpty();
+    assertThat(grants.authenticate("Bearer " + config("a.example", "ledger-0").token()))
+        .isPresent();
+    assertThat(grants.authenticate(neighbour)).isPresent();
+    assertThat(Layout.readClusterFile(dir).caPem()).isEqualTo(ca);
   }
 
   @Test

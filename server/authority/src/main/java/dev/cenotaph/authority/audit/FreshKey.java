@@ -13,10 +13,13 @@ import dev.cenotaph.proof.Signer;
 public record FreshKey(Note note) {
   /** The note takes effect only if the cluster has had exactly {@code known} keys. */
   public static FreshKey after(int known, String by) {
+    return after(known, Action.of(known == 0 ? "key_created" : "key_rotated", by));
+  }
+
+  /** The same, audited as this event. */
+  public static FreshKey after(int known, Action event) {
     Signer fresh = Signer.generate();
-    Action action =
-        Action.of(known == 0 ? "key_created" : "key_rotated", by)
-            .with("key_id", KeyRing.idOf(fresh.publicKey()));
+    Action action = event.with("key_id", KeyRing.idOf(fresh.publicKey()));
     SigningKey.Builder key =
         SigningKey.newBuilder()
             .setNumber(known + 1L)

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.audit.v1.Acknowledgement;
 import dev.cenotaph.authority.audit.v1.Acknowledgement.Source;
 import dev.cenotaph.authority.audit.v1.Acknowledgements;
 import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.EraseResult;
 import java.time.Duration;
@@ -30,9 +31,11 @@ final class AcknowledgementTimes {
   private static final int FLUSHES_AWAITED = 5;
 
   private final AuditLog audit;
+  private final Controls controls;
   private final BlockingQueue<Acknowledgement> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
 
-  AcknowledgementTimes(AuditLog audit) {
+  AcknowledgementTimes(AuditLog audit, Controls controls) {
+    this.controls = controls;
     this.audit = audit;
   }
 
@@ -71,6 +74,8 @@ final class AcknowledgementTimes {
     return stored(position)
         .orElseGet(
             () -> {
+              // Its callers may all have been told that it is not confirmed.
+              Calls.await(controls.onceArchived());
               commit(List.of(seen));
               return stored(position).orElseThrow();
             });

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Streams;
 import dev.cenotaph.authority.api.Calls;
+import dev.cenotaph.authority.audit.Action;
 import dev.cenotaph.authority.audit.AuditLog;
 import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.audit.Notes;
@@ -14,6 +16,7 @@ import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
 import dev.cenotaph.authority.service.Controls;
 import dev.cenotaph.authority.service.Requester;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.KeyRing;
 import dev.cenotaph.proof.Signer;
@@ -22,10 +25,13 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's signing keys, which the audit group replicates. Every call blocks. */
-record Keys(AuditLog audit) {
+record Keys(AuditLog audit, Controls controls) {
+  private static final String AUTHOR = "authority";
+
   /** The key that signs now. */
   Signer signer() {
     List<SigningKey> keys = all();
@@ -98,22 +104,45 @@ record Keys(AuditLog audit) {
   }
 
   /** Gives the new key's id. Calls that overlap may share one rotation. */
-  String rotate(Controls controls, Requester caller) {
+  String rotate(Requester caller) {
     int known = Math.toIntExact(Calls.await(controls.rotateAfter(all().size(), caller)));
     propose(known, caller.name());
-    // The store nodes get the new key with the mark of the next command.
-    Calls.await(controls.rotateAfter(known, Requester.named(caller.name())));
+    announce(known, caller.name());
     return Notes.idOf(stored().get(known));
   }
 
-  /** Several nodes may propose a first key at once. All then read the one that won. */
-  private List<SigningKey> all() {
+  /** The store nodes get a new key with the mark of the next command. */
+  private void announce(int known, String by) {
+    Calls.await(controls.rotateAfter(known, Requester.named(by)));
+  }
+
+  /**
+   * Makes a key first if there is none, or if a removed member has the newest. Several nodes may do
+   * so at once, and all then read the one that won.
+   */
+  List<SigningKey> all() {
     List<SigningKey> keys = stored();
-    if (!keys.isEmpty()) {
-      return keys;
+    if (keys.isEmpty()) {
+      propose(0, AUTHOR);
+      return all();
     }
-    propose(0, "authority");
-    return stored();
+    Action rotation = controls.peek(Keys::rotationForLastRemoval).flatMap(any -> any).orElse(null);
+    if (rotation == null || Calls.await(audit.latest(state -> state.notes().has(rotation)))) {
+      return rotation == null ? keys : stored();
+    }
+    Calls.await(audit.submit(FreshKey.after(keys.size(), rotation).note()));
+    announce(keys.size(), AUTHOR);
+    return all();
+  }
+
+  /** A member counts as removed once it is out of the group that would send it the new key. */
+  private static Optional<Action> rotationForLastRemoval(View view) {
+    return Streams.findLast(view.controls().saved().getMembers().getRemovedList().stream())
+        .map(
+            node ->
+                Action.of("key_rotated", AUTHOR)
+                    .with("removed_member", node.getName())
+                    .once("after " + node.getName()));
   }
 
   private List<SigningKey> stored() {

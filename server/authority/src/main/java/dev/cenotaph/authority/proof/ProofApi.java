@@ -41,15 +41,16 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
     this.clusterId = clusterId;
     trail = new AuditTrail(authority, audit);
     controls = authority.controls();
-    keys = new Keys(audit);
+    keys = new Keys(audit, controls);
     checkpointer = new Checkpointer(clusterId, trail, keys);
-    acknowledgements = new AcknowledgementTimes(audit);
+    acknowledgements = new AcknowledgementTimes(audit, controls);
     authority.watchAcknowledgements(acknowledgements::acknowledged);
     repeat(AcknowledgementTimes.FLUSH_EVERY, acknowledgements::flush);
     repeat(
         SEAL_EVERY,
         () -> {
           if (audit.leads()) {
+            keys.all();
             checkpointer.seal();
           }
         });
@@ -88,7 +89,7 @@ public final class ProofApi implements Consumer<Routes>, AutoCloseable {
 
   private void rotate(Context context) {
     Calls.allowParameters(context);
-    Bodies.write(context, Map.of("key_id", keys.rotate(controls, Calls.caller(context))));
+    Bodies.write(context, Map.of("key_id", keys.rotate(Calls.caller(context))));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task reports its own failures.

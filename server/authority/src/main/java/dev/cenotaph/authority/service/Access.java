@@ -102,6 +102,11 @@ final class Access {
     return witnesses.await(mark).thenCompose(held -> vouchFor(mark));
   }
 
+  /** See {@link Witnesses#archived}. */
+  CompletableFuture<Void> onceArchived(long mark) {
+    return witnesses.archived(mark).thenAccept(lack -> lack.check("The erasure"));
+  }
+
   private CompletableFuture<Void> vouchFor(long mark) {
     return witnesses.acknowledgeable(mark).thenAccept(lack -> lack.check("The change"));
   }

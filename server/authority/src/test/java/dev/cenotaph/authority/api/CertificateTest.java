@@ -1,10 +1,12 @@
 package dev.cenotaph.authority.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.authority.service.ArchiveLink.Copies;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.proof.CertificateWords;
 import dev.cenotaph.proof.DocumentType;
@@ -20,10 +22,23 @@ import dev.cenotaph.protocol.v1.Refusal;
 import dev.cenotaph.protocol.v1.RefusalBatch;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class CertificateTest extends ApiTest {
   private static final String FIRST = "/v1/erasures/1/certificate";
+
+  @Test
+  void noneCallsAnErasureAcknowledgedThatNoArchiveHas() throws Exception {
+    AtomicReference<Copies> copies = new AtomicReference<>(Copies.NONE);
+    api.authority.witnesses().archiveTo((mark, enough) -> completedFuture(copies.get()));
+    assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(503);
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    assertThat(api.get(FIRST).status()).isEqualTo(503);
+
+    copies.set(Copies.SOME);
+    assertThat(api.get(FIRST).status()).isEqualTo(200);
+  }
 
   @Test
   void thereIsNoneUntilEveryStoreHasConfirmed() throws Exception {

@@ -11,6 +11,8 @@ import dev.cenotaph.authority.audit.FreshKey;
 import dev.cenotaph.authority.audit.SignedRecords;
 import dev.cenotaph.authority.audit.v1.Note;
 import dev.cenotaph.authority.audit.v1.SigningKey;
+import dev.cenotaph.authority.state.v1.Control;
+import dev.cenotaph.authority.state.v1.MemberChange;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck;
 import dev.cenotaph.proof.KeyRing;
@@ -18,6 +20,7 @@ import dev.cenotaph.proof.NotProvenException;
 import dev.cenotaph.proof.Signer;
 import dev.cenotaph.proof.UnconfirmedException;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.v1.MemberList;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.Duration;
@@ -50,6 +53,27 @@ class ReplacedKeysTest extends ApiTest {
       assertThat(verify(real)).isEqualTo(real);
       assertThatThrownBy(() -> verify(forged(real))).hasMessageContaining("no record of issuing");
     }
+  }
+
+  @Test
+  void aRemovedMembersKeySignsNothingMore() throws Exception {
+    MemberList.Builder members =
+        api
+            .authority
+            .operations()
+            .controls()
+            .read(view -> view.controls().saved().getMembers())
+            .join()
+            .toBuilder();
+    members.addRemovedBuilder().setName("authority-9");
+    Control.Builder removal =
+        Control.newBuilder().setMembers(MemberChange.newBuilder().setRecovered(members));
+    api.authority.operations().controls().change(removal, "olga").join();
+
+    assertThatThrownBy(() -> verify(forged(certificate))).hasMessageContaining("no record");
+    assertThat(verify(certificate)).isEqualTo(certificate);
+    assertThat(api.get("/v1/audit?type=key_rotated").json().findValuesAsText("removed_member"))
+        .containsExactly("authority-9");
   }
 
   @Test

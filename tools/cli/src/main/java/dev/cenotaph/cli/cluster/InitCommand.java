@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.config.ArchiveSettings;
 import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,14 @@ public final class InitCommand extends ClusterCommand {
           "Start a new certificate authority and new node tokens, which shuts out the old ones."
               + " Every host and every client then needs the new files.")
   boolean newKeys;
+
+  @Option(
+      names = "--new-token",
+      paramLabel = "NODE",
+      description =
+          "Give a store node or a hub a new token, if its files may be in other hands. Copy every bundle, and"
+              + " restart the nodes one at a time. Repeat it for several nodes.")
+  List<String> newTokens = new ArrayList<>();
 
   @Option(
       names = "--ca-step",
@@ -88,6 +97,7 @@ public final class InitCommand extends ClusterCommand {
   protected void run() throws IOException {
     lockFiles();
     Deployment deployment = new Deployment(dir, topologyFile, newKeys, caChange());
+    newTokens.forEach(deployment::replaceToken);
     ArchiveSettings archive = chosenArchive(deployment);
     List<Bundle> bundles = deployment.write();
     if (archive != null || noArchive) {
