@@ -13,9 +13,9 @@ import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ final class ShardView implements ShardChannel {
   private final Barrier barrier;
   private final long bootId;
   private final ShardMemory memory;
-  private final List<Proposal> proposals = new ArrayList<>();
+  private final List<Proposal> proposals = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Tombstones> caughtUp = new CompletableFuture<>();
   private @Nullable Consumer<ShardState> listener;
   private @Nullable Incarnation self;
@@ -95,7 +95,9 @@ final class ShardView implements ShardChannel {
 
   /** Any thread may call. */
   KnownStates known() {
-    return memory.known();
+    // In this order, because an outcome is remembered before its proposal ends.
+    boolean decided = proposals.isEmpty();
+    return memory.known().toBuilder().setAwaitsNoChange(decided).build();
   }
 
   /** The authority has started this incarnation, or taken it back after a recovery. */

@@ -55,7 +55,8 @@ class AuthorityRecoveryTest extends RecoveryFixture {
             new TreeSet<>(),
             new TreeSet<>(),
             null,
-            Ruling.NONE);
+            Ruling.NONE,
+            false);
     try (var recovery = new AuthorityRecovery(cluster.layout.config("authority-0"), order)) {
       recovery.prepare();
       recovery.commit();

@@ -22,7 +22,7 @@ final class SubjectRoutes {
     }
   }
 
-  record ReopenRequest(@Nullable Long expectedGeneration) {}
+  record ReopenRequest(@Nullable Long expectedGeneration, @Nullable Boolean repeatsLost) {}
 
   SubjectRoutes(Authority authority) {
     this.authority = authority;
@@ -39,10 +39,11 @@ final class SubjectRoutes {
 
   private void reopen(Context context) throws IOException {
     byte[] body = Bodies.bytes(context, Bodies.JSON_BYTES);
-    Long expected =
-        body.length == 0 ? null : Json.parse(body, ReopenRequest.class).expectedGeneration();
-    SubjectChange change = Calls.change(Calls.subject(context), expected);
-    SubjectState now = Calls.await(authority.reopen(change, Calls.caller(context)));
+    ReopenRequest request =
+        body.length == 0 ? new ReopenRequest(null, null) : Json.parse(body, ReopenRequest.class);
+    SubjectChange change = Calls.change(Calls.subject(context), request.expectedGeneration());
+    boolean repeatsLost = Boolean.TRUE.equals(request.repeatsLost());
+    SubjectState now = Calls.await(authority.reopen(change, Calls.caller(context), repeatsLost));
     Bodies.write(context, SubjectView.of(now));
   }
 }

@@ -77,6 +77,7 @@ public final class AuthorityRecovery implements Closeable {
    * @param overruled nodes, or "backup", whose fence logs are not to be followed
    * @param unread agents whose server is down, and is not to be waited for
    * @param keys a key file from before the loss, whose keys are to stay listed
+   * @param withoutArchive the configured archive is not to be read
    */
   public record Order(
       String token,
@@ -85,7 +86,8 @@ public final class AuthorityRecovery implements Closeable {
       SortedSet<String> overruled,
       SortedSet<String> unread,
       @Nullable KeyRing keys,
-      Ruling ruling) {}
+      Ruling ruling,
+      boolean withoutArchive) {}
 
   private record Prepared(
       RecoveryPeers.Survey survey, Image state, Image audit, LogPosition position) {}
@@ -113,7 +115,7 @@ public final class AuthorityRecovery implements Closeable {
     survey.members().keySet().forEach(member -> images.addSurvivor(member, peers));
     Long backupTakenAtMs = order.backup == null ? null : images.addBackup(order.backup);
     List<String> archived =
-        config.archive() == null
+        config.archive() == null || order.withoutArchive
             ? List.of()
             : images.addArchive(config.archive().of(config.cluster()));
     List<FenceCopyReply> answers = Lists.transform(survey.stores(), StoreCopy::status);
@@ -173,7 +175,7 @@ public final class AuthorityRecovery implements Closeable {
             era(survey).setRevision(number).addAllKnownShards(shards),
             order.ruling,
             external,
-            storeNodes(),
+            ConfiguredWitnesses.of(config),
             by);
     ofStores.addAll(hosting.settle(state, behind, by));
     layout.writtenOff().forEach(rebuild::writeOff);
@@ -298,13 +300,6 @@ public final class AuthorityRecovery implements Closeable {
         .filter(level -> level <= Levels.NEWEST)
         .max()
         .orElse(0);
-  }
-
-  private Set<String> storeNodes() {
-    return config.cluster().nodes().stream()
-        .filter(node -> node.store() != null)
-        .map(NodeSpec::name)
-        .collect(toSet());
   }
 
   /** A node of 0.4.0 does not say. */

@@ -223,9 +223,16 @@ record Histories(
    * one only once half of the others have seen it join. Otherwise any configured node may have
    * been.
    *
-   * @param configured the names of the store nodes and second agents in the configuration
+   * <p>Most members' archives can witness an erasure by themselves, so half of those must be here
+   * too.
    */
-  boolean mayLackErasures(Image image, Set<String> configured) {
+  boolean mayLackErasures(Image image, ConfiguredWitnesses witnesses) {
+    long archives = images.stream().filter(one -> one.name().startsWith(Images.ARCHIVE_OF)).count();
+    return (witnesses.archive() && 2 * archives < members)
+        || !storesVouch(image, witnesses.processes());
+  }
+
+  private boolean storesVouch(Image image, Set<String> configured) {
     View loaded = image.asLoaded();
     Set<String> nodes = loaded.startedNodes();
     if (nodes.isEmpty() || !witnessed.stream().allMatch(loaded.controls()::remembers)) {
@@ -240,7 +247,7 @@ record Histories(
             silent.remove(store.name());
           }
         });
-    return !Quorums.vouch(nodes, configured, silent);
+    return Quorums.vouch(nodes, configured, silent);
   }
 
   private static Set<String> inService(Set<String> configured, View view) {

@@ -48,7 +48,7 @@ final class Rebuild {
       Recover.Builder recover,
       Ruling ruling,
       Set<String> externalStores,
-      Set<String> configuredNodes,
+      ConfiguredWitnesses witnesses,
       String by) {
     Chain longest = sources.longest();
     recover.addAllIdLeaps(sources.ids(longest, recover.getRevision()).leaps());
@@ -69,7 +69,7 @@ final class Rebuild {
 
     Histories histories = sources.histories();
     recover.setLastTerm(state.fenceEnd().term()).setBehind(histories.mayBeBehind(state));
-    recover.setTotalLoss(histories.mayLackErasures(state, configuredNodes));
+    recover.setTotalLoss(histories.mayLackErasures(state, witnesses));
     SurvivingOrders orders = new SurvivingOrders(state, sources.forks(), histories.stores(), notes);
     recover.addAllKnownDisks(orders.disks());
     if (recover.getBehind()) {

@@ -40,7 +40,16 @@ public interface Authority {
   }
 
   /** A conflict unless the subject's erasure is complete and its generation as expected. */
-  CompletableFuture<SubjectState> reopen(SubjectChange change, Requester caller);
+  default CompletableFuture<SubjectState> reopen(SubjectChange change, Requester caller) {
+    return reopen(change, caller, /* repeatsLost= */ false);
+  }
+
+  /**
+   * One that {@code repeatsLost} needs no complete erasure while a total loss has closed the
+   * stores.
+   */
+  CompletableFuture<SubjectState> reopen(
+      SubjectChange change, Requester caller, boolean repeatsLost);
 
   default CompletableFuture<SubjectState> reopen(SubjectChange change, String by) {
     return reopen(change, Requester.named(by));

@@ -118,11 +118,13 @@ final class Operations implements Authority {
   }
 
   @Override
-  public CompletableFuture<SubjectState> reopen(SubjectChange change, Requester caller) {
+  public CompletableFuture<SubjectState> reopen(
+      SubjectChange change, Requester caller, boolean repeatsLost) {
     check(change);
     Change.Builder reopening =
         Change.newBuilder()
             .setReopen(orElse(change, Generations.FIRST_TOMBSTONE))
+            .setRepeatsLost(repeatsLost)
             .setAwaitsLateStores(true);
     return calls.send(reopening, caller).thenApply(Outcome::getReopened);
   }

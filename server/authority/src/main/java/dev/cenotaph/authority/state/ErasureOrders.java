@@ -4,6 +4,7 @@ import static dev.cenotaph.authority.state.FenceState.conflict;
 
 import dev.cenotaph.authority.requests.EraseJudge;
 import dev.cenotaph.authority.state.Completion.Duty;
+import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.Registration;
@@ -46,10 +47,11 @@ final class ErasureOrders {
 
   /**
    * While the {@code storesAreClosed} after a total loss, no store can confirm, and a lost
-   * reopening must be repeated before they sweep the subject's new rows.
+   * reopening must be repeated before they sweep the subject's new rows. That takes an erasure
+   * which was once finished, or the caller's word.
    */
-  Outcome.Builder reopen(
-      SubjectChange change, boolean awaitsLateStores, boolean storesAreClosed, Intent intent) {
+  Outcome.Builder reopen(Change order, boolean storesAreClosed, Intent intent) {
+    SubjectChange change = order.getReopen();
     String subject = change.getSubject();
     long expected = change.getExpectedGeneration();
     EraseResult now = EraseJudge.present(log, subject);
@@ -61,10 +63,17 @@ final class ErasureOrders {
       Completion completion = stores.completion();
       List<Duty> duties = completion.duties(now.getErasureId(), subject);
       List<String> pending =
-          (awaitsLateStores ? duties : completion.withoutLateStores(duties))
+          (order.getAwaitsLateStores() ? duties : completion.withoutLateStores(duties))
               .stream().filter(Duty::delaysReopening).map(Duty::name).toList();
-      if (!pending.isEmpty() && !storesAreClosed) {
-        return conflict("The erasure is not complete; it waits for " + String.join(", ", pending));
+      boolean repeatsLost =
+          storesAreClosed && (order.getRepeatsLost() || completion.firstCompletedAtMs(duties) != 0);
+      if (!pending.isEmpty() && !repeatsLost) {
+        return conflict(
+            "The erasure is not complete; it waits for "
+                + String.join(", ", pending)
+                + (storesAreClosed
+                    ? ". If the subject was reopened before the recovery, which has lost that, run \"cenotaph reopen --repeats-lost\""
+                    : ""));
       }
       List<String> called = stores.hostedCalls().underWay(now.getErasureId());
       if (!called.isEmpty()) {

@@ -170,11 +170,7 @@ public final class FenceState {
     return switch (change.getKindCase()) {
       case ERASE -> controls.requests().erase(change, intent);
       case REOPEN ->
-          erasures.reopen(
-              change.getReopen(),
-              change.getAwaitsLateStores(),
-              controls.requests().book().storesClosed().isPresent(),
-              intent);
+          erasures.reopen(change, controls.requests().book().storesClosed().isPresent(), intent);
       case START ->
           Outcome.newBuilder().setStarted(copies.start(change.getStart(), intent, format));
       case RECEIPT ->

@@ -74,13 +74,23 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
    * Whether a raise had yet to bring a second copy in, given that no known set names one. A
    * takeover needs both of the others, so every copy must have answered, and the first must
    * remember the raise. The new copies may have taken over and not saved that. So each must be a
-   * process that has heard from the lost authority.
+   * process that has heard from the lost authority, or the first must be one that awaits no change.
+   * Only it could have brought another in.
    */
   private boolean stillAlone(String first, ShardState held) {
     List<FenceCopyReply> answers =
         running.stream().filter(answer -> answer.getFrom().getShard() == held.getShard()).toList();
     Predicate<Incarnation> remembers = copy -> copy.getNode().equals(first) || copy.getNumber() > 0;
-    return answers.stream().map(FenceCopyReply::getFrom).allMatch(remembers)
+    boolean firstKnows =
+        answers.stream()
+                .filter(answer -> answer.getKnown().getAwaitsNoChange())
+                .map(FenceCopyReply::getFrom)
+                .anyMatch(copy -> copy.getNode().equals(first) && copy.getNumber() > 0)
+            // An operator's accept-loss brings a copy in too, but only one that has begun a log.
+            && answers.stream()
+                .allMatch(
+                    answer -> remembers.test(answer.getFrom()) || !answer.getKnown().hasOwn());
+    return (firstKnows || answers.stream().map(FenceCopyReply::getFrom).allMatch(remembers))
         && held.getCopiesList().stream()
             .allMatch(
                 place ->

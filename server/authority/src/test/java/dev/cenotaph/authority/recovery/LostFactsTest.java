@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a recovery does when no source has a fact. */
 class LostFactsTest {
@@ -84,6 +86,17 @@ class LostFactsTest {
   void aLostSecondAgentMayHaveBeenTheOnlyStoresOnlyWitness() {
     found.store("ledger-0", before).configured.add("ledger-0-standby");
     assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "2, false"})
+  void theArchivesMayHaveBeenTheOnlyWitnesses(int foldersLeft, boolean closed) throws IOException {
+    found.ofMembers(3).store("ledger-0", before).archive = true;
+    for (int member = 0; member < foldersLeft; member++) {
+      found.disk(Images.ARCHIVE_OF + member, before);
+    }
+    assertThat(found.recover().state().view().controls().holds().storesClosed().isPresent())
+        .isEqualTo(closed);
   }
 
   @Test

@@ -26,6 +26,7 @@ final class Survivors implements AutoCloseable {
   private final List<Image> opened = new ArrayList<>();
   private final Path dir;
   int hubs;
+  boolean archive;
   private long era;
   private int members = 1;
   private Ruling ruling = Ruling.NONE;
@@ -93,7 +94,12 @@ final class Survivors implements AutoCloseable {
     var hosting = new SurvivingHosting(hubs, sorted.standing(), stores);
     rebuild.notes().addAll(hosting.registerForgotten(sorted.base(), "olga"));
     boolean behind = sorted.histories().mayBeBehind(sorted.base());
-    rebuild.merge(Recover.newBuilder().setRevision(era), ruling, Set.of(), configured, "olga");
+    rebuild.merge(
+        Recover.newBuilder().setRevision(era),
+        ruling,
+        Set.of(),
+        new ConfiguredWitnesses(configured, archive),
+        "olga");
     rebuild.notes().addAll(hosting.settle(sorted.base(), behind, "olga"));
     return new Result(sorted.base(), rebuild.mergeAuditTrails(), rebuild.notes(), era);
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class ClosedStoresTest extends AuthorityFixture {
   @BeforeEach
   void recoverFromATotalLoss() {
+    complete(erase("di"), "di");
     Hold.Builder hold = Hold.newBuilder().setSubject("bo");
     answer(authority.controls().change(Control.newBuilder().setPlace(hold), "olga"));
     Command.Builder recovery = Command.newBuilder().setFormat(FenceState.FORMAT);
@@ -38,11 +39,22 @@ class ClosedStoresTest extends AuthorityFixture {
   void aLostReopeningCanBeRepeatedBeforeAnyStoreSweeps() {
     confirmHolds(true);
     List.of("ann", "cy").forEach(this::erase);
-    assertThat(answer(authority.reopen(change("ann", 2), "olga")).getGeneration()).isEqualTo(3);
+    assertThatThrownBy(() -> answer(authority.reopen(change("ann", 2), "olga")))
+        .hasMessageContaining("--repeats-lost");
+    assertThat(
+            answer(authority.reopen(change("ann", 2), Requester.named("olga"), true))
+                .getGeneration())
+        .isEqualTo(3);
 
     confirmHolds(false);
-    assertThatThrownBy(() -> answer(authority.reopen(change("cy", 2), "olga")))
+    assertThatThrownBy(
+            () -> answer(authority.reopen(change("cy", 2), Requester.named("olga"), true)))
         .hasMessageContaining("not complete");
+  }
+
+  @Test
+  void thatTakesNobodysWordIfTheErasureWasOnceComplete() {
+    assertThat(answer(authority.reopen(change("di", 2), "olga")).getGeneration()).isEqualTo(3);
   }
 
   @Test

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backup from before any copy of the bank had started. */
 class ShardRecoveryTest {
@@ -131,6 +133,29 @@ class ShardRecoveryTest {
     apply(Change.newBuilder().setRecover(recover));
 
     assertThat(book().state("bank", 0).getInSyncList()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true, 1", "1, false, 3", "0, true, 3"})
+  void itDoesIfItKeptRunningAndAskedForNoPartner(
+      int incarnation, boolean awaitsNoChange, int members) {
+    ShardState raising =
+        known(5, process("bank-0", 1)).toBuilder()
+            .addAllCopies(book().state("bank", 0).getCopiesList())
+            .build();
+    Recover.Builder recover = Recover.newBuilder().setRevision(LEAP).addKnownShards(raising);
+    for (int node = 0; node < 3; node++) {
+      recover.addRunningBuilder().getFromBuilder().setNode("bank-" + node).setShard(0);
+    }
+    recover.getRunningBuilder(0).getFromBuilder().setNumber(incarnation);
+    recover
+        .getRunningBuilder(0)
+        .getKnownBuilder()
+        .addStates(raising)
+        .setAwaitsNoChange(awaitsNoChange);
+    apply(Change.newBuilder().setRecover(recover));
+
+    assertThat(book().state("bank", 0).getInSyncList()).hasSize(members);
   }
 
   @Test

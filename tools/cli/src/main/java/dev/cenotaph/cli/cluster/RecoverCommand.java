@@ -54,7 +54,8 @@ public class RecoverCommand extends NodeCommand {
             options.unread,
             options.keys == null ? null : KeyRing.fromPem(Files.readString(options.keys)),
             new Ruling(
-                options.spared, options.eraseDoubtful, options.keptTokens, options.revokeDoubtful));
+                options.spared, options.eraseDoubtful, options.keptTokens, options.revokeDoubtful),
+            options.noArchive);
     try (AuthorityRecovery recovery = new AuthorityRecovery(config, order)) {
       Report report = recovery.prepare();
       remarks().println(report.summary());

@@ -43,7 +43,8 @@ final class RecoveryOptions {
 
   @Option(
       names = "--no-archive",
-      description = "Do without the archive. Subjects whom only it has erased are served again.")
+      description =
+          "Do without the archive. No store then serves until you have repeated the erasures that only it had.")
   boolean noArchive;
 
   @Option(
@@ -86,6 +87,6 @@ final class RecoveryOptions {
       return config.withArchive(
           new ArchiveSettings(archive.toAbsolutePath().toString(), ArchiveSettings.DAILY_S));
     }
-    return noArchive ? config.withArchive(null) : config;
+    return config;
   }
 }

@@ -2,7 +2,7 @@ package dev.cenotaph.cli.operator;
 
 import dev.cenotaph.client.CenotaphClient;
 import dev.cenotaph.protocol.Generations;
-import dev.cenotaph.protocol.v1.SubjectState;
+import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,13 +23,24 @@ public final class ReopenCommand extends SubjectCommand {
           "The generation of the erasure to end, which \"status\" shows. Default: 2, a subject's first erasure.")
   long expectedGeneration = Generations.FIRST_TOMBSTONE;
 
+  @Option(
+      names = "--repeats-lost",
+      description =
+          "While the stores are closed after a total loss: the subject was reopened before, so its erasure need not be complete now.")
+  boolean repeatsLost;
+
   @Override
-  protected void run() {
+  protected void run() throws IOException {
+    long generation =
+        repeatsLost ? httpApi().repeatLostReopening(subject, expectedGeneration) : reopen();
+    print(
+        new Result(subject, generation, false),
+        subject + " is live again, at generation " + generation + ".");
+  }
+
+  private long reopen() {
     try (CenotaphClient client = client()) {
-      SubjectState state = client.authority().reopen(subject, expectedGeneration).join();
-      print(
-          new Result(subject, state.getGeneration(), state.getErased()),
-          subject + " is live again, at generation " + state.getGeneration() + ".");
+      return client.authority().reopen(subject, expectedGeneration).join().getGeneration();
     }
   }
 }

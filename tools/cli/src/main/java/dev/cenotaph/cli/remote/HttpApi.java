@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -64,6 +65,13 @@ public final class HttpApi {
 
   public JsonNode subject(String subject) throws IOException {
     return json(askAuthority("/v1/subjects/" + encode(subject)));
+  }
+
+  /** Repeats a reopening that a recovery has lost, and gives the subject's new generation. */
+  public long repeatLostReopening(String subject, long expectedGeneration) throws IOException {
+    Map<String, Object> body =
+        Map.of("expected_generation", expectedGeneration, "repeats_lost", true);
+    return post("/v1/subjects/" + encode(subject) + "/reopen", body).path("generation").asLong();
   }
 
   public JsonNode erasure(long id) throws IOException {
