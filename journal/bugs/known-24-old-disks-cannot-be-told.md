@@ -33,7 +33,13 @@ Each pair of runs looks the same to every node that is up, whatever the protocol
 | One dead, one crashed | A dies. B crashes, and is back a minute later. C has everything. | A is cut off. Later C is cut off instead, and A and B commit a tombstone, as they must with one node lost. A dies, B restarts on the disk of a minute ago, and C is reachable again. |
 | A whole restart | All three restart, and the stores in set W are dead. | The stores in W witness a hold. All three disks are put back, and W dies. |
 
-In the first row, going on loses an acknowledged tombstone to one death and one old disk. The stores cannot tell either, because promise 5 lets no dead store delay an erasure, so only A and B may hold it.
+In the first row, going on loses an acknowledged tombstone to one death and one old disk. The store nodes would now notice that, so letting them vouch for B was tried in the model. It fails, because they witness only operators' changes:
+
+- **Votes.** `WITNESSES_VOUCH` lets B go on with C only while nothing at all is committed, so that any witness would vouch. Spin finds a term with two leaders, after one restart.
+- **Other commands.** Let A and B commit a shard's takeover, and let the new primary confirm writes and then be cut off with its partner. Every other node is as in the run on the left, and going on would let the old primary lead.
+  An audit event that its node has dropped from its spool is lost in the same way.
+
+Closing both would need most store nodes to take part in every vote and commit. Then one large store's failure would stop the takeovers and starts of all others, against promise 5. Five members give the same tolerance without that.
 
 In the second row, the authority must wait for a member of every set that may have witnessed a confirmed hold. If holds need a majority, that is any half. Waiting for
 fewer would make holds need more, up to every node. A parting is no help, since no process is left to keep it. `recover --lost` and `hold confirm` are how an operator says which run it is.

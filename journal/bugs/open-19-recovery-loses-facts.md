@@ -16,7 +16,8 @@ A store's fence log has no times. Only the authority's disks had the public keys
 
 ## Fix
 
-- `requested_at` and `due_at` are null if no source has them. **The audit event still has the time of the recovery.** Its line is signed and ordered by its time, so an unknown one needs a new format.
+- `requested_at` and `due_at` are null if no source has them. So is the audit event's `at`, and a certificate's time of such a reopening. The event gives `recovered_at`, by which it is ordered and searched.
+  A recovery at feature level 4 still dates the event by itself, since members of 0.4.0 must sign the same line. Lines that are already signed stay as they are.
 - Each mark carries the six newest public keys under a seal, and a recovery lists them. A rotation waits for the store nodes to have its key.
 - A copy saves its own log id in its spool, and a recovery goes by that if no in-sync set names the copy. This needs feature level 5.
 
@@ -24,7 +25,7 @@ A key, revocation or written-off disk of which no copy survives cannot be known.
 
 ## Cost
 
-A certificate's `requested_at` can be null. A mark grows by up to 310 bytes. A document whose record was lost is `UNCONFIRMED`, though its key is listed. A copy that dies just as it begins a new log, before it has saved the id, still stops its shard.
+A certificate's `requested_at` and an audit event's `at` can be null. A mark grows by up to 310 bytes. A document whose record was lost is `UNCONFIRMED`, though its key is listed. A copy that dies just as it begins a new log, before it has saved the id, still stops its shard.
 Saving the id first remains to be tried, as does giving each store's list of disks to the other stores under a seal.
 
 ## What failed
@@ -36,4 +37,4 @@ The first version saved no log id on a real node. The call had a default that di
 ## Test
 
 `LostFactsTest.anErasureThatOnlyAStoreHadIsGivenNoDates`, `AuthorityBackupTest.aBackupRevivesNoKeyAndForgetsNoStore` and `ShardRecoveryTest.restartedCopiesThatHadYetToJoinGoByTheirOwnRecords`.
-`LostFactsTest.itsAuditEventIsNotDatedLaterThanItWas` is expected to fail.
+`LostFactsTest.itsAuditEventIsNotDatedLaterThanItWas` was expected to fail.

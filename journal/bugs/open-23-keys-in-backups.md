@@ -16,12 +16,12 @@ The key is in the replicated state, and in the command that adopts it.
 
 A backup's summary and an archived command get an HMAC of the key in its place. A recovery trusts only the key in `node.json`, and adopts it again.
 
-**A removed member keeps the keys that it had.** No change can take a secret from a disk that is out of reach. `cenotaph rotate-key` ends the signing key's power. Doing that at each removal was rejected, because every
-auditor's key file would refuse new certificates after a routine replacement. Replacing the seal key while old disks must still know their seals would be a new feature. Both remain to be tried.
+**A removed member keeps the keys that it had.** No change can take a secret from a disk that is out of reach, so the fix ends their power. The authority replaces its signing key once the member has left both Raft groups.
+The seal key stays, because old disks must know their seals. A seal is heard only from a store node in service, so it needs that node's token, [which can be replaced](open-23-stolen-node-token.md).
 
 ## Cost
 
-The archiver parses each command. Backups that 0.4.0 took still hold the key.
+Auditors need the new key file after each removal. The archiver parses each command. Backups that 0.4.0 took still hold the key.
 
 ## What failed
 
@@ -29,4 +29,4 @@ A blank in place of the key was rejected. Adopting a key raises the revision onl
 
 ## Test
 
-`ShipperTest.theSealKeyIsNotShipped` and `AuthorityBackupTest.aBackupHoldsNoPrivateKey`.
+`ReplacedKeysTest.aRemovedMembersKeySignsNothingMore`, `ShipperTest.theSealKeyIsNotShipped` and `AuthorityBackupTest.aBackupHoldsNoPrivateKey`.

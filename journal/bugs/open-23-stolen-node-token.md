@@ -1,16 +1,26 @@
-# open-23: a store node's stolen keys cannot be withdrawn without a full stop
+# open-23: a store node's stolen keys could not be withdrawn without a full stop
 
 ## Found by
 
-A caveat in the manual. This part of the entry is open.
+A caveat in the manual.
 
-## What holds, by the code
+## How it showed
 
-Under TLS, a node's token opens no gRPC call without that node's certificate (`Callers`). An authority member's token is withdrawn by `authority remove`, with no stop.
+By reading. A thief who has a store node's whole `node.json` is that node, and can confirm a sweep that never ran.
 
-## What is left
+## Cause
 
-A thief who has a store node's whole `node.json` is that node, and can confirm a sweep that never ran. `init --new-keys` shuts the thief out, but needs a stop of every host.
+Only `init --new-keys` replaced a node's token. It replaces the certificate authority too, so every host had to stop.
 
-Each node takes the other nodes' tokens from its own file. Withdrawing one while the cluster serves needs a command, a replicated record that stores witness and a recovery merges, and a time in which both tokens work.
-That is a new feature, and none of it was built. The fault model assumes that nodes do not lie.
+## Fix
+
+`init --new-token NODE` replaces one token and nothing else, so the nodes can restart one at a time. A certificate opens no call without its token (`Callers`).
+On a cluster, the node with the old token stopped serving at the second member's restart, while another store served after each restart.
+
+## Cost
+
+The named node is out from that restart until its own. A thief who can also take over the node's address can still pose as it to clients, until `init --new-keys`.
+
+## Test
+
+`DeploymentTest.oneStoreNodesStolenTokenIsShutOutWhileEveryOtherKeyStays`, in the launcher.

@@ -22,7 +22,15 @@ A cluster whose stores first start more than a day after its first `init` needs 
 
 ## What failed, and what is left
 
-The bug remains during that first day. The machines' state and their clocks are then those of a true first start, so only something outside the bundles can tell the two apart. That means an operator's step at every first start. It would close the gap, but `up --wait` would no longer return on a new cluster, which breaks every script that follows the manual. That fix remains to be tried.
+The bug remains during that first day, and no fix can keep the manual of the released versions true. Take two runs, both within a day of `init`:
+
+| Run | What happens | What must follow |
+|---|---|---|
+| 1 | The bundles are copied, and `up` is run on the members' hosts and one store's. | They serve with no further step, as that manual says. |
+| 2 | The cluster runs, and its members are replaced. The same hosts are installed afresh, and `up` is run. The present members cannot reach them. | They serve nothing. |
+
+Those hosts have the same files and clocks in both runs, and get the same messages. So they act alike. A call from the present members would not arrive in run 2, and a shorter window only moves the boundary.
+Only a step by an operator at every first start, or storage that outlives the hosts, tells the runs apart. The first would make every existing installation script wait for good. The second is an archive, beside which an empty authority already serves nothing.
 
 ## Test
 

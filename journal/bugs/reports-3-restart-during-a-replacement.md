@@ -28,7 +28,7 @@ The first rule had no change of term. Spin loses an entry with it after two rest
 The tester proposed swapping the dead member for the newcomer in one step. Two lists in a row would then differ by two, and barriers rely on one.
 
 A survivor's crash before the newcomer votes is still [one crash of three with one dead](known-24-old-disks-cannot-be-told.md).
-Letting the store nodes vouch for that member remains to be tried. `SeatingTest.aSurvivorReturnsFromACrashWhileTheNewcomerIsCountedButHasNoVote` is expected to fail.
+`SeatingTest.aSurvivorReturnsFromACrashWhileTheNewcomerIsCountedButHasNoVote` is expected to fail.
 
 ## The second fix
 

@@ -14,7 +14,7 @@ The fix of open-2 guarded only the caller's answer.
 
 ## Fix
 
-A round of deliveries that has such a message first waits for the same witnesses. The case of one store with no archive [cannot be fixed](open-2-few-witnesses.md).
+A round of deliveries that has such a message first waits for the same witnesses.
 
 ## Cost
 

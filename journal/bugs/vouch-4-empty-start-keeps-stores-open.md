@@ -14,12 +14,12 @@ The empty authority gave the wiped nodes marks, so the recovery took them for su
 
 ## Fix
 
-A mark does not count if it is from a disk that was founded at another time than the recovered state. That needs the empty authority's disks to be among the sources.
+A mark does not count if it is from a disk that was founded at another time than the recovered state. At first that needed the empty authority's disks among the sources, so a second wipe brought the bug back. Each mark now names its issuer's founding.
 
 ## Cost
 
-None.
+A mark grows by 7 bytes.
 
 ## Test
 
-`LostFactsTest.marksFromAnAuthorityThatWasStartedEmptyDoNotKeepThemOpen`.
+`LostFactsTest.marksFromAnAuthorityThatWasStartedEmptyDoNotKeepThemOpen` and `norIfItsDisksHaveBeenWipedAgain`.

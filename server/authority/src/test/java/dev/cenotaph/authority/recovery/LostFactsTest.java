@@ -9,8 +9,10 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.SweepControl;
+import dev.cenotaph.protocol.v1.StartRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,16 @@ class LostFactsTest {
     }
     assertThat(found.recover().state().view().controls().holds().storesClosed().isPresent())
         .isEqualTo(closed);
+  }
+
+  @Test
+  void storesThatJoinedAfterTheBackupMayHaveBeenTheOnlyWitnesses() throws IOException {
+    before.apply(
+        Change.newBuilder().setStart(StartRequest.newBuilder().setNode("ledger-0").setBootId(1)));
+    found.images.clear();
+    found.backup(before).store("ledger-0", before.register("notes").register("files"));
+    found.configured.addAll(Set.of("notes-0", "files-0"));
+    assertThat(found.recover().state().view().controls().holds().storesClosed()).isPresent();
   }
 
   @Test
