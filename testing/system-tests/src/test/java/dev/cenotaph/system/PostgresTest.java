@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PostgresTest {
   @Test
   void fromExportToPurgeAndADeadAgent(@TempDir Path dir) throws Exception {
-    try (PostgresStage stage = new PostgresStage(dir);
+    try (PostgresStage stage = PostgresStage.withArchive(dir);
         Connection app = stage.server.connect("app")) {
       sql(app, Bank.customer("ann", 1500) + ";" + Bank.customer("bo", 3));
       TestCluster cluster = stage.cluster;
@@ -38,7 +38,7 @@ class PostgresTest {
 
   @Test
   void aRestoreFromBeforeTheAttachTurnsErasuresPartial(@TempDir Path dir) throws Exception {
-    try (PostgresStage stage = PostgresStage.withArchive(dir)) {
+    try (PostgresStage stage = new PostgresStage(dir)) {
       TestCluster cluster = stage.cluster;
       String id = cluster.erase("ann");
       cluster.awaitComplete(id);

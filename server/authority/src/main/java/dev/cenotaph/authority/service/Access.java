@@ -117,7 +117,8 @@ final class Access {
    */
   private static boolean isReliedOn(Change change, Outcome outcome) {
     Control control = change.getControl();
-    return outcome.getErased().getResultsList().stream().anyMatch(one -> one.getErasureId() > 0)
+    return outcome.getErased().getResultsList().stream()
+            .anyMatch(one -> one.getErasureId() > 0 || one.getHeldRequest() != 0)
         || change.hasReopen()
         || change.hasDeclare()
         || change.hasMove()

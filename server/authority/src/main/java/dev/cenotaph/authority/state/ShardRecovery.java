@@ -85,7 +85,7 @@ record ShardRecovery(List<ShardState> known, List<FenceCopyReply> running, long 
         answers.stream()
                 .filter(answer -> answer.getKnown().getAwaitsNoChange())
                 .map(FenceCopyReply::getFrom)
-                .anyMatch(copy -> copy.getNode().equals(first) && copy.getNumber() > 0)
+                .anyMatch(from -> from.getNode().equals(first) && from.getNumber() > 0)
             // An operator's accept-loss brings a copy in too, but only one that has begun a log.
             && answers.stream()
                 .allMatch(

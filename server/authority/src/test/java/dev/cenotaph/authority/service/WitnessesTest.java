@@ -252,6 +252,15 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
+  void norIsARequestThatWaitsCalledSaved() {
+    letElectorsFallSilent();
+    settled(hold());
+    assertUnconfirmed(
+        settled(authority.erase(List.of(change("ann", 0)), remote(), RequestTerms.NONE)),
+        "store nodes are silent");
+  }
+
+  @Test
   void anErasureIsAcknowledgedWhileTheStoreWithMostNodesIsDown() {
     letElectorsFallSilent();
     CompletableFuture<?> erasure = erasureBy(remote());
