@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.LoggerFactory;
@@ -75,7 +76,7 @@ public final class CommitFile implements AutoCloseable {
 
   private void write() {
     for (CopyId copy : List.copyOf(unwritten.keySet())) {
-      byte[] record = unwritten.remove(copy).toByteArray();
+      byte[] record = Objects.requireNonNull(unwritten.remove(copy)).toByteArray();
       ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
       sector.putInt(LENGTH_AT, record.length).put(RECORD_AT, record).putInt(0, checksum(sector));
       long number = sectors.computeIfAbsent(copy, first -> nextSector++);
