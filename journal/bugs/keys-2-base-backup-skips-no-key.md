@@ -14,7 +14,7 @@ On the same timeline, only a lower sequence showed the restore.
 
 ## Fix
 
-Each look that finds new keys raises a logged counter that only agents write. A lower count shows the restore.
+Each look that finds new keys raises a logged counter that only agents write. A lower count shows the restore. The rule of [keys-9](keys-9-crash-gives-keys-out-again.md) has since replaced that counter, and ended the cost below.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: with asynchronous commits, a crash gives keys out again
+# With asynchronous commits, a crash gave keys out again
 
 ## Found by
 
@@ -10,16 +10,19 @@ An app had `synchronous_commit = off`. After a crash Bob got the key of Ann's lo
 
 ## Cause
 
-A crash begins no timeline, and the sequence was not below what the agent had seen.
+The agent looked for signs of a loss: a new timeline, a loaded dump, a lower sequence or a lower counter. A crash need leave none.
 
 ## Fix
 
-None was tried, for lack of time. An unlogged table with one row would show a crash, after which the agent could advance the sequences.
+It now needs proof that nothing was lost. Each start of the server gets a row in the unlogged table `cenotaph.run`, and the authority records that row before any lease. A crash, a promotion and a base backup empty the table,
+and a cold copy lacks the newest row. If the row is missing, the agent skips keys. This replaces the counter of [keys-2](keys-2-base-backup-skips-no-key.md).
+
+A lease could also outlast a backend's crash, so apps would have used the keys before the agent came. A lease now counts only while that table is not empty.
 
 ## Cost
 
-None yet.
+Every crash skips at least 1,000 keys, and refuses those that apps had fetched in blocks. Planning a statement asks for one more file size, which was not measured.
 
 ## Test
 
-`FailoverTest.aCrashThatLosesUnflushedCommitsGivesNoKeyOutAgain`, which is expected to fail
+`FailoverTest.aCrashThatLosesUnflushedCommitsGivesNoKeyOutAgain` was an expected failure. See also `aLeaseDoesNotOutlastABackendsCrash` and `anAppThatSuppliesItsOwnKeysGoesOnAfterEachCrash`.

@@ -35,7 +35,16 @@ A node timed its lease by the monotonic clock alone, which stops while a machine
 In each row the holder sees the same in both runs. In the second, so does the new process: a first that is cut off looks like one whose machine is gone, after which a moved disk must serve.
 Making it wait out the lease saves no write. Refusing in the left column is having no lease, which a store can choose, as an app can with `withBarrier` or `PostgresFence.pass`.
 
-PostgreSQL's apps use no library, so the server's time of day is the only clock there. Its lease is a sequence, which a read-only transaction cannot set, so a reader cannot end it either.
+A PostgreSQL standby has only its time of day, and nothing on it can write, so nothing can end its lease for good.
+
+## A PostgreSQL primary
+
+A procedure in the server destroys each lease by the monotonic clock, even after the agent has died. It slept by `pg_sleep`, which goes by the time of day. After a step back it slept until the clock had caught up, and the
+lease then ran again for a moment. It now sleeps by a throttled `ANALYZE` of two empty pages, which does not read the time of day. That covers a paused agent too.
+
+Requiring a live session of the agent was rejected. It would close the database at each restart of an only agent, and would miss a paused one.
+
+`LeaseClockTest.alsoIfTheAgentIsDeadAndNobodyLooksUntilTheClockHasCaughtUp` steps a real server's clock with `libfaketime`. It replaces a test that moved the recorded times there and back with no time between, which left nothing to detect.
 
 ## Test
 

@@ -24,16 +24,20 @@ See there.
 
 `attach --after` now notes when it changed ids, and the agent counts that among the rules. A database from before it stays closed until it is attached, and the fault says to repeat the migration.
 
-## What is still open
+## Rows that an app moves
 
-An app can pass rows to another subject by `moves`. A restore from before that gives them back to their former owner, even if the later one is erased. Such a row has only what it
-had before the move.
+A restore from before a move gave the rows back to their former owner, even if the later one was erased. The fence now records who received a row and from whom, and the agent dates those records each second. When a receiver is erased,
+the authority gets that date. A database from before it stays closed until an administrator calls `cenotaph.accept_lost_moves`. Moves to live subjects close nothing.
 
-A fix remains to be tried. The agent could record outside the database that a move has happened, before it confirms an erasure. A database from before that would then stay closed, as it does
-for `attach --after`. Deleting by a record of the moved rows was rejected, since a row need have no key, and a restore can give its key to another.
+Each move costs one more insert. The database keeps a row for each pair of owners until either is erased. A backup is also held if the moved row was made after it, or if it was taken in the second before the move was dated.
+
+A move that is lost before the erasure reaches the database stays lost. The row is then the former owner's in the only history that is left, as if the erasure had been requested a moment later. A database
+that is attached afresh answers for no earlier move.
+
+Deleting by a record of the moved rows was rejected, since a row need have no key, and a restore can give its key to another.
 
 ## Test
 
 `ChangedIdsTest.noAppCanTakeHerRowsOutFromUnderTheIdThatHoldsAndBackupsKnow`.
 `GoingBackTest.soDoesOneFromBeforeAMigrationChangedIds`.
-`BeyondTheFenceTest.aRestoreFromBeforeRowsChangedHandsDoesNotUndoTheirErasure` is expected to fail.
+`LostMovesTest`, whose first case was an expected failure.

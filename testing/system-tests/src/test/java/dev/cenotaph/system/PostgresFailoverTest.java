@@ -1,5 +1,6 @@
 package dev.cenotaph.system;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +57,8 @@ class PostgresFailoverTest {
         first.awaitOutput("was promoted in the place of");
         assertThat(cluster.erasure(id).get("state").asText()).isNotEqualTo("complete");
         assertThat(old.sql("SELECT cenotaph.leased()")).containsExactly("f");
+        String alerts = cluster.look("/v1/alerts").expect(200).body();
+        expectedToFail("lens-9", () -> assertThat(alerts).contains("was promoted"));
 
         old.sql("SELECT cenotaph.reinstate()");
         cluster.awaitComplete(id);

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class History {
   private static final int PATIENCE_S = 5;
 
+  private static final String MOVES = "cenotaph.new_move, cenotaph.dated_move, cenotaph.history";
+
   private static final String HAS_MOVES =
       "SELECT EXISTS (TABLE cenotaph.new_move) OR EXISTS (TABLE cenotaph.dated_move)";
 
@@ -121,14 +123,22 @@ final class History {
 
   /** Returns once the authority knows of any rows that were passed to these subjects. */
   void noteMoves(Database.Link link, Targets targets) throws IOException {
-    if (link.acrossTables(sql -> sql.holds(HAS_MOVES))) {
-      KnownMoves moves = link.acrossTables(sql -> past.moves.with(sql, targets));
-      synchronized (this) {
-        past = new Past(past.served, moves);
-        send();
-      }
-      awaitKept();
-      link.acrossTables(
+    KnownMoves known = past.moves;
+    KnownMoves moves =
+        link.holding(MOVES, sql -> sql.holds(HAS_MOVES) ? known.with(sql, targets) : known);
+    synchronized (this) {
+      past = new Past(past.served, moves.equals(known) ? past.moves : moves.and(past.moves));
+      send();
+    }
+    awaitKept();
+  }
+
+  /** The same, once no writer can pass them any more. The database's own record then goes. */
+  void noteLastMoves(Database.Link link, Targets targets) throws IOException {
+    if (link.holding(MOVES, sql -> sql.holds(HAS_MOVES))) {
+      noteMoves(link, targets);
+      link.holding(
+          MOVES,
           sql -> {
             KnownMoves.forget(sql, targets);
             return true;
@@ -176,7 +186,7 @@ final class History {
   }
 
   private synchronized void save() throws IOException {
-    if (!past.equals(onDisk)) {
+    if (kept.isDone() && !past.equals(onDisk)) {
       memo.write(past);
       onDisk = past;
     }

@@ -21,13 +21,14 @@ record KnownMoves(long throughMs, List<String> givers) {
   private static final int GIVERS_NAMED = 10;
 
   private static final String DATE_THEIRS =
-      "SELECT cenotaph_private.date_moves(%s, ARRAY(SELECT unnest(erased) FROM w))";
+      "SELECT cenotaph_private.date_moves(%s, ARRAY(SELECT unnest(owners) FROM w))";
 
   /** Rows that go back to an erased giver are swept as that one's. */
   private static final String THEIRS =
       """
-      SELECT at_ms, array_remove(ARRAY[cenotaph_private.subject_of(nullif(giver, '?'))], NULL) AS givers
-      FROM w, cenotaph.dated_move WHERE receiver = ANY (w.erased) AND cenotaph_private.erased(ARRAY[giver]) = '{}'
+      SELECT at_ms, concat(CASE giver WHEN '?' THEN 'nobody' ELSE cenotaph_private.subject_of(giver) END,
+        ' in ', (SELECT relation FROM cenotaph.attached a WHERE a.id = m.attached))
+      FROM w, cenotaph.dated_move m WHERE receiver = ANY (w.owners) AND cenotaph_private.erased(ARRAY[giver]) = '{}'
       ORDER BY at_ms DESC LIMIT %s"""
           .formatted(GIVERS_NAMED);
 
@@ -45,12 +46,13 @@ record KnownMoves(long throughMs, List<String> givers) {
     return true;
   }
 
-  /** These, with the moves to subjects who are about to be swept. */
+  /** These, with the moves to subjects who are being erased. */
   KnownMoves with(Sql sql, Targets targets) throws SQLException {
     targets.run(sql, DATE_THEIRS.formatted(throughMs));
     return Stream.concat(
             targets
-                .query(sql, THEIRS, row -> new KnownMoves(row.getLong(1), Sql.texts(row, "givers")))
+                .query(
+                    sql, THEIRS, row -> new KnownMoves(row.getLong(1), List.of(row.getString(2))))
                 .stream(),
             Stream.of(this))
         .reduce(NONE, KnownMoves::and);

@@ -203,7 +203,7 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
                     POSITIONS,
                     row -> positions.merge(targets.get(row.getInt(1)), row.getLong(2), Math::max)));
     drain.await(positions);
-    history.noteMoves(link, Targets.of(targets));
+    history.noteLastMoves(link, Targets.of(targets));
     link.acrossTables(
         sql -> {
           SweepMarkers.requireHeard(sql, Targets.of(targets));
@@ -303,6 +303,12 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
 
   @Override
   public void install(List<Fence> added, LogHead through) throws IOException {
+    history.noteMoves(
+        fences,
+        Targets.of(
+            added.stream()
+                .map(fence -> new Target(fence.getSubject(), fence.getGeneration() - 1))
+                .toList()));
     fences.save(
         sql -> add(sql, added, through),
         "installed_by = pg_current_xact_id(), " + Unsharing.SPARE_READS);

@@ -30,9 +30,13 @@ CREATE TABLE cenotaph.history (
 -- A database that is attached afresh answers for no earlier move.
 INSERT INTO cenotaph.history (moves_through_ms) SELECT CASE WHEN node IS NULL THEN cenotaph.now_ms() ELSE 0 END FROM cenotaph.state;
 CREATE UNLOGGED TABLE cenotaph.run (id uuid NOT NULL DEFAULT gen_random_uuid(), epoch bigint NOT NULL, branch text NOT NULL);
-CREATE TABLE cenotaph.new_move (receiver text COLLATE "C" NOT NULL, giver text COLLATE "C" NOT NULL);
-CREATE TABLE cenotaph.dated_move (LIKE cenotaph.new_move, at_ms bigint NOT NULL, PRIMARY KEY (receiver, giver));
+CREATE TABLE cenotaph.new_move (receiver text COLLATE "C" NOT NULL, giver text COLLATE "C" NOT NULL, attached integer NOT NULL);
+CREATE TABLE cenotaph.dated_move (LIKE cenotaph.new_move, at_ms bigint NOT NULL, PRIMARY KEY (receiver, giver, attached));
 CREATE INDEX ON cenotaph.dated_move (giver);
+
+-- A publication of all tables would refuse changes to these.
+ALTER TABLE cenotaph.new_move REPLICA IDENTITY FULL;
+ALTER TABLE cenotaph.skipped_key REPLICA IDENTITY FULL;
 
 -- Two pages of nothing. See nap in lease.sql.
 CREATE TABLE cenotaph.pillow AS SELECT FROM generate_series(1, 300);

@@ -37,8 +37,8 @@ BEGIN
     WITH taken AS (DELETE FROM cenotaph.new_move WHERE ctid = ANY (ARRAY(
       SELECT ctid FROM cenotaph.new_move WHERE (receiver = ANY (receivers)) IS NOT FALSE
       LIMIT CASE WHEN receivers IS NULL THEN 10000 END)) RETURNING *)
-    INSERT INTO cenotaph.dated_move SELECT DISTINCT receiver, giver, date_ms FROM taken
-    ON CONFLICT (receiver, giver) DO UPDATE SET at_ms = excluded.at_ms;
+    INSERT INTO cenotaph.dated_move SELECT DISTINCT receiver, giver, attached, date_ms FROM taken
+    ON CONFLICT (receiver, giver, attached) DO UPDATE SET at_ms = excluded.at_ms;
   END IF;
 END $$;
 

@@ -127,10 +127,10 @@ BEGIN
     ELSE cenotaph_private.inherit(joined, 'carry', attached) END;
 END $$;
 
--- Records who gets a row, and from whom. See date_moves in history.sql.
-CREATE OR REPLACE FUNCTION cenotaph_private.record_move(was text[], now text[]) RETURNS void LANGUAGE plpgsql AS $$
+-- Records who gets a row, and from whom, which is "?" if it was nobody's. See date_moves in history.sql.
+CREATE OR REPLACE FUNCTION cenotaph_private.record_move(was text[], now text[], attached integer) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO cenotaph.new_move SELECT receiver, coalesce(giver, '?')
+  INSERT INTO cenotaph.new_move SELECT receiver, coalesce(giver, '?'), attached
   FROM unnest(now) receiver LEFT JOIN unnest(was) giver ON true WHERE receiver <> ALL (was || '{?}');
 END $$;
 
@@ -138,8 +138,8 @@ END $$;
 CREATE OR REPLACE FUNCTION cenotaph_private.allow_move(was text[], now text[], moves boolean, attached integer)
 RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-  IF moves AND pg_trigger_depth() = 1 AND was IS DISTINCT FROM now THEN
-    PERFORM cenotaph_private.record_move(was, now);
+  IF was <> now AND (moves OR was = '{}') THEN
+    PERFORM cenotaph_private.record_move(was, now, attached);
   END IF;
   IF was = now OR was <@ '{?}' THEN
     RETURN true;
@@ -213,6 +213,9 @@ BEGIN
   ELSIF erased = was AND (erased <> '{}' OR (held <> '{}' AND cenotaph_private.live(held) = '{}'))
       AND cenotaph_private.minus(cenotaph_private.live(gained), '{?}') <> '{}' THEN
     PERFORM cenotaph_private.refuse_referrer(live[1], attached);
+  END IF;
+  IF held = '{}' THEN
+    PERFORM cenotaph_private.record_move(held, gained, attached);
   END IF;
   -- A referrer whose owner was erased after it was judged still takes a row of nobody's along.
   RETURN CASE WHEN live IS NOT NULL THEN cenotaph_private.tidy(erased || live)

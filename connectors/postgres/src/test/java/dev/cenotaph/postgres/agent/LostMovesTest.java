@@ -34,7 +34,7 @@ class LostMovesTest extends AttachedBank {
 
     assertFails("CE002", app, READ);
     String fault = String.join("", faultDetails());
-    assertThat(fault).contains("[bo]");
+    assertThat(fault).contains("[bo in public.notes]");
     server.sql("DELETE FROM notes WHERE customer = 'bo'");
     server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
     store.engine().grant(() -> Duration.ofMinutes(1));
@@ -54,6 +54,54 @@ class LostMovesTest extends AttachedBank {
     open();
 
     assertFails("CE002", app, READ);
+  }
+
+  @Test
+  void norDoesOneBetweenTheAcknowledgementAndTheSweep() throws Exception {
+    server.dump();
+    sql(app, MOVE);
+    fence("cy", 2);
+
+    restore();
+
+    assertFails("CE002", app, READ);
+  }
+
+  @Test
+  void aMoveThatCommitsAfterTheFenceCounts() throws Exception {
+    server.dump();
+    sql(app, "BEGIN; " + MOVE);
+    fence("cy", 2);
+    sql(app, "COMMIT");
+    sweep("cy", 100);
+
+    restore();
+
+    assertFails("CE002", app, READ);
+  }
+
+  @Test
+  void soDoesAClaimOfNobodysRowInATableThatDoesNotMove() throws Exception {
+    add(
+        "CREATE TABLE carts (who text); INSERT INTO carts VALUES (NULL)",
+        "{\"name\": \"public.carts\", \"subject\": \"who\"}");
+    server.dump();
+    sql(app, "UPDATE carts SET who = 'cy'");
+    erase("cy");
+
+    restore();
+
+    assertFails("CE002", app, "TABLE carts");
+    assertThat(faultDetails()).anyMatch(fault -> fault.contains("nobody in public.carts"));
+  }
+
+  @Test
+  void aPublicationOfAllTablesStopsNoErasure() throws Exception {
+    sql(app, MOVE);
+    server.sql(
+        "ALTER TABLE notes REPLICA IDENTITY FULL; CREATE PUBLICATION everything FOR ALL TABLES");
+
+    assertThat(erase("cy")).isOne();
   }
 
   @Test
@@ -83,7 +131,7 @@ class LostMovesTest extends AttachedBank {
   }
 
   @Test
-  void noSweepGoesAheadOfTheAuthoritysRecord() throws Exception {
+  void noErasureGoesAheadOfTheAuthoritysRecord() throws Exception {
     sql(app, MOVE);
     store.engine().inherit(history, newest -> new CompletableFuture<>());
 
