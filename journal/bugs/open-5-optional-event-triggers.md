@@ -19,7 +19,7 @@ lose access by that, the view stays a fault, and gets its owner's rights back on
 
 A read through such a view is also refused, with no agent. The planner works out the constant expressions in a table's extended statistics for
 every plan, whether or not a policy applies. So each table with a view gets a statistics object on `refuse_open_views()`. That function fails
-the plan if the session holds a lock on a view that is open to its role. A plan that was made earlier still has the policy in it.
+the plan if the session holds a lock on a view that is open to apps. A plan that was made earlier still has the policy in it.
 
 ## Cost
 

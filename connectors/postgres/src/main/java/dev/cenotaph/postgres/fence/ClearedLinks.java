@@ -1,22 +1,24 @@
 package dev.cenotaph.postgres.fence;
 
 import dev.cenotaph.postgres.catalog.Schema;
+import dev.cenotaph.postgres.model.Column;
 import dev.cenotaph.postgres.model.Link;
+import dev.cenotaph.postgres.model.Owners;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.Quote;
 import dev.cenotaph.postgres.model.Template;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Fills in table/let-go.sql, for a table that moves. */
 final class ClearedLinks {
-  /** The setting has a migration run it first. See postpone in event-triggers.sql. */
   private static final String TRIGGER =
       """
-      AFTER UPDATE ON ${member} ${at_commit} FOR EACH ROW
-      WHEN (${had_key} AND NOT ${has_key} AND NEW.${stamp} <> '{}' AND pg_trigger_depth() = 0 AND NOT cenotaph.sweeping()
-        AND set_config('cenotaph.pending', 'on', true) <> '') EXECUTE FUNCTION ${function}()""";
+      AFTER UPDATE ON ${member} FOR EACH ROW
+      WHEN (${had_key} AND NOT ${has_key} AND NEW.${stamp} <> '{}' AND pg_trigger_depth() = 0 AND NOT cenotaph.sweeping())
+      EXECUTE FUNCTION ${function}_later()""";
 
   private ClearedLinks() {}
 
@@ -27,6 +29,11 @@ final class ClearedLinks {
         link ->
             Scripts.template("let-go", table)
                 .with("function", function(link))
+                .with("link", link.id())
+                .with("old_owners", Owners.of(table, "OLD"))
+                .with("key", Quote.list(key(link), c -> Quote.text(c.name()) + ", " + c.in("OLD")))
+                .with("key_columns", Quote.list(key(link), ClearedLinks::definition))
+                .with("stamped", Owners.stamped(link, "t", "link.owners[1]"))
                 .with("parent_stays", parentStays(schema, link))
                 .with("stamp", link.stamp().sql())
                 .with("has_key", link.present("t"))
@@ -40,7 +47,6 @@ final class ClearedLinks {
       triggers.put(
           "zzz_cen_let_go_" + link.number(),
           Scripts.withTable(Template.of(TRIGGER), table)
-              .with("at_commit", Scripts.AT_COMMIT)
               .with("had_key", link.present("OLD"))
               .with("has_key", link.present("NEW"))
               .with("stamp", link.stamp().sql())
@@ -56,17 +62,27 @@ final class ClearedLinks {
         .toList();
   }
 
+  private static List<Column> key(Link link) {
+    List<Column> tested = link instanceof Link.Join join ? join.conditionColumns() : List.of();
+    return Stream.concat(link.columns().stream(), tested.stream()).distinct().toList();
+  }
+
+  /** A bare "character" would have a length of one. */
+  private static String definition(Column column) {
+    return column.sql() + " " + (column.type().equals("character") ? "bpchar" : column.type());
+  }
+
   /** A subject column leads to the rows that its foreign keys refer to. */
   private static String parentStays(Schema schema, Link link) {
     String exists = "EXISTS (SELECT FROM %s p WHERE %s)";
     return link instanceof Link.Join join
-        ? exists.formatted(join.target().tracked(), join.finds("OLD", "p"))
+        ? exists.formatted(join.target().tracked(), join.finds("was", "p"))
         : Quote.all(
             schema.foreignKeys.stream()
                 .filter(key -> key.child() == link.table() && key.parentParts().isEmpty())
                 .filter(key -> key.childColumns().equals(List.of(link.name())))
                 .toList(),
-            key -> exists.formatted(key.parent().tracked(), key.refers("OLD", "p")));
+            key -> exists.formatted(key.parent().tracked(), key.refers("was", "p")));
   }
 
   private static String function(Link link) {

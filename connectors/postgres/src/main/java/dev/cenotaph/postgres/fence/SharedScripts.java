@@ -22,6 +22,7 @@ public final class SharedScripts {
           "owners",
           "stamping",
           "swept-keys",
+          "cleared-links",
           "fenced-columns",
           "undated",
           "trial",

@@ -1,7 +1,5 @@
 package dev.cenotaph.postgres.sweep;
 
-import static com.google.common.collect.Iterables.getLast;
-
 import com.google.common.collect.ObjectArrays;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Table;
@@ -101,7 +99,7 @@ final class Blanking {
     for (int i = 0; i < others.size(); i++) {
       String old = was.others.get(i);
       boolean comesBack = thereAndBack.size() == 3 && thereAndBack.get(2).others.get(i).equals(old);
-      String value = (comesBack ? thereAndBack.get(1) : getLast(blind)).others.get(i);
+      String value = (comesBack ? thereAndBack.get(1) : last(blind)).others.get(i);
       if (!value.equals(old)) {
         copies.append(", ").append(others.get(i)).append(" = ").append(value);
       }
@@ -130,9 +128,13 @@ final class Blanking {
 
   private void change(List<Version> versions, String statement, Object... values)
       throws SQLException {
-    Object place = new String[] {getLast(versions).place};
+    Object place = new String[] {last(versions).place};
     versions.addAll(
         read(of(statement, "") + " RETURNING " + fields(), ObjectArrays.concat(values, place)));
+  }
+
+  private static Version last(List<Version> versions) {
+    return versions.get(versions.size() - 1);
   }
 
   private List<Version> read(String query, Object... values) throws SQLException {

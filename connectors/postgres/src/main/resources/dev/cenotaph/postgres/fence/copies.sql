@@ -40,37 +40,62 @@ BEGIN
     RETURN now::numeric IN (0, txid_current()) OR present @> now::numeric OR present @> now::numeric / 1000
       OR was IN ((now::numeric - 1)::text, (now::numeric + 1)::text);
   ELSIF ARRAY[type.oid, type.typbasetype] && '{timestamp, timestamptz}'::regtype[]::oid[] THEN
-    -- A time that is reckoned from now(), or is in another zone, has its microseconds.
+    -- A time that is reckoned from now(), or is in another zone, has its microseconds unless it was rounded.
     RETURN present @> extract(epoch FROM now::timestamptz) OR present @> extract(epoch FROM now::timestamp)
-      OR nullif(lower(present) % 1, 0) = extract(epoch FROM now::timestamp) % 1;
+      OR nullif(lower(present) % 1, 0) = extract(epoch FROM now::timestamp) % 1
+      OR now::timestamptz IN (SELECT date_trunc(unit, pg_catalog.now()) FROM unnest('{minute, hour, day}'::text[]) unit)
+      OR type.oid = 'timestamp'::regtype AND EXISTS (
+        SELECT FROM generate_series(0, 5) digits, abs(extract(epoch FROM now::timestamp) - round(lower(present) + 1, digits)) zone
+        WHERE zone % 900 = 0 AND zone <= 14 * 3600);
   END IF;
   RETURN type.typcategory = 'B' AND now = 'false';
 END $$;
 
+-- A value as a number, or null if it is not an amount.
+CREATE OR REPLACE FUNCTION cenotaph_private.amount(type regtype, value text) RETURNS numeric STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  IF type = 'money'::regtype THEN
+    RETURN value::money::numeric;
+  ELSIF type = 'interval'::regtype THEN
+    RETURN extract(epoch FROM value::interval);
+  END IF;
+  RETURN substring(value FROM '^-?[0-9]+(?:[.][0-9]+)?$');
+END $$;
+
 -- Whether the code keeps a number as a total, so that its change takes the erased amount out. A total that may be
 -- negative can grow by that, and is known by a trigger which adds to it.
-CREATE OR REPLACE FUNCTION cenotaph_private.lessens_total(name name, was text, now text, code text) RETURNS boolean
+CREATE OR REPLACE FUNCTION cenotaph_private.lessens_total(name name, was numeric, now numeric, code text) RETURNS boolean
 STABLE LANGUAGE plpgsql SET standard_conforming_strings = on AS $$
 DECLARE
   total text := '"?' || regexp_replace(name, '(\W)', '\\\1', 'g') || '"?\s*';
-  becomes text := '\W' || total || ':?=(coalesce|greatest|select|[\s(0,])*';
+  becomes text := '\W' || total || ':?=(coalesce|greatest|round|select|[\s(0,])*';
   itself text := '([\w"]+\.)?' || total || '(,\s*0\s*\)\s*)?';
 BEGIN
-  IF (was || ' ' || now ~ '^-?[0-9.]+ -?[0-9.]+$') IS NOT TRUE THEN
+  IF was + now IS NULL THEN
     RETURN false;
-  ELSIF now::numeric BETWEEN SYMMETRIC 0 AND was::numeric THEN
+  ELSIF now BETWEEN SYMMETRIC 0 AND was THEN
     RETURN code ~* (becomes || '(' || itself || '[-+]|(sum|count)\s*\()');
   END IF;
   RETURN code ~* (becomes || itself || '-') AND EXISTS (
     SELECT FROM pg_proc WHERE oid IN (SELECT tgfoid FROM pg_trigger) AND prosrc ~* (becomes || itself || '\+'));
 END $$;
 
--- Whether some triggers learn nothing of the old row, except whether a column has changed, and read no other.
-CREATE OR REPLACE FUNCTION cenotaph_private.reads_only_new(code text[]) RETURNS boolean STABLE LANGUAGE plpgsql
+-- Whether the code's inserts give a column no value.
+CREATE OR REPLACE FUNCTION cenotaph_private.leaves_default(name name, code text) RETURNS boolean STABLE LANGUAGE plpgsql
 SET standard_conforming_strings = on AS $$
 BEGIN
-  RETURN NOT EXISTS (SELECT FROM unnest(code) piece WHERE piece !~* '\mbegin\M.*\mreturn\M'
-    OR regexp_replace(piece, '\mdistinct\s+from\s+old\M|\mold\.\w+\s+is\s+distinct\s+from\M', '', 'gi') ~* '\m(old|from|table|returning|execute)\M'
+  RETURN code !~* format('\minsert\s+into\s+[^\s(]+(\s+as\s+\w+)?(\s*\([^)]*\m%1$s\M|\s+(select|table|with|overriding|values(?!\s*\(\s*default))\M)'
+    '|\mnew\."?%1$s"?\s*:?=|\mexecute\M', regexp_replace(name, '(\W)', '\\\1', 'g'));
+END $$;
+
+-- Whether some triggers read no other row, and of the old one only the columns that stay, or whether a column has changed.
+CREATE OR REPLACE FUNCTION cenotaph_private.reads_only_new(code text[], staying name[]) RETURNS boolean STABLE LANGUAGE plpgsql
+SET standard_conforming_strings = on AS $$
+BEGIN
+  RETURN NOT EXISTS (SELECT FROM unnest(code) source, regexp_replace(source, '(''[^'']*'')|--[^\n]*|/\*(?:[^*]|\*(?!/))*\*/'
+      '|\mdistinct\s+from\s+old\M|\mold\.\w+\s+is\s+distinct\s+from\M', '\1 ', 'gi') piece
+    WHERE piece !~* '\mbegin\M.*\mreturn\M' OR piece ~* '\m(from|table|returning|execute)\M'
+    OR EXISTS (SELECT FROM regexp_matches(piece, '\mold\M(?:\."?(\w+))?', 'gi') used WHERE (used[1]::name = ANY (staying)) IS NOT TRUE)
     OR EXISTS (SELECT FROM regexp_matches(piece, '(\w+)"?\s*\(', 'g') called
       JOIN pg_proc ON proname IN (called[1]::name, lower(called[1])::name) AND oid >= 16384
       WHERE prolang <> (SELECT l.oid FROM pg_language l WHERE lanname = 'c')));
@@ -100,24 +125,27 @@ BEGIN
     AND attname !~ '^cenotaph_(generation|owner|anonymized|moved)';
   EXECUTE format('SELECT (SELECT ARRAY[%1$s]::text[] FROM (SELECT ($1).*) t), (SELECT ARRAY[%1$s]::text[] FROM (SELECT ($2).*) t)', fields)
     INTO olds, news USING was, now;
-  FOR change IN SELECT c.*, format('%s.%I', a.relation, name) AS place, CASE WHEN is_new THEN pg_get_expr(adbin, adrelid) END AS by_default,
-        is_new AND (attidentity <> ''
-          OR NOT may_be_history AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND attnum = ANY (conkey))) AS is_key
+  FOR change IN SELECT c.*, atttypid AS type, format('%s.%I', a.relation, name) AS place, CASE WHEN is_new THEN pg_get_expr(adbin, adrelid) END AS by_default,
+        is_new AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '(nextval|uuid[a-z0-9_]*|random[a-z_]*)[(]') AS is_generated,
+        is_new AND NOT may_be_history AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND attnum = ANY (conkey)) AS is_key
       FROM unnest(names, olds, news) c (name, old, new) JOIN pg_attribute ON attrelid = part AND attname = name
       JOIN pg_type t ON t.oid = atttypid JOIN cenotaph.attached a ON a.id = table_id LEFT JOIN pg_attrdef ON adrelid = part AND adnum = attnum
       WHERE c.new IS NOT NULL AND c.new IS DISTINCT FROM c.old AND cenotaph_private.tells_nothing(t, c.old, c.new) IS NOT TRUE LOOP
-    CONTINUE WHEN change.is_key OR change.by_default ~ '(nextval|uuid[a-z0-9_]*|random[a-z_]*)[(]' OR change.place IN (TABLE cenotaph.accepted);
+    CONTINUE WHEN change.is_key OR change.place IN (TABLE cenotaph.accepted);
     IF code IS NULL THEN
       GET DIAGNOSTICS context = PG_CONTEXT;
       code := cenotaph_private.writing_code(part, context);
-      EXIT WHEN pg_trigger_depth() = 1 AND cenotaph_private.reads_only_new(code);
+      EXIT WHEN pg_trigger_depth() = 1 AND cenotaph_private.reads_only_new(code,
+        ARRAY(SELECT unnest(names) EXCEPT SELECT unnest(columns) FROM cenotaph.attached WHERE id = table_id));
       known := cenotaph_private.own_words(code) || cenotaph_private.words(
         (SELECT string_agg(c.new, ' ') FROM unnest(olds, news) c (old, new) WHERE c.old = c.new AND c.new <> 'true'));
     END IF;
+    CONTINUE WHEN change.is_generated AND cenotaph_private.leaves_default(change.name, array_to_string(code, ';'));
     IF NOT (cenotaph_private.words(replace(replace(replace(change.new,
           pg_catalog.now()::text, ''), to_json(pg_catalog.now()) #>> '{}', ''), current_date::text, ''))
         <@ (known || cenotaph_private.words(change.old) || cenotaph_private.own_words(ARRAY[change.by_default]))
-        OR cenotaph_private.lessens_total(change.name, change.old, change.new, array_to_string(code, ';'))) THEN
+        OR cenotaph_private.lessens_total(change.name, cenotaph_private.amount(change.type, change.old),
+          cenotaph_private.amount(change.type, change.new), array_to_string(code, ';'))) THEN
       doubtful := doubtful || change.place;
     END IF;
   END LOOP;

@@ -13,7 +13,7 @@ CREATE UNLOGGED TABLE IF NOT EXISTS cenotaph.postponed (attached integer NOT NUL
 CREATE OR REPLACE FUNCTION cenotaph_private.postpone() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   triggers text := (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ') FROM pg_constraint
-    WHERE contype = 't' AND conname ~ '^(zzz_cen_settle|!cenotaph_late_at_commit|zzz_cen_let_go_[0-9]+)$');
+    WHERE contype = 't' AND conname IN ('zzz_cen_settle', '!cenotaph_late_at_commit'));
 BEGIN
   IF triggers IS NOT NULL THEN
     PERFORM set_config('cenotaph.postponed', '{}', true);
@@ -106,6 +106,7 @@ BEGIN
     IF TG_TAG !~ 'ALTER TABLE|POLICY|TRIGGER' THEN
       RETURN;
     END IF;
+    PERFORM cenotaph_private.fit_older_partitions(statements);
     -- Turning it on again for these only repairs the fence.
     PERFORM set_config('cenotaph.unsecured', ARRAY(SELECT c.oid FROM cenotaph.member
       JOIN pg_class c ON c.oid = relation WHERE NOT (relrowsecurity AND relforcerowsecurity))::text, true);

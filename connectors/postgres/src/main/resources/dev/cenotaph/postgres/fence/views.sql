@@ -64,12 +64,12 @@ BEGIN
         SELECT v.* FROM pg_rewrite r JOIN pg_class v ON v.oid = ev_class WHERE r.oid = objid AND relkind = 'v'
           AND NOT cenotaph_private.has_invokers_rights(reloptions) OFFSET 0) v
       WHERE stxnamespace = 'cenotaph_private'::regnamespace AND (SELECT rolsuper OR rolbypassrls FROM pg_roles o WHERE o.oid = relowner) LOOP
-    CONTINUE WHEN NOT (has_any_column_privilege(cenotaph_private.caller(), suspect, 'SELECT') OR EXISTS (
+    CONTINUE WHEN NOT (EXISTS (SELECT FROM pg_roles u WHERE NOT (rolsuper OR rolbypassrls) AND rolname !~ '^pg_'
+      AND has_any_column_privilege(u.oid, suspect, 'SELECT')) OR EXISTS (
       SELECT FROM pg_depend JOIN pg_rewrite r ON r.oid = objid AND ev_class <> suspect
       WHERE refclassid = 'pg_class'::regclass AND refobjid = suspect AND classid = 'pg_rewrite'::regclass));
     CONTINUE WHEN NOT (cenotaph_private.caller_is_bound() AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = suspect));
-    IF EXISTS (SELECT FROM cenotaph_private.open_view
-        WHERE relation = suspect AND privilege = 'SELECT' AND pg_get_userbyid(role) = cenotaph_private.caller()) THEN
+    IF EXISTS (SELECT FROM cenotaph_private.open_view WHERE relation = suspect AND privilege = 'SELECT') THEN
       PERFORM cenotaph_private.refuse_view(suspect);
     END IF;
   END LOOP;

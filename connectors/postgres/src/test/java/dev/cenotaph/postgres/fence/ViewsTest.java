@@ -96,6 +96,18 @@ class ViewsTest extends AttachedBank {
   }
 
   @Test
+  void soIsOneThatAFunctionReadsForTheApp() throws Exception {
+    server.sql(
+        """
+        CREATE ROLE maker; CREATE ROLE api; GRANT SELECT ON notes TO maker;
+        CREATE VIEW jotter AS SELECT body FROM notes; ALTER VIEW jotter OWNER TO maker; GRANT SELECT ON jotter TO api;
+        CREATE FUNCTION report() RETURNS SETOF text LANGUAGE sql SECURITY DEFINER AS 'TABLE public.jotter';
+        ALTER FUNCTION report OWNER TO api; ALTER ROLE maker BYPASSRLS""");
+
+    assertFails("42501", app, "SELECT report()");
+  }
+
+  @Test
   void aTableWithAViewIsCopiedAnalyzedAndDropped() throws Exception {
     server.sql(OPEN + "; CREATE TABLE copy (LIKE notes INCLUDING ALL); ANALYZE notes, copy");
     assertThat(sql(app, "SELECT body FROM notes GROUP BY body")).hasSize(2);

@@ -108,29 +108,46 @@ class MovesTest extends AttachedBank {
   }
 
   /** These are the statements of Django's SET_NULL, and of Rails' nullify. */
-  @Test
-  void norThereIfItsTransactionDeletesWhatItLedTo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "SET CONSTRAINTS ALL IMMEDIATE", "CREATE INDEX ON notes (body)"})
+  void norThereIfItsTransactionDeletesWhatItLedTo(String between) throws Exception {
     add(
         "INSERT INTO accounts VALUES ('pat'), ('kim'); ALTER TABLE pots ADD FOREIGN KEY (who) REFERENCES accounts",
         """
         {"name": "public.entries", "via": {"table": "public.pots", "on": {"pot": "id"}}, "moves": true}""");
 
     sql(
-        app,
+        between.startsWith("CREATE") ? connect("postgres") : app,
         """
-        BEGIN; UPDATE pots SET who = NULL WHERE id = 1; DELETE FROM accounts WHERE customer = 'pat'; COMMIT;
-        BEGIN; UPDATE entries SET pot = NULL WHERE pot = 2; DELETE FROM pots WHERE id = 2; COMMIT""");
+        BEGIN; UPDATE pots SET who = NULL WHERE id = 1; %1$s; DELETE FROM accounts WHERE customer = 'pat'; COMMIT;
+        BEGIN; %1$s; UPDATE entries SET pot = NULL WHERE pot = 2; %1$s; DELETE FROM pots WHERE id = 2; COMMIT"""
+            .formatted(between));
 
     assertThat(List.of(erase("pat"), erase("kim"))).containsExactly(3L, 3L);
     assertThat(sql(app, "TABLE slips")).isEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE pots SET cents = 1", "ALTER TABLE pots ALTER cents TYPE bigint"})
+  @ValueSource(
+      strings = {
+        "UPDATE pots SET cents = 1",
+        "SET CONSTRAINTS ALL IMMEDIATE",
+        "ALTER TABLE pots ALTER cents TYPE bigint"
+      })
   void aRowBecomesNobodysThoughItsTransactionGoesOn(String more) throws Exception {
     server.sql("BEGIN; UPDATE pots SET who = NULL WHERE id = 1;" + more + "; COMMIT");
 
     assertThat(erase("pat")).isZero();
+  }
+
+  @Test
+  void andThoughItsOwnerIsErasedBeforeTheCommit() throws Exception {
+    sql(app, "BEGIN; UPDATE pots SET who = NULL WHERE id = 1");
+    fence("pat", 2);
+    sql(app, "COMMIT");
+
+    assertThat(sweep("pat", 9)).isZero();
+    assertThat(sql(app, "SELECT id FROM slips")).contains("100");
   }
 
   @Test

@@ -21,7 +21,7 @@ class CopiedValuesTest extends AttachedBank {
     add(
         """
         CREATE TABLE tickets (id int PRIMARY KEY, who text, title text, news text, total numeric DEFAULT 1000,
-          flag boolean, at timestamptz, utc timestamp(0), day date, words tsvector);
+          flag boolean, at timestamptz, utc timestamp(0), day date, words tsvector, cash money DEFAULT 1000, spent interval DEFAULT '1000 min');
         CREATE TABLE files (ticket int, name text, state text, size int, secret boolean DEFAULT true, at timestamptz DEFAULT '2020-02-03');
         INSERT INTO files VALUES (1, 'Debts.pdf', 'closed', 700);
         INSERT INTO tickets VALUES (1, 'ann', 'My divorce', 'opened'), (2, 'bo', 'Hello', 'closed');
@@ -72,6 +72,7 @@ class CopiedValuesTest extends AttachedBank {
         "total = OLD.size",
         "total = total + OLD.size",
         "total = total - 1000 - OLD.size",
+        "cash = OLD.size::money",
         "flag = OLD.secret",
         "at = OLD.at",
         "day = OLD.at",
@@ -86,6 +87,12 @@ class CopiedValuesTest extends AttachedBank {
   void soDoesOneInALiveSubjectsNewRow() throws Exception {
     afterDelete("INSERT INTO offers (who, body) VALUES ('bo', OLD.name)");
     assertRefused("public.offers.body");
+  }
+
+  @Test
+  void evenInPlaceOfARandomDefault() throws Exception {
+    afterDelete("INSERT INTO offers (who, token) VALUES ('bo', md5(OLD.name)::uuid)");
+    assertRefused("public.offers.token");
   }
 
   @Test
@@ -139,6 +146,9 @@ class CopiedValuesTest extends AttachedBank {
           total = coalesce(tickets.total, 0) - OLD.size; total = 300
           total = (SELECT sum(size) + 25 FROM files); total IS NULL
           total = extract(epoch FROM clock_timestamp()) * 1000; total > 1e12
+          total = round(total - OLD.size, 2); total = 300
+          cash = cash - OLD.size::money, spent = spent - OLD.size * interval '1 min'; cash = 300::money AND spent = '5 h'
+          utc = now() AT TIME ZONE 'Asia/Kolkata', at = date_trunc('hour', now()); num_nulls(at, utc) = 0
           flag = true; flag
           flag = EXISTS (TABLE files); NOT flag
           at = clock_timestamp(), utc = now() AT TIME ZONE 'utc', day = now(); num_nulls(at, utc, day) = 0
@@ -197,7 +207,9 @@ class CopiedValuesTest extends AttachedBank {
   void soIsAnythingFromATriggerThatReadsOnlyTheClearedRow() throws Exception {
     trigger(
         "BEFORE UPDATE ON tickets",
-        "IF NEW.title IS DISTINCT FROM OLD.title THEN NEW.news := md5(concat(NEW.id, NEW.title)); END IF; RETURN NEW");
+        """
+        NEW.total := OLD.total + 1; -- The rest comes from the row.
+        IF NEW.title IS DISTINCT FROM OLD.title THEN NEW.news := md5(concat(NEW.id, NEW.title)); END IF; RETURN NEW""");
     erase("ann");
     assertThat(sql(app, "SELECT id FROM tickets WHERE news = md5('1')")).containsExactly("1");
   }
