@@ -51,7 +51,7 @@ class PostgresFaultsTest {
   @Test
   void thePromisesHoldThroughCrashesAndRestores(@TempDir Path dir) throws Exception {
     ExecutorService threads = Executors.newCachedThreadPool();
-    try (PostgresStage opened = new PostgresStage(dir)) {
+    try (PostgresStage opened = PostgresStage.withArchive(dir)) {
       stage = opened;
       List<Future<?>> clients = new ArrayList<>();
       for (String level : List.of("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")) {
@@ -76,7 +76,7 @@ class PostgresFaultsTest {
   /** The run above meets such refusals only by chance, because it reads before it writes. */
   @Test
   void rowsRefusedWhileClosedAreAuditedAfterARestore(@TempDir Path dir) throws Exception {
-    try (PostgresStage opened = PostgresStage.withArchive(dir)) {
+    try (PostgresStage opened = new PostgresStage(dir)) {
       stage = opened;
       stage.server.baseBackup();
       stage.cluster.node("authority-0").kill();
