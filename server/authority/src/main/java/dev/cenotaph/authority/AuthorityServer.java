@@ -181,6 +181,7 @@ public final class AuthorityServer implements AutoCloseable {
     replication.startBeside(() -> own(HttpServer.start(node, ready, routes)));
     if (archiver != null) {
       archiver.start();
+      logic.watchArchive(archiver::stalled);
       changes.execute(
           new ArchivePoll(changes, () -> members.known().names(), archivedBy, archived)::poll);
     } else {

@@ -34,6 +34,7 @@ class TotalLossTest extends RecoveryFixture {
       cluster.restart(node);
     }
     soon().until(() -> standing("authority-0").path("problem").asText().contains("does not exist"));
+    soon().until(() -> cluster.look("/v1/health").body().contains("archive_out"));
     Files.createDirectory(archive);
     awaitArchived();
     command("backup", LEDGER);

@@ -43,6 +43,7 @@ public final class Archiver implements AutoCloseable {
   private static final String BACKUP_FAILED = "The last backup failed; the node's log says why";
   private static final int RETRY_BACKUP_S = 30;
   private static final Duration FLUSH_WITHIN = Duration.ofSeconds(2);
+  private static final Duration STALLED_AFTER = Duration.ofSeconds(10);
   private static final Duration STOP_WITHIN = Duration.ofSeconds(4);
 
   /** Writes a backup of the node to a file. */
@@ -126,6 +127,11 @@ public final class Archiver implements AutoCloseable {
   /** How long ago the archive last had every committed command, or else since the node started. */
   Duration lag() {
     return Duration.ofNanos(System.nanoTime() - currentAtNanos);
+  }
+
+  /** Whether it has lagged for so long that a change would wait for it in vain. */
+  public boolean stalled() {
+    return lag().compareTo(STALLED_AFTER) > 0;
   }
 
   /** Why the last attempt left the archive behind, if it did. */

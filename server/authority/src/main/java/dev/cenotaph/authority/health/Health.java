@@ -51,7 +51,8 @@ record Health(
   /**
    * {@code nodes} includes the authority's, of which {@code hasMajority} says whether enough serve.
    */
-  static Health of(List<NodeHealth> nodes, boolean hasMajority, Records records) {
+  static Health of(
+      List<NodeHealth> nodes, boolean hasMajority, boolean archiveOut, Records records) {
     List<ShardHealth> shards = shards(Maps.uniqueIndex(nodes, NodeHealth::name), records.shards);
     List<Trouble> troubles = new ArrayList<>();
     records.whyNoErasures.ifPresent(
@@ -62,6 +63,11 @@ record Health(
           Trouble.ofCluster(
               "authority_out",
               "No majority of the authority serves, as far as this node can see. Start its members, and check that they reach each other's gRPC and Raft ports"));
+    } else if (archiveOut) {
+      troubles.add(
+          Trouble.ofCluster(
+              "archive_out",
+              "No member's archive keeps up, so no erasure is acknowledged. \"cenotaph archive status\" says why"));
     }
     List<NodeHealth> hubs = nodes.stream().filter(node -> Hubs.LABEL.equals(node.store())).toList();
     if (!hubs.isEmpty() && hubs.stream().noneMatch(NodeHealth::serves)) {

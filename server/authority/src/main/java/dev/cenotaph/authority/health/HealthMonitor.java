@@ -23,7 +23,7 @@ public final class HealthMonitor {
   private final Supplier<Map<String, CompletableFuture<Sightings>>> members;
   private final Map<String, Long> membersHeardAtMs = new ConcurrentHashMap<>();
 
-  private record Poll(List<NodeHealth> members, NodeStates stores) {
+  private record Poll(List<NodeHealth> members, NodeStates stores, boolean archiveOut) {
     List<NodeHealth> nodes(List<NodeStates.Registered> registered) {
       return Stream.concat(members.stream(), registered.stream().map(stores::of)).toList();
     }
@@ -58,7 +58,11 @@ public final class HealthMonitor {
         .peek(Health.Records::of)
         .map(
             records ->
-                Health.of(poll.nodes(records.nodes()), 2 * serving > voters.size(), records));
+                Health.of(
+                    poll.nodes(records.nodes()),
+                    2 * serving > voters.size(),
+                    poll.archiveOut,
+                    records));
   }
 
   /**
@@ -87,7 +91,8 @@ public final class HealthMonitor {
               authority.add(
                   NodeStates.ofMember(name, answer, membersHeardAtMs.getOrDefault(name, 0L)));
             });
-    return new Poll(authority, new NodeStates(heard, nowMs));
+    boolean archiveOut = !heard.isEmpty() && heard.stream().allMatch(Sightings::getArchiveStalled);
+    return new Poll(authority, new NodeStates(heard, nowMs), archiveOut);
   }
 
   private static List<String> storeNodes(View view) {

@@ -8,6 +8,7 @@ import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.v1.Mark;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** One authority node's logic, assembled. It starts to work as soon as its group has caught up. */
@@ -30,6 +31,7 @@ public final class AuthorityNode {
   private final Replica replica;
   private final MemberLinks links;
   private final RollbackCheck check;
+  private volatile BooleanSupplier archiveStalled = () -> false;
 
   /** {@code archived} gives the newest mark in the members' archives, or an empty one. */
   public AuthorityNode(
@@ -103,8 +105,14 @@ public final class AuthorityNode {
     return Sightings.newBuilder()
         .setReady(operations.ready() && notServing().isEmpty())
         .setLeaderless(!links.led())
+        .setArchiveStalled(archiveStalled.getAsBoolean())
         .addAllCopies(presence.sightings())
         .build();
+  }
+
+  /** Has the {@link #sightings} say whether this node's archive is stalled. */
+  public void watchArchive(BooleanSupplier stalled) {
+    archiveStalled = stalled;
   }
 
   /** A store node that holds no copy is up. */

@@ -38,6 +38,15 @@ class ClusterHealthTest {
   }
 
   @Test
+  void stalledArchivesAreAnOutage() {
+    Health.Records none =
+        new Health.Records(List.of(), ShardBook.EMPTY, Optional.empty(), Optional.empty());
+    assertThat(Health.of(List.of(), true, true, none).troubles())
+        .singleElement()
+        .matches(Trouble::outage);
+  }
+
+  @Test
   void aShardIsShortWithTwoCopiesAndOutWithOneWhateverTheMapSays() {
     assertThat(troubles()).isEmpty();
     silence("s-2");
@@ -71,8 +80,9 @@ class ClusterHealthTest {
         new Health.Records(List.of(), ShardBook.EMPTY, Optional.empty(), Optional.empty());
     NodeHealth dead = new NodeHealth("hub-0", Hubs.LABEL, "down", null, List.of());
     NodeHealth alive = new NodeHealth("hub-1", Hubs.LABEL, "serving", null, List.of());
-    assertThat(Health.of(List.of(dead, alive), true, none).troubles()).noneMatch(Trouble::outage);
-    assertThat(Health.of(List.of(dead), true, none).troubles())
+    assertThat(Health.of(List.of(dead, alive), true, false, none).troubles())
+        .noneMatch(Trouble::outage);
+    assertThat(Health.of(List.of(dead), true, false, none).troubles())
         .map(Trouble::type)
         .containsExactly("hubs_out", "node_down");
   }
@@ -103,6 +113,7 @@ class ClusterHealthTest {
     return Health.of(
             nodes.stream().map(states::of).toList(),
             true,
+            false,
             new Health.Records(nodes, book, Optional.empty(), Optional.empty()))
         .troubles()
         .stream()

@@ -11,6 +11,8 @@ import java.nio.file.FileSystemException;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Why a command could not do its work, in words for the operator and as an exit code. */
@@ -113,6 +115,11 @@ public final class Failure extends RuntimeException {
   }
 
   static Failure unavailable(String detail) {
+    Matcher unconfirmed =
+        Pattern.compile("The [a-z ]+ is in force, but not confirmed.*").matcher(detail);
+    if (unconfirmed.find()) {
+      return new Failure(Kind.UNAVAILABLE, unconfirmed.group() + ".");
+    }
     return new Failure(
         Kind.UNAVAILABLE,
         "The cluster did not answer (%s). Asking again is safe, unless it would undo a later change; \"cenotaph status\" shows its nodes."
