@@ -493,6 +493,7 @@ paths:
               additionalProperties: false
               properties:
                 expected_generation: {type: integer, default: 2, description: The generation of the erasure to end}
+                repeats_lost: {type: boolean, description: "While the stores are closed after a total loss, says that the subject was reopened before, so its erasure need not be complete"}
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Subject"}}}}
         "409": {$ref: "#/components/responses/Problem", description: "Its erasure is not complete, or has another generation"}

@@ -38,6 +38,7 @@ public final class GuestSaga {
   private final SweepPass.Tools tools;
   private final ClosableLoop loop;
   private final AuthorityCalls calls;
+  private final KeptHistory history;
   private final long bootId;
   private final boolean blind;
   private final List<CompletableFuture<?>> announcements = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class GuestSaga {
     bootId = env.random().nextLong();
     var storage = new Participant.Storage(guest.engine(), guest.verifier(), null);
     loop = new ClosableLoop(node.loop);
+    history = new KeptHistory(loop);
     int members = env.link().members();
     calls = new AuthorityCalls(loop, env.link(), env.random().nextInt(members));
     tools =
@@ -150,7 +152,7 @@ public final class GuestSaga {
         member -> env.link().start(member, request),
         reply -> {
           switch (reply.getStanding()) {
-            case CURRENT -> resume(request, reply);
+            case CURRENT -> inherit(reply, () -> resume(request, reply));
             case SUPERSEDED ->
                 replace(request.toBuilder().setReplaces(reply.getIncarnation()).build());
             default -> end();
@@ -164,6 +166,19 @@ public final class GuestSaga {
       incarnate(request);
     } else {
       tools.engineWorker().run(guest::checkHeld, () -> incarnate(request), error -> end());
+    }
+  }
+
+  private void inherit(StartReply record, Runnable then) {
+    if (!blind && guest.engine() instanceof RememberedEngine remembered) {
+      tools
+          .engineWorker()
+          .run(
+              () -> remembered.inherit(record.getCustody().getHistory(), history),
+              then,
+              error -> end());
+    } else {
+      then.run();
     }
   }
 
@@ -188,6 +203,7 @@ public final class GuestSaga {
             this::advance);
     tools.counts().opened();
     work = CopySaga.resume(node, env, setting, own, record);
+    history.begin(work.receipts());
     work.saga().limit(host::horizon, host.backlogs);
     tick();
   }

@@ -39,7 +39,10 @@ record LinkedSubjects(Sweeper sweeper, Sweeper.Setting setting, Supplier<List<St
       List<String> linked = one.reopenedAt() == 0 ? live(count, setting.fences()) : List.of();
       findings.put(
           one.subject(),
-          Finding.newBuilder().setRows(Sweeper.oldRows(one, count)).addAllStoredAs(linked).build());
+          Finding.newBuilder()
+              .setRows(sweeper.rowsLeft(one, count))
+              .addAllStoredAs(linked)
+              .build());
     }
     return targets.stream().map(one -> requireNonNull(findings.get(one.subject()))).toList();
   }

@@ -9,6 +9,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.v1.PositionSet;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * for good, since the store has been restored or another hub has it. Thread-safe.
  */
 final class MarkedStore {
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final String PROGRESS_FORMAT = "1:";
 
   /** Gives the store by the hub's present settings. */
@@ -31,6 +33,7 @@ final class MarkedStore {
   private volatile boolean held;
   private String mark = "";
   private String progress = "";
+  private long beats;
 
   /** The last call, if its outcome is unknown. */
   private GuardedStore.@Nullable Erase doubtful;
@@ -48,6 +51,7 @@ final class MarkedStore {
     GuardedStore store = opener.open().as(GuardedStore.class);
     GuardedStore.State found = store.state();
     decode(found.progress());
+    beats = beatsIn(found.mark());
     var call = new GuardedStore.Erase(found.mark(), newMark(), found.progress(), 1, List.of());
     if (store.erase(call).isEmpty()) {
       throw new StoreFailure("the store refuses the mark that it has just shown");
@@ -69,6 +73,17 @@ final class MarkedStore {
     }
     held = found.equals(new GuardedStore.State(mark, progress));
     requireHeld();
+  }
+
+  /** The count of the {@link Pulse}, which is the first half of each mark. */
+  synchronized long beats() {
+    return beats;
+  }
+
+  synchronized long beat() throws StoreFailure {
+    beats++;
+    send(null, 1, List.of());
+    return beats;
   }
 
   synchronized Positions progress() throws StoreFailure {
@@ -121,8 +136,15 @@ final class MarkedStore {
     }
   }
 
-  private static String newMark() {
-    return UUID.randomUUID().toString();
+  private String newMark() {
+    return new UUID(beats, RANDOM.nextLong()).toString();
+  }
+
+  /** A mark of release 0.4.0 is random throughout, so it does not begin with these zeros. */
+  private static long beatsIn(String mark) {
+    return mark.matches("0{8}-\\p{XDigit}{4}(-\\p{XDigit}{4}){2}-\\p{XDigit}{12}")
+        ? UUID.fromString(mark).getMostSignificantBits()
+        : 0;
   }
 
   private static Positions decode(String progress) throws StoreFailure {

@@ -16,7 +16,6 @@ import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.HostedStore;
-import dev.cenotaph.protocol.v1.StoreCalls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -86,10 +85,6 @@ final class ObjectSweeper implements StoreWork, RowScan {
         .toArray();
   }
 
-  /**
-   * A late removal above a tombstone would take a reopened subject's objects. So it is announced as
-   * a weaker store's call is, and nobody is reopened until it has ended.
-   */
   private List<Long> removeThrough(List<Folder> folders, List<Erased> subjects, int limit)
       throws StoreFailure {
     Map<String, Folder> last = Maps.uniqueIndex(folders, Folder::subject);
@@ -100,22 +95,7 @@ final class ObjectSweeper implements StoreWork, RowScan {
         newer.add(one.position());
       }
     }
-    if (newer.isEmpty()) {
-      return store().removeThrough(folders, limit);
-    }
-    try {
-      if (newer.removeAll(turns.announce(StoreCalls.newBuilder().addAllOpening(newer)))) {
-        throw new StoreFailure("the subject has just been reopened");
-      }
-      List<Long> removed = store().removeThrough(folders, limit);
-      turns.announce(StoreCalls.newBuilder().addAllEnded(newer));
-      return removed;
-    } catch (StoreFailure e) {
-      if (!e.mayStillRun()) {
-        turns.announce(StoreCalls.newBuilder().addAllEnded(newer));
-      }
-      throw e;
-    }
+    return turns.withoutReopening(newer, () -> store().removeThrough(folders, limit));
   }
 
   /** Objects of unknown age are never removed unasked. New ones are in the wrong folder. */

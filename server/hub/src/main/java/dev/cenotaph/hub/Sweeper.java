@@ -2,15 +2,18 @@ package dev.cenotaph.hub;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
+import dev.cenotaph.participant.RememberedEngine;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.HostedStore;
@@ -37,7 +40,12 @@ import java.util.stream.Stream;
  * have no such writes. They are counted first, so that the store gets no guard for the millions of
  * subjects that it never knew, and so that no reopened subject loses a row unasked.
  */
-final class Sweeper implements StoreWork {
+final class Sweeper implements StoreWork, RememberedEngine {
+  /**
+   * A guard that is further above its tombstone is a fault, and no trace of a forgotten reopening.
+   */
+  private static final int MOST_FORGOTTEN_FENCES = 8;
+
   /**
    * What outlasts an incarnation. {@code listed} gives the authority's latest word on the store.
    * {@code featureLevel} is 0 until a new hub has heard it.
@@ -62,12 +70,14 @@ final class Sweeper implements StoreWork {
 
   private final Setting setting;
   private final MarkedStore store;
+  private final Pulse pulse;
   private final LongSweeps longSweeps = new LongSweeps();
   private final Turns turns = new Turns();
 
   Sweeper(Setting setting, MarkedStore store) {
     this.setting = setting;
     this.store = store;
+    pulse = new Pulse(store, System::nanoTime);
   }
 
   @Override
@@ -78,6 +88,21 @@ final class Sweeper implements StoreWork {
   @Override
   public void check() throws StoreFailure {
     store.check();
+    pulse.beatIfDue();
+  }
+
+  /** A restored service is swept again and served, however old it is. */
+  @Override
+  public void requireHeir(ByteString history) {}
+
+  @Override
+  public void inherit(ByteString history, Keeper keeper) {
+    pulse.inherit(history, keeper);
+  }
+
+  @Override
+  public boolean mayHaveLostRows() {
+    return pulse.wentBack();
   }
 
   @Override
@@ -147,6 +172,13 @@ final class Sweeper implements StoreWork {
     }
     erase(kept, 0);
     Map<String, Long> removed = erase(old, limit);
+    Set<String> ordered =
+        targets.stream()
+            .filter(one -> one.tombstone() > 0 && one.throughGeneration() > one.tombstone())
+            .map(Target::subject)
+            .collect(toSet());
+    removed.putAll(
+        eraseNewer(all.stream().filter(one -> ordered.contains(one.subject())).toList(), limit));
     for (Erased one : all) {
       if (removed.getOrDefault(one.subject(), 0L) < limit) {
         longSweeps.finished(one.subject());
@@ -158,6 +190,36 @@ final class Sweeper implements StoreWork {
     return targets.stream()
         .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
         .toArray();
+  }
+
+  /**
+   * The guard stays where it is, since the protocol lowers none. It still turns late writes away.
+   */
+  private Map<String, Long> eraseNewer(List<Erased> ordered, int limit) throws StoreFailure {
+    Map<String, ReadableStore.Count> counts = look(ordered);
+    List<Long> positions = new ArrayList<>();
+    List<GuardedStore.Target> targets = new ArrayList<>();
+    for (Erased one : ordered) {
+      ReadableStore.Count count = requireNonNull(counts.get(one.subject()));
+      if (isNewer(one, count)) {
+        positions.add(one.position());
+        targets.add(new GuardedStore.Target(one.subject(), count.generation()));
+      }
+    }
+    return turns.withoutReopening(positions, () -> erase(targets, limit));
+  }
+
+  /** Whether the guard shows a reopening that a recovery of the authority has forgotten. */
+  private boolean isNewer(Erased one, ReadableStore.Count count) {
+    long ahead = count.generation() - one.tombstone();
+    return ahead > 0
+        && ahead <= MOST_FORGOTTEN_FENCES
+        && setting.fences.generation(one.subject()) == one.tombstone();
+  }
+
+  /** The rows that keep the erasure partial, newer ones included. */
+  long rowsLeft(Erased one, ReadableStore.Count count) {
+    return isNewer(one, count) ? count.rows() : oldRows(one, count);
   }
 
   /** Rows that a restore has brought back from before an earlier erasure wait for no turn. */
@@ -178,6 +240,7 @@ final class Sweeper implements StoreWork {
   public long[] count(List<Target> targets) throws StoreFailure {
     Hosting hosting = setting.listed.get().getHosting();
     Map<String, Long> rows = new HashMap<>();
+    Map<String, Long> newerGuards = new HashMap<>();
     for (List<Erased> batch :
         setting.batches(setting.standing(targets.stream().map(Target::subject)))) {
       setting.counts.call(
@@ -192,13 +255,22 @@ final class Sweeper implements StoreWork {
                 throw new StoreFailure(
                     "the subject's guard is below its tombstone, so a late write could land");
               }
-              rows.put(one.subject(), oldRows(one, count));
+              rows.put(one.subject(), rowsLeft(one, count));
+              if (count.generation() > one.tombstone()) {
+                newerGuards.put(one.subject(), count.generation());
+              }
             }
             return true;
           });
     }
     requireSameData(rows.values().stream().anyMatch(found -> found > 0));
-    return targets.stream().mapToLong(one -> requireNonNull(rows.get(one.subject()))).toArray();
+    return targets.stream()
+        .mapToLong(
+            one ->
+                one.throughGeneration() < newerGuards.getOrDefault(one.subject(), 0L)
+                    ? 0
+                    : requireNonNull(rows.get(one.subject())))
+        .toArray();
   }
 
   @Override
@@ -211,7 +283,7 @@ final class Sweeper implements StoreWork {
     Map<String, ReadableStore.Count> counts = look(all);
     List<Erased> found =
         all.stream()
-            .filter(one -> oldRows(one, requireNonNull(counts.get(one.subject()))) > 0)
+            .filter(one -> rowsLeft(one, requireNonNull(counts.get(one.subject()))) > 0)
             .toList();
     requireSameData(!found.isEmpty());
     return found;
@@ -224,7 +296,7 @@ final class Sweeper implements StoreWork {
     }
   }
 
-  static long oldRows(Erased subject, ReadableStore.Count count) {
+  private static long oldRows(Erased subject, ReadableStore.Count count) {
     return count.generation() > subject.tombstone() ? 0 : count.rows();
   }
 
@@ -258,7 +330,8 @@ final class Sweeper implements StoreWork {
     for (int i = 0; i < batch.size(); i++) {
       long guard = counts.get(i).generation();
       if (guard > batch.get(i).tombstone()
-          && guard > setting.fences.generation(batch.get(i).subject())) {
+          && guard > setting.fences.generation(batch.get(i).subject())
+          && !isNewer(batch.get(i), counts.get(i))) {
         throw new StoreFailure(
             "the subject's guard is above any generation that the subject has had");
       }

@@ -52,12 +52,10 @@ record Tenure(
     return engine instanceof Sweeper;
   }
 
-  /**
-   * An object's folder gives its true generation, so newer ones are kept as in a built-in store.
-   */
+  /** A folder or a guard gives a true generation, so newer rows are kept as in a built-in store. */
   @Override
   public boolean keepsNewerRows() {
-    return engine instanceof ObjectSweeper;
+    return level == StoreLevel.FENCED;
   }
 
   @Override

@@ -43,6 +43,27 @@ final class Turns {
     }
   }
 
+  /**
+   * A late removal above a tombstone would take a reopened subject's rows. So it is announced as a
+   * weaker store's call is, and none of these erasures is reopened until it has ended.
+   */
+  <T> T withoutReopening(List<Long> positions, Breaker.Call<T> removal) throws StoreFailure {
+    List<Long> open = new ArrayList<>(positions);
+    try {
+      if (open.removeAll(announce(StoreCalls.newBuilder().addAllOpening(open)))) {
+        throw new StoreFailure("the subject has just been reopened");
+      }
+      T result = removal.call();
+      announce(StoreCalls.newBuilder().addAllEnded(open));
+      return result;
+    } catch (StoreFailure e) {
+      if (!e.mayStillRun()) {
+        announce(StoreCalls.newBuilder().addAllEnded(open));
+      }
+      throw e;
+    }
+  }
+
   /** The positions of those that must be left as they are. */
   Set<Long> refused(List<Erased> all) throws StoreFailure {
     return announce(StoreCalls.newBuilder().addAllAsksTurn(Lists.transform(all, Erased::position)));

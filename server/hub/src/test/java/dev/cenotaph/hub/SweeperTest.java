@@ -120,9 +120,27 @@ class SweeperTest {
   @Test
   void aGuardThatTheSubjectNeverHadExcusesNoRow() {
     fence("ann");
-    store.guards.put("ann", 3L);
+    store.guards.put("ann", 99L);
     store.rows.put("ann", 1L);
     assertThatThrownBy(() -> sweeper.count(targets("ann"))).hasMessageContaining("guard is above");
+  }
+
+  @Test
+  void rowsFromAForgottenReopeningCountAndGoOnlyOnAnOrder() throws IOException {
+    fence("ann");
+    store.guards.put("ann", 3L);
+    store.rows.put("ann", 1L);
+    List<Target> old = List.of(new Target("ann", 2, 2));
+    List<Target> any = List.of(new Target("ann", Long.MAX_VALUE, 2));
+
+    assertThat(sweeper.sweep(old, 10)).containsExactly(0);
+    assertThat(sweeper.count(old)).containsExactly(0);
+    assertThat(sweeper.count(any)).containsExactly(1);
+    refused = Set.of(1L);
+    assertThatThrownBy(() -> sweeper.sweep(any, 10)).hasMessageContaining("reopened");
+    refused = Set.of();
+    assertThat(sweeper.sweep(any, 10)).containsExactly(1);
+    assertThat(sweeper.count(any)).containsExactly(0);
   }
 
   @Test
