@@ -1,6 +1,9 @@
 package dev.cenotaph.hub;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.v1.Hosting;
 import java.util.Arrays;
@@ -40,5 +43,18 @@ record Erased(String subject, long tombstone, long position, long reopenedAt) {
    */
   boolean reopenedBefore(Hosting store) {
     return reopenedAt != 0 && reopenedAt <= Math.max(store.getJoinedAt(), store.getRaisedAt());
+  }
+
+  /**
+   * Whether the target names rows above this tombstone. "Any generation" holds only for its own.
+   */
+  boolean isExceededBy(Target target) {
+    return target.throughGeneration() > tombstone
+        && (target.throughGeneration() != Long.MAX_VALUE || target.tombstone() == tombstone);
+  }
+
+  /** The one row that stands for all of the subject's in a patrol. */
+  RowScan.Row rowsUnder(long guard) {
+    return new RowScan.Row(subject, Math.max(guard, tombstone), ByteString.EMPTY);
   }
 }

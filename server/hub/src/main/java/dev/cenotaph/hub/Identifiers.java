@@ -10,12 +10,15 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import dev.cenotaph.hub.connector.Directory;
 import dev.cenotaph.hub.connector.StoreFailure;
+import dev.cenotaph.protocol.config.Hubs;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,7 +48,7 @@ final class Identifiers {
           .forEach((kind, value) -> found.put(kind, withoutBlanks(value)));
       current &= isCurrent(opened, erased);
     } catch (StoreFailure e) {
-      throw new StoreFailure("the directory gave no identifiers: " + e, e.timedOut());
+      throw failed("gave no identifiers", e);
     }
     found.keySet().retainAll(kinds);
     found.values().removeIf(Identifiers::isBlank);
@@ -55,9 +58,38 @@ final class Identifiers {
     return found;
   }
 
+  /** The subjects that have any of these identifiers. */
+  static Set<String> holders(MarkedStore.Opener directory, Map<String, JsonNode> identifiers)
+      throws StoreFailure {
+    Set<String> found = new TreeSet<>();
+    try {
+      for (var kind : identifiers.entrySet()) {
+        for (String value : texts(kind.getValue()).toList()) {
+          found.addAll(directory.open().as(Directory.class).resolve(kind.getKey(), value));
+        }
+      }
+    } catch (StoreFailure e) {
+      throw failed("did not say who else has the subject's identifiers", e);
+    }
+    return found;
+  }
+
+  static boolean isUnknown(MarkedStore.Opener directory, String subject) throws StoreFailure {
+    try {
+      return directory.open().store().count(List.of(subject)).get(0).rows() == 0;
+    } catch (StoreFailure e) {
+      throw failed("gave no count", e);
+    }
+  }
+
+  private static StoreFailure failed(String how, StoreFailure cause) {
+    return new StoreFailure(Hubs.DIRECTORY_FAILED + how + ": " + cause, cause.timedOut());
+  }
+
   static StoreFailure lost() {
     return new StoreFailure(
-        "the directory has lost the subject's identifiers. Have the store's owner erase the person, and record that with cenotaph attest");
+        Hubs.DIRECTORY_FAILED
+            + "has lost the subject's identifiers. Have the store's owner erase the person, and record that with cenotaph attest");
   }
 
   /** Replaces each identifier, in any of its usual encodings, with a star. */

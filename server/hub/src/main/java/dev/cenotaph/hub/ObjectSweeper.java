@@ -195,11 +195,7 @@ final class ObjectSweeper implements StoreWork, RowScan {
     boolean stands = setting.fences().generation(one.subject()) == one.tombstone();
     long last =
         targets.stream()
-            .filter(target -> stands && target.throughGeneration() > one.tombstone())
-            .filter(
-                target ->
-                    target.throughGeneration() != Long.MAX_VALUE
-                        || target.tombstone() == one.tombstone())
+            .filter(target -> stands && one.isExceededBy(target))
             .mapToLong(Target::throughGeneration)
             .reduce(one.tombstone() - 1, Math::max);
     return new Folder(one.subject(), last);

@@ -1,6 +1,5 @@
 package dev.cenotaph.hub;
 
-import com.google.protobuf.ByteString;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.RowScan;
 import dev.cenotaph.participant.Target;
@@ -28,8 +27,8 @@ final class Recount implements RowScan {
   private static final long QUICK_NANOS = Duration.ofSeconds(2).toNanos();
 
   interface Counter {
-    /** Those of these erased subjects that have rows which should be gone. */
-    List<Erased> withRows(Stream<String> subjects) throws StoreFailure;
+    /** One row for each of these erased subjects that has any which should be gone. */
+    List<RowScan.Row> withRows(Stream<String> subjects) throws StoreFailure;
   }
 
   private final StoreWork sweeper;
@@ -52,9 +51,9 @@ final class Recount implements RowScan {
     long end = setting.horizon().getAsLong();
     long last = Math.min(end, first + Math.min(limit, size) - 1);
     long began = System.nanoTime();
-    List<Erased> found;
+    List<RowScan.Row> rows;
     try {
-      found = counter.withRows(setting.fences().read(first, last).stream().map(Fence::getSubject));
+      rows = counter.withRows(setting.fences().read(first, last).stream().map(Fence::getSubject));
       size = System.nanoTime() - began < QUICK_NANOS ? Math.min(MOST_FENCES, 2 * size) : size;
     } catch (StoreFailure e) {
       size = Math.max(1, (last - first + 1) / 4);
@@ -66,13 +65,9 @@ final class Recount implements RowScan {
         throw e;
       }
       skipped = true;
-      found = List.of();
+      rows = List.of();
     }
     failedAlone = 0;
-    List<RowScan.Row> rows =
-        found.stream()
-            .map(one -> new RowScan.Row(one.subject(), one.tombstone(), ByteString.EMPTY))
-            .toList();
     if (last < end) {
       return upTo(last, end, rows);
     }

@@ -2,9 +2,10 @@ package dev.cenotaph.hub;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.FenceLog;
@@ -172,13 +173,12 @@ final class Sweeper implements StoreWork, RememberedEngine {
     }
     erase(kept, 0);
     Map<String, Long> removed = erase(old, limit);
-    Set<String> ordered =
-        targets.stream()
-            .filter(one -> one.tombstone() > 0 && one.throughGeneration() > one.tombstone())
-            .map(Target::subject)
-            .collect(toSet());
-    removed.putAll(
-        eraseNewer(all.stream().filter(one -> ordered.contains(one.subject())).toList(), limit));
+    ListMultimap<String, Target> asked = Multimaps.index(targets, Target::subject);
+    List<Erased> ordered =
+        all.stream()
+            .filter(one -> asked.get(one.subject()).stream().anyMatch(one::isExceededBy))
+            .toList();
+    removed.putAll(eraseNewer(ordered, limit));
     for (Erased one : all) {
       if (removed.getOrDefault(one.subject(), 0L) < limit) {
         longSweeps.finished(one.subject());
@@ -278,12 +278,13 @@ final class Sweeper implements StoreWork, RememberedEngine {
     return new Recount(this, this::withRows, setting);
   }
 
-  List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
+  private List<RowScan.Row> withRows(Stream<String> subjects) throws StoreFailure {
     List<Erased> all = setting.standing(subjects);
     Map<String, ReadableStore.Count> counts = look(all);
-    List<Erased> found =
+    List<RowScan.Row> found =
         all.stream()
             .filter(one -> rowsLeft(one, requireNonNull(counts.get(one.subject()))) > 0)
+            .map(one -> one.rowsUnder(requireNonNull(counts.get(one.subject())).generation()))
             .toList();
     requireSameData(!found.isEmpty());
     return found;

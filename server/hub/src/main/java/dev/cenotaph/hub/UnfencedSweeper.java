@@ -15,6 +15,7 @@ import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Hubs;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.StoreCalls;
 import dev.cenotaph.protocol.v1.Testimony;
@@ -150,7 +151,11 @@ final class UnfencedSweeper implements StoreWork {
               : Identifiers.fetch(directory, one, hosting.getNeedsList());
       if (identifiers.isEmpty() && hosting.getNeedsCount() > 0) {
         unasked.addNotChecked(one.position());
+        if (authorityJudgesIdentifiers() && Identifiers.isUnknown(directory, one.subject())) {
+          unasked.addUnknownToDirectory(one.position());
+        }
       } else {
+        requireNoHeldSharer(one, identifiers);
         requests.put(
             one.position(), new UnfencedStore.Request(one.subject(), one.tombstone(), identifiers));
       }
@@ -183,6 +188,31 @@ final class UnfencedSweeper implements StoreWork {
         }
       }
     }
+  }
+
+  /** The store knows a person only by the identifiers, so it erases every subject that has them. */
+  private void requireNoHeldSharer(Erased one, Map<String, JsonNode> identifiers)
+      throws StoreFailure {
+    if (identifiers.isEmpty() || !authorityJudgesIdentifiers()) {
+      return;
+    }
+    Set<String> live = Identifiers.holders(directory, identifiers);
+    live.removeIf(other -> Generations.isTombstone(setting.fences().generation(other)));
+    if (!live.isEmpty()
+        && !turns
+            .announce(StoreCalls.newBuilder().putSharedWith(one.position(), String.join(" ", live)))
+            .isEmpty()) {
+      throw new StoreFailure(
+          "another subject with the same identifier is under a legal hold, or the holds are unconfirmed. The store is asked once that has ended");
+    }
+  }
+
+  private boolean authorityJudgesIdentifiers() throws StoreFailure {
+    int level = setting.featureLevel().getAsInt();
+    if (level == 0) {
+      throw new StoreFailure("the hub has yet to hear the cluster's feature level");
+    }
+    return level >= Levels.OF_0_5;
   }
 
   /** A counted store is not asked to delete the millions of earlier subjects that it never knew. */
@@ -270,11 +300,12 @@ final class UnfencedSweeper implements StoreWork {
     return counts ? new Recount(this, this::withRows, setting) : null;
   }
 
-  List<Erased> withRows(Stream<String> subjects) throws StoreFailure {
+  List<RowScan.Row> withRows(Stream<String> subjects) throws StoreFailure {
     List<Erased> all = setting.standing(subjects);
     Map<String, Long> rows = rows(all);
     return all.stream()
         .filter(one -> rows.getOrDefault(one.subject(), 0L) > 0 && stands(one))
+        .map(one -> one.rowsUnder(ReadableStore.NO_GUARD))
         .toList();
   }
 

@@ -535,13 +535,7 @@ class WeakerServicesTest {
   void aVendorIsNotPassedOverForAnAddressThatWasSweptWhileNoStoreWasTheDirectory()
       throws IOException {
     addDirectory("former", "gap@example.com");
-    stage.offer(
-        "post",
-        attested(target -> Map.of("status", "done", "reference", "R")),
-        "--level",
-        "attested",
-        "--needs",
-        "email");
+    addVendor("post", new AtomicBoolean());
     stage.join("successor").plant("gap", 1);
     stage.command(0, "store", "retire", "former", "--reason", "Replaced", "--yes");
     String id = cluster.erase("gap");
@@ -566,6 +560,44 @@ class WeakerServicesTest {
     stage.command(5, "export", "unsent");
 
     assertThat(cluster.audit("unsent", "subject_exported")).isEmpty();
+  }
+
+  @Test
+  void aVendorIsNotGivenAnAddressThatAHeldSubjectShares() throws IOException {
+    var asked = new AtomicBoolean();
+    addDirectory("family", "home@example.com", "witness", "tablet");
+    addVendor("letters", asked);
+    stage.command(0, "hold", "place", "witness", "--reason", "Case 27");
+
+    stage.awaitError(cluster.erase("tablet"), "letters", "legal hold");
+    assertThat(asked).isFalse();
+  }
+
+  @Test
+  void aSubjectThatTheDirectoryLacksAfterAFailureIsNotPassedOver() throws IOException {
+    MemoryService down = addDirectory("shaky", "lost@example.com");
+    addVendor("courier", new AtomicBoolean());
+    stage.offer(
+        "shaky",
+        (path, body) -> path.equals("/identifiers") ? new Reply(500, "") : down.answer(path, body),
+        "--directory");
+    String id = cluster.erase("unbacked");
+    stage.awaitError(id, "courier", "gave no identifiers");
+
+    addDirectory("shaky", "lost@example.com");
+
+    stage.awaitError(id, "courier", "has lost the subject's identifiers");
+    await(cluster.erase("never-known"), "/state", "settled");
+  }
+
+  private void addVendor(String name, AtomicBoolean asked) throws IOException {
+    ServiceServer.Routes routes =
+        attested(
+            target -> {
+              asked.set(true);
+              return Map.of("status", "done", "reference", "R");
+            });
+    stage.offer(name, routes, "--level", "attested", "--needs", "email");
   }
 
   private String filesWith(String text) throws IOException {

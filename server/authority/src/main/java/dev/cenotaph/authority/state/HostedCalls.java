@@ -1,5 +1,7 @@
 package dev.cenotaph.authority.state;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import dev.cenotaph.authority.state.Registry.Member;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.testimony.Testimonies;
@@ -50,6 +52,14 @@ record HostedCalls(
       calls.getNotCheckedList().stream()
           .filter(at -> strict && mayHaveHadIdentifiers(copy, at))
           .forEach(spared::add);
+      for (long position : calls.getUnknownToDirectoryList()) {
+        if (directoryHasFailed(copy, position)) {
+          spared.add(position);
+          // The error that shows it will be replaced.
+          HostingOrders.doubtNoIdentifiers(testimonies(), copy, position);
+        }
+      }
+      spared.addAll(Maps.filterValues(calls.getSharedWithMap(), this::anyHeld).keySet());
       if (seen.hasCalls() && fresh) {
         // A recovery doubts every confirmation, but a count that was made stays evidence.
         Positions evident = strict ? node.progress().minus(node.kept().lapsed()) : node.confirmed();
@@ -151,6 +161,19 @@ record HostedCalls(
         || awaited(position)
             .filter(store -> store.store().getHosting().getDirectory())
             .anyMatch(directory -> restoredSince(directory, records.intent(position).getAtMs()));
+  }
+
+  /** A directory that failed while the erasure waited may have come back from a backup. */
+  private boolean directoryHasFailed(Member copy, long position) {
+    return !needsNoCall(copy, position)
+        && !nodes.get(copy).covers(position)
+        && records.totals(copy.number(), position).getLastError().contains(Hubs.DIRECTORY_FAILED);
+  }
+
+  private boolean anyHeld(String subjects) {
+    return Splitter.on(' ')
+        .splitToStream(subjects)
+        .anyMatch(subject -> LiveRows.held(controls.requests().book(), subject).isPresent());
   }
 
   private boolean restoredSince(Member copy, long atMs) {

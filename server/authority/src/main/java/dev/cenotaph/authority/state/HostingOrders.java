@@ -162,13 +162,14 @@ record HostingOrders(
       Positions.range(store.getHosting().getJoinedAt() + 1, log.position())
           .minus(nodes.get(copy).progress())
           .stream()
-          .forEach(
-              position ->
-                  testimonies.edit(
-                      copy.number(),
-                      position,
-                      next -> next.setLastCalledIn(Math.max(1, next.getLastCalledIn()))));
+          .forEach(position -> doubtNoIdentifiers(testimonies, copy, position));
     }
+  }
+
+  /** Makes the erasure count as one for which the store has been called. */
+  static void doubtNoIdentifiers(Testimonies testimonies, Member copy, long position) {
+    testimonies.edit(
+        copy.number(), position, next -> next.setLastCalledIn(Math.max(1, next.getLastCalledIn())));
   }
 
   private Outcome.Builder move(HostingOrder order, Registry registry, Intent intent) {
