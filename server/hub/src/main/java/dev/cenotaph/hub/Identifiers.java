@@ -48,7 +48,7 @@ final class Identifiers {
           .forEach((kind, value) -> found.put(kind, withoutBlanks(value)));
       current &= isCurrent(opened, erased);
     } catch (StoreFailure e) {
-      throw failed("gave no identifiers", e);
+      throw failed("identifiers", e);
     }
     found.keySet().retainAll(kinds);
     found.values().removeIf(Identifiers::isBlank);
@@ -69,7 +69,7 @@ final class Identifiers {
         }
       }
     } catch (StoreFailure e) {
-      throw failed("did not say who else has the subject's identifiers", e);
+      throw failed("subjects for an identifier", e);
     }
     return found;
   }
@@ -78,7 +78,7 @@ final class Identifiers {
     try {
       return directory.open().store().count(List.of(subject)).get(0).rows() == 0;
     } catch (StoreFailure e) {
-      throw failed("gave no count", e);
+      throw failed("count", e);
     }
   }
 
@@ -88,8 +88,7 @@ final class Identifiers {
 
   static StoreFailure lost() {
     return new StoreFailure(
-        Hubs.DIRECTORY_FAILED
-            + "has lost the subject's identifiers. Have the store's owner erase the person, and record that with cenotaph attest");
+        "the directory has lost the subject's identifiers. Have the store's owner erase the person, and record that with cenotaph attest");
   }
 
   /** Replaces each identifier, in any of its usual encodings, with a star. */

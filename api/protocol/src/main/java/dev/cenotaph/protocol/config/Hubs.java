@@ -18,7 +18,7 @@ public final class Hubs {
       "it needs identifiers that it was not added with; see store add --needs";
 
   /** How a store's error begins if the directory failed to give a subject's identifiers. */
-  public static final String DIRECTORY_FAILED = "the directory ";
+  public static final String DIRECTORY_FAILED = "the directory gave no ";
 
   /** Of a store that a recovery knew only by a hub's file. No connector serves it. */
   public static final String UNKNOWN_KIND = "(unknown)";
