@@ -252,7 +252,7 @@ class PostgreSQL(SqlDatabase):
         FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid JOIN pg_type t ON t.oid = a.atttypid
         WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pg_table_is_visible(c.oid)
             AND c.relnamespace <> 'pg_catalog'::regnamespace AND a.attnum > 0
-            AND has_column_privilege(c.oid, a.attnum, 'SELECT')
+            AND has_column_privilege(c.oid, a.attnum, 'SELECT') AND NOT row_security_active(c.oid)
             AND (t.typcategory = 'S' OR t.typname IN ('uuid', 'int4', 'int8'))
     """
 

@@ -72,8 +72,10 @@ class Gate:
         try:
             response = self._transport.call(lambda failed: self._hubs, Request.post(path, body))
         except Unavailable:
-            if writes and not (keep and keep(writes)):
-                self._unanswered.extend(writes)
+            # A hub would refuse a whole batch for one malformed generation.
+            sound = [(s, g) for s, g in writes if type(g) is int and 0 <= g < 2**63]
+            if sound and not (keep and keep(sound)):
+                self._unanswered.extend(sound)
             raise
         self._hand_in()
         try:

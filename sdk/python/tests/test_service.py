@@ -89,6 +89,8 @@ def test_a_write_that_reached_no_hub_is_audited_later(
         with cluster.without(*hubs):
             soon(lambda: not any(listening(int(url.rsplit(":", 1)[1])) for url in hubs.values()))
             assert not written()
+            with pytest.raises(cenotaph.Unavailable):
+                shop.write(ann, -1)
         # Another process, which has only the database.
         restarted = cenotaph.Service(
             cluster.app.gate(name), shop.database, delete=shop.delete, count=shop.count

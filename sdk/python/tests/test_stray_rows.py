@@ -108,6 +108,25 @@ def test_only_columns_of_subjects_are_searched(
     assert not any(counted(keeping, *subjects))
 
 
+def test_a_policy_on_another_table_fails_no_count(new_database: NewDatabase) -> None:
+    connect, role = new_database(cenotaph.PostgreSQL), unique("app")
+    with cenotaph.PostgreSQL(connect).transaction(Purpose.WRITE) as tx:
+        tx.execute(
+            f"CREATE ROLE {role}; GRANT CREATE ON SCHEMA public TO {role};"
+            f" CREATE TABLE plans AS SELECT 'a' AS tenant; GRANT SELECT ON plans TO {role};"
+            " ALTER TABLE plans ENABLE ROW LEVEL SECURITY;"
+            " CREATE POLICY own ON plans USING (tenant = current_setting('app.tenant'))"
+        )
+
+    def as_app() -> object:
+        connection = connect()
+        connection.execute(f"SET ROLE {role}")
+        connection.commit()
+        return connection
+
+    assert counted(Shop(NO_GATE, cenotaph.PostgreSQL, as_app).service, "ann") == [0]
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="outer-16")
 def test_a_number_is_found_under_a_name_that_count_does_not_use(new_database: NewDatabase) -> None:
     shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))

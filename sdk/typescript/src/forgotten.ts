@@ -11,6 +11,7 @@ const COLUMNS = `
   WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pg_table_is_visible(c.oid)
     AND c.relnamespace <> 'pg_catalog'::regnamespace AND c.relname !~ '^cenotaph_'
     AND a.attnum > 0 AND has_column_privilege(c.oid, a.attnum, 'SELECT')
+    AND NOT row_security_active(c.oid)
     AND (t.typcategory = 'S' OR t.typname IN ('uuid', 'int4', 'int8'))`;
 
 /** `source` and `value` are SQL for the table and for the column. */

@@ -98,8 +98,12 @@ export class Gate {
     try {
       return await this.#transport.call(() => this.#hubs, post(path, body));
     } catch (error) {
-      if (error instanceof Unavailable && body.writes.length > 0 && !(await keep?.(body.writes))) {
-        this.#remember(body.writes);
+      // A hub would refuse a whole batch for one malformed generation.
+      const sound = body.writes.filter(
+        (one) => Number.isSafeInteger(one.generation) && one.generation >= 0,
+      );
+      if (error instanceof Unavailable && sound.length > 0 && !(await keep?.(sound))) {
+        this.#remember(sound);
       }
       throw error;
     }

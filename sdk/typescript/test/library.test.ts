@@ -235,6 +235,7 @@ const shopAt = (port: number, timeoutMs = 30_000) =>
 test("a write that got no verdict outlives its process", async () => {
   const [port, handedIn, nothing] = [ports(), [] as { subject: string }[], async () => {}];
   const ended = await shopAt(port, 300);
+  await assert.rejects(ended.service.write("malformed", -1, nothing), Unavailable);
   await assert.rejects(ended.service.write("orphan", 1, nothing), Unavailable);
 
   const next = await shopAt(port);
