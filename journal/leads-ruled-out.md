@@ -50,3 +50,16 @@ These [leads](leads.md) were looked into and dropped. Unless an entry names a te
 ## Requests
 
 - A dry run that says "found nowhere" names, on the same line, each store that gave no answer.
+
+## Requests and files
+
+- `purge` and `recheck` write one event for a key, and a repeated `retry` gets its first status. `RepeatedCallsTest` has each case.
+- `cancel` and `approve` look at the request before the saved outcome. A request that was cancelled never starts, and one that has started stays so, so a repeat gets the same status.
+- A file's later part may wait though its first was erased, and a file that is run again may fit the limit. In both cases the token erases no more in an hour than the policy allows.
+- A node that is paused before it proposes a request. The erasure still starts no sooner than a grace period after it was asked for, and a hold that is placed meanwhile overtakes it.
+- `requested_at` comes from one clock, and faults.md says that dates can be wrong. A certificate names the request that made its erasure, and the audit trail has the others.
+
+## Later leads in stores and PostgreSQL
+
+- A search store that still purges after a repair. `purge` returns after 10 s by design. On real nodes `purge --wait` ended within 3 s for all five engines, and no file outside the backups had the erased values.
+- The deadlock in `claim.sql` for further orders of one customer (`AddressesTest.anotherRowOfItsOwnersWaitsForNoForeignKeyThoughRowsJoinIt`). A new owner is a move, which the manual says can deadlock.

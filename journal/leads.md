@@ -16,10 +16,6 @@ A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [list
 
 - Not tried: changing `log_dir` or `dir` and changing it back; an upgrade in the middle of a raise; mixed releases; IPv6 hosts; memory limits; `stop` from outside a node's PID namespace.
 
-## The console
-
-Not tried: a hold's expiry, overdue erasures, a look-up by e-mail address, and the screens for PostgreSQL, weaker stores, recovery, moves and splits.
-
 ## A total loss
 
 - Once, under heavy CPU load, `hold confirm` exited with 5 straight after `recover` had said "Recovered".
@@ -42,9 +38,6 @@ These were not run.
 ## PostgreSQL and apps
 
 - Seen once, on a busy machine: `hold place` warned that no store which answered had a row of a subject who had two.
-- Read: two orders for one address may deadlock in `claim.sql`, as in pgapp-20, if other rows join the address.
-- Read: the hash of pgapp-32 also guards against a parent that changes its owner and partition at once. A `BEFORE INSERT` trigger
-  would defeat it too.
 - Read: pgapp-21 should also follow `rename` and `fill_hidden`, which always silence triggers.
 - Not tried: Rails itself, `attach --trial`, `attach --after`, and an attach under load.
 
@@ -61,7 +54,6 @@ These were not run.
   a copy down, complete erasures may become partial. One try with a single copy did not show it.
 - The unregistered copy of record-1 counts as in sync, and a sound copy was written off in its favour. If it cannot lead, the shard bears one failure less than it shows. That was not tried.
 - A batch that gets record-2's `may or may not` could be stored, so an app that retries it would double a log's rows or a queue's jobs.
-- `ErasureRoutes.cancel` and `approve` also judge by the present state before the saved outcome.
 
 ## Members, the archive and reports
 
@@ -71,7 +63,6 @@ These were not run.
 
 ## Requests and files
 
-- By reading, `purge` and `recheck` write a new audit event at each sending of one key, and `retry` answers a repeat with 409.
 - These were not tried: a directory, TLS, five authority nodes, wrong clocks, kept rows and weaker stores.
 
 ## Moves and splits
@@ -86,7 +77,6 @@ These come from reading. `check-service`, the TypeScript library and cut network
 ## Storage
 
 - One bad bit in `log/level.json` or `log/members.json` keeps a store node from starting, with a JSON error and no remedy, though the authority could supply both. Another bad bit in `members.json` went unnoticed. Each was seen once.
-- `Collector.collect` claims room for the live blobs of all doomed packs at once, which can be far more than `proof.md` says that a purge needs.
 - Not tried: network partitions, full disks, `accept-loss` with three copies, nodes with several shards, and the Java client's resends.
 
 ## Heavy use
@@ -115,12 +105,7 @@ These come from reading. `check-service`, the TypeScript library and cut network
 
 Not tried:
 
-- A file's first part does not reserve the limit for its later parts. If the same token spends its allowance elsewhere meanwhile, the first part is erased and the rest wait.
 - A revoked token that repeats its own keyed change at a node that was paused is exempt from the second check, and could see that one hold or request as it is now. A call that reads only the node's own state is answered until the node hears of the revocation.
-- A node that is paused between reading the clocks and proposing a request shortens that grace period by the pause.
-- A request's `requested_at` and default due date still come from one node's clock.
-- If two tokens' requests for one subject both have tickets, the certificate names only the one that started first.
-- A keyed repeat of `delete-newer-rows` also orders a store that has reported newer rows since the first sending.
 
 The reader cannot tell these from real ids: a heading with the ids' own form (`DSR-311` among `cus-1042`), and a cut-off last id when ids differ in length and no column follows.
 
@@ -170,18 +155,15 @@ These are untried.
 
 - A late write under a parent that the app itself deleted before the erasure gets `23503` with no event, or `CE005` for `(unknown)`. So does one under a key that 0.4.0 swept.
 - `cenotaph.swept_key` grows for good, and lets a superuser tell whose an anonymized row was.
-- `fill_hidden` and `blank` run with the server's deferred unique checks off. Not tried.
-- The guard of pgapp-27 reads SQL text. It misses a null, SQL's `EXECUTE`, and roles with `BYPASSRLS`.
+- The guard of pgapp-27 reads SQL text. It misses a null, and roles with `BYPASSRLS`.
 - Between the upgrade's two steps, the old `CHECK` may refuse a move with `23514`. Read, not tried.
 - The cost of the new triggers and of counting by partition was not measured.
-- What is left of marks-5: a row that a trigger inserts for a live subject because a shared row was cleared is still dropped, with no alert. That is the price of pgapp-2, and the manual says so.
 
 ## After the fixes: a tester of requests and libraries
 
 These come from reading the code.
 
 - `ResourcePool.isStarved` lets a large call in after 1 s if its own connection holds no large call. So many connections of one token may pass the new share of 7/16, up to 11/16.
-- A long file that stops after its first part and is run again gets a new batch key. Its tail may then fit the limit and be erased with no approval, while the first batch stays growing.
 - These were only read: the console's changes, the Java and TypeScript libraries, workers' pages and `ports.json`. Not tried: a recovery with several requests for one subject.
 
 ## After the fixes: a tester of PostgreSQL
@@ -220,10 +202,8 @@ These come from reading the code.
 
 ## Repairs and full disks
 
-- If one of three copies has only a trimmed log and another copy holds more, the repair happens there, and the rebuild drops that log's later writes. A moved copy with only such a log is deleted too.
-- A repair loses the rest of a damaged segment, though its later frames may be sound. In a stopped shard of three whose own data is the best source, it stops at the damage.
+- A moved copy that has only a trimmed log is deleted, with that log's later writes.
 - Seen once by a tester: a nearly full follower that is restarted stays at "Its data is catching up" until it has room, so `start --wait` and `recheck` do not succeed.
-- Seen once by a tester: `accept-loss` said "No write that the authority knew of is lost" after two confirmed writes were lost. It goes by the durable record, and could also use the commits that the members remember.
 
 ## PostgreSQL: failovers and restores
 
@@ -238,16 +218,11 @@ These come from reading the code.
 ## PostgreSQL: rules and sweeps
 
 - pgapp-38 needs a judge that runs after the update. I made no attempt; its journal file says why no narrower trigger helps. open-6's cursors are argued, and not attempted.
-- In "PostgreSQL and apps", the deadlock in `claim.sql`, the hash of pgapp-32, `fill_hidden`'s deferred checks and `hold place` remain untried.
 - `TRUNCATE` and `CLUSTER` fire no event trigger, so they should still get `55006` after a pending row. The manual gives the way on.
-- A sweep's trigger can update an impersonal table with an erased value. Only inserts are watched.
-- A table in `accept` for another reason also skips the check for copied texts, and has its doubtful rows unmarked at the upgrade.
-- A misfit that `LinkCheck` finds, such as a new `ON DELETE SET DEFAULT`, still stops unsharing in every table.
+- A table in `accept` for another reason has its doubtful rows unmarked at the upgrade.
 - A live row can still pin a hidden one by a composite foreign key, or by one that is not from subject column to subject column.
 - A subscription that lacks `cenotaph.swept` is a fault, but its tables stay open with their stamps' names unchecked.
 - The cost of the extra call in the policy of shared tables, and of the patrol's look for lost owners, was not measured.
-- A trigger's own word that matches a rare kind in a deleted row can still hold an erasure up until the table is accepted.
-- Fixes left to try: for open-5, bind every view of a personal table beforehand; for open-6, wait for or end the transaction of a cursor without `WITH HOLD`; for keys-10, settle before the statement each pending row whose parent is there.
 
 ## Services, buckets and Redis
 
@@ -267,14 +242,12 @@ These come from reading the code.
 
 ## From a tester of the rolling upgrade
 
-- `Succession` takes an old node's answer to `Inquire` as proof of a backup, since 0.4.0 ignores `backed_up`. That matters for the wipe of a written-off copy, and if the old node's shard map lags.
 - "Going back after a raise" does not mention services, buckets or Redis either.
 - I did not run Redis, queues, webhooks, standbys, `init` with TLS, five members, the TypeScript library, or 0.4.0's Java and Python clients.
 
 ## From a tester of the stores' repairs
 
 - In one run a restarted resting follower stayed at "Its data is catching up", so `start --wait` had not ended after 25 s, and `recheck` exited with 3.
-- `accept-loss` once said "No write that the authority knew of is lost" after two confirmed writes were lost. It could use the commits that the members now remember.
 - A search store was still purging when the command returned after a repair, and its data had erased bytes 7 s later. I did not wait longer.
 - I did not try the TypeScript library, `erase --by`, relays, leases, or a replica's cut link. I did not aim a takeover at a job's batch of over sixteen writes.
 
@@ -304,7 +277,7 @@ These come from reading the code.
 - The fixes' [cost](measurements/cost-of-0.5.0.md) has been measured only under heavy load on built-in stores. The brief's three failures, `machine-loss.json`, `reshape.json` and `soak.json` have not run on them with three copies.
 - `store-down.json` once had 83,356 failed writes, with three copies at 100,000 writes a second on a saturated machine. It was not traced.
 - These were each seen once: workers stopped after a takeover, `RebuiltCopiesTest` hung, a write waited 16 s with no fault, 46 writes ended `Unknown` in a bulk erasure, five gets missed a row in a split, four splits at peak never reported, and the small bench failed three writes.
-- `BucketsTest`'s race once failed at a load of 200, when SeaweedFS gave no answer to a `PutObject` within 8 s.
 - An independent reader lists [fixes that are left to try, and cases that changed tests have lost](bugs/changed-tests-of-0.5.0.md).
 - These fixes are left to try: a marker that delays a name's next upload (buckets-10), a probe of `.uploads/` in exports (buckets-17), a wait for the sweep (outer-13), a wait only for subjects with a recent URL (outer-14), and a list of a service's tables (outer-16).
-- A store with two shards on one node cannot be raised to three copies, and the refusal names no way on.
+- At a load average of about 200, `OverloadTest.aThousandFullPagesAtOnce` once met `UNAVAILABLE`. The node may have cut a starved client as stalled. Eight repeats at a load of 120 did not show it.
+- In the same run, `check-service` called an answer "cut short" when its socket was closed just as it connected, probably by the limit on connecting. The message should say that it could not connect.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`ConsoleWeakerStoresTest.theTimelineCallsOnlyAFencedStoreVerified`, in a real browser.
+`ConsoleWeakerStoresTest.theTimelineCallsOnlyAFencedStoreVerified`, in a real browser. It failed without the fix.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`ConsoleWeakerStoresTest.eachPersonWhoIsFoundByAddressGetsATicketOfTheirOwn`, in a real browser.
+`ConsoleWeakerStoresTest.eachPersonWhoIsFoundByAddressGetsATicketOfTheirOwn`, in a real browser. It failed without the fix.

@@ -22,4 +22,4 @@ The command exits with 4, and no longer with 5. A hub of 0.4.0 still causes the 
 
 ## Test
 
-`ConsoleWeakerStoresTest.anExportLeavesTheStoreOutOnceTheOperatorAgrees`. Two older tests now expect the new status.
+`ConsoleWeakerStoresTest.anExportLeavesTheStoreOutOnceTheOperatorAgrees`, which failed without the console's part of the fix. Two older tests now expect the new status.

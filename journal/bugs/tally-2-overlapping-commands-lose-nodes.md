@@ -22,4 +22,4 @@ Such commands take turns. One that waits says so.
 
 ## Test
 
-`OverlappingCommandsTest`.
+`OverlappingCommandsTest`, which failed without the lock.
