@@ -22,4 +22,4 @@ Such a statement reads the catalogue once more.
 
 ## Test
 
-`OlderPartitionsTest`. The tester's script passes.
+`OlderPartitionsTest` failed without the fix. The tester's script passes.

@@ -31,7 +31,7 @@ class PostgresFailoverTest {
     Topology topology = Topology.read(Files.writeString(dir.resolve("topology.json"), TOPOLOGY));
     try (TestServer old = TestServer.start();
         TestServer promoted = old.newStandby();
-        TestCluster cluster = TestCluster.up(dir.resolve("cluster"), topology)) {
+        TestCluster cluster = TestCluster.upWithArchive(dir.resolve("cluster"), topology)) {
       PostgresConfig config = Bank.create(old);
       old.sql(Bank.customer("ann", 3));
       new Attachment(config).attach();

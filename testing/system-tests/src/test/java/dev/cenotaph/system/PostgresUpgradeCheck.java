@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.cenotaph.cli.Cenotaph;
+import dev.cenotaph.launcher.Layout;
 import dev.cenotaph.postgres.TestServer;
 import dev.cenotaph.protocol.levels.Levels;
 import java.io.IOException;
@@ -23,6 +24,10 @@ class PostgresUpgradeCheck extends MixedBuilds {
   @Test
   void noRowIsLostOrShownUnderWritesAndErasures() throws Exception {
     up(Build.RELEASED, TOPOLOGY);
+    // With no archive, no erasure is acknowledged while the only store is down.
+    String archive = Files.createDirectory(dir.resolve("archive")).toString();
+    cenotaph(Build.RELEASED, "archive", "set", archive, "--dir", "run").expect(0);
+    cluster = new TestCluster(Layout.open(dir.resolve("run")));
     try (TestServer server = TestServer.start()) {
       attachByTheRelease(server);
       try (SteadyShop shop = new SteadyShop(server)) {
