@@ -40,6 +40,7 @@ public final class DrainCommand extends MovingCommand {
   protected void run() throws IOException, InterruptedException {
     HttpApi api = httpApi();
     String path = "/v1/nodes/" + HttpApi.encode(node) + "/drain";
+    outwaitCleaning(api, StoreSpec.storeOfNode(node));
     JsonNode plan = orderOnceConfirmed(api, path, "Drain " + node + ", and remove it for good?");
     if (!waits) {
       print(

@@ -1,6 +1,7 @@
 package dev.cenotaph.cli.moves;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.Consent;
 import dev.cenotaph.cli.remote.Failure;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Option;
 /** A command that shows a plan, asks, orders it, and can wait for its moves. */
 abstract class MovingCommand extends ClusterCommand {
   static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration CLEANING_PATIENCE = Duration.ofMinutes(1);
 
   @Mixin Consent consent = new Consent();
 
@@ -46,6 +48,24 @@ abstract class MovingCommand extends ClusterCommand {
       confirm((MoveText.ofPlan(preview(api, path)) + "\n" + question).strip());
     }
     return order(api, path);
+  }
+
+  /**
+   * A store that has been split cleans again after a restore or a recovery, and no copy can move
+   * meanwhile. That is usually brief. If not, the order is refused and says why.
+   */
+  final void outwaitCleaning(HttpApi api, String store) throws IOException, InterruptedException {
+    if (waits) {
+      Stopwatch waited = Stopwatch.createStarted();
+      awaitNone(
+          api,
+          "/v1/splits",
+          split ->
+              split.path("store").asText().equals(store)
+                  && split.path("state").asText().equals("cleaning")
+                  && waited.elapsed().compareTo(CLEANING_PATIENCE) < 0,
+          MoveText::ofSplit);
+    }
   }
 
   final void awaitMoves(HttpApi api, String store) throws IOException, InterruptedException {

@@ -31,6 +31,7 @@ public final class RebalanceCommand extends MovingCommand {
     JsonNode plan = preview(api, path);
     boolean even = MoveText.ofPlan(plan).isEmpty();
     if (!even) {
+      outwaitCleaning(api, store);
       plan = orderOnceConfirmed(api, path, "Rebalance " + store + "?");
     }
     if (waits) {
