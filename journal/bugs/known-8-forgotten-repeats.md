@@ -65,5 +65,5 @@ The date is part of the key's text, so no hash changed and older nodes ignore it
 
 Refusing every key older than two minutes was rejected, because a quiet shard remembers its keys for much longer, and a write that outlasts a long outage would have failed.
 
-A key with no date is still new once it is forgotten, for the reason above. Two fixes remain to be tried: refusing keys with no date, which would break callers, and keeping keys on disk. A clock that is ahead delays the refusal by as much.
+A key with no date is still new once it is forgotten, for the reason above. Refusing such keys would break every program that follows the manual of 0.4.0. Keeping keys on disk for good remains to be tried. A clock that is ahead delays the refusal by as much.
 The tests are `RepeatsTest.aDatedKeyThatMayBeForgottenIsNotStoredAgainEvenAfterARestart` and a case in `client-cases.json`. `RepeatsTest.norIsAKeyWithNoDate` is expected to fail.

@@ -18,4 +18,4 @@ Such a start reads each fence that some copy of the store has yet to cover.
 
 ## Test
 
-`SplitStateTest.andLeavesItCompleteSinceThatCopySweepsBeforeItServes`.
+`SplitStateTest.andLeavesItCompleteSinceThatCopySweepsBeforeItServes`. It was seen to fail without the fix.

@@ -6,4 +6,4 @@ The report went by the authority's durable record, which is up to a second behin
 but for the cases in [open-4](open-4-a-disk-goes-back-with-its-spool.md). A copy that does not serve no longer reports its commits, since a second start would then have replaced that memory.
 When nothing is known to be lost, the command says so, and adds that any later write is lost.
 
-The test is `DiskIdentityTest.aRepairReportsWhatOnlyTheMembersRememberEvenAfterTwoStarts`.
+The test is `DiskIdentityTest.aRepairReportsWhatOnlyTheMembersRememberEvenAfterTwoStarts`. It was seen to fail without the fix.

@@ -18,4 +18,4 @@ A repair reads the last segment once more. A row whose newest write was in a gap
 
 ## Tests
 
-Three cases of `RecoveryTest`, from `acceptingADamagedLogKeepsEveryOtherFrame` on, and `StoppedShardTest.anOnlySurvivorLosesOnlyItsDamagedFrame`.
+Three cases of `RecoveryTest`, from `acceptingADamagedLogKeepsEveryOtherFrame` on, and `StoppedShardTest.anOnlySurvivorLosesOnlyItsDamagedFrame`. They were seen to fail without the fix.

@@ -5,4 +5,4 @@ A node of 0.4.0 ignores that part of the question, and its plain answer was take
 
 The answer now repeats `backed_up`, and one that does not proves nothing. So during an upgrade, a copy that has moved away or was written off stays on its disk until its successor's node is upgraded.
 
-The test is `HeirsTest.aNodeThatIgnoresTheQuestionProvesNoBackup`.
+The test is `HeirsTest.aNodeThatIgnoresTheQuestionProvesNoBackup`. It was seen to fail without the fix.

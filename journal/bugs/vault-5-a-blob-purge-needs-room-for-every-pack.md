@@ -6,4 +6,4 @@ Small blobs share packs, so that could take as much room as the whole store. The
 `Collector` now works in rounds, emptiest packs first. Each round takes what fits half of the free space, or else one pack, and deletes those packs before the next begins.
 A round reads the index twice, so a purge on a tight disk takes longer.
 
-The test is `CollectorTest.aPurgeNeedsRoomForOnlyOnePack`.
+The test is `CollectorTest.aPurgeNeedsRoomForOnlyOnePack`. It was seen to fail without the fix.

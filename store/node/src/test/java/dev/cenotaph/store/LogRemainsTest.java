@@ -54,6 +54,32 @@ class LogRemainsTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "EXTERNAL")
+  void aLaterRemovalOfARowInADamagedFrameHarmsNoOther(StoreKind kind) throws Exception {
+    node = new TestNode(dir, kind);
+    node.replicas = List.of();
+    node.serve(NO_TRIMMING);
+    node.put("ann", 0, 6);
+    if (kind == StoreKind.QUEUE) {
+      var jobs = node.store().take(3, Duration.ofHours(1), Duration.ZERO, () -> true).get();
+      node.store().ack(jobs.stream().map(StoredRow::offset).toList()).get();
+    } else {
+      for (String key : keys(0, 3)) {
+        node.write("ann", key, null);
+      }
+    }
+    node.put("ann", 6, 9);
+    node.close();
+    TestNode.delete(node.layout().data());
+    TestNode.damage(node.layout().writes(), "0000100001");
+
+    node.repair(RepairOptions.NONE);
+
+    assertThat(node.keysOf("ann")).isEqualTo(keys(3, 9));
+    assertThat(node.count("ann")).isEqualTo(6);
+  }
+
   @Test
   void nothingIsLostIfAReplicaReachesIntoTheLog() throws Exception {
     try (TestNode replica = loseAllButTheLog(StoreKind.APPEND_LOG, 100)) {

@@ -114,11 +114,7 @@ final class NodeLedger {
       incarnated.run();
       current = true;
     }
-    StartReply.Builder reply = StartReply.newBuilder();
-    if (member.ofChild()) {
-      reply.setExempt(node.disk().exempt().toMessage());
-    }
-    return reply
+    return StartReply.newBuilder()
         .setStanding(current ? Standing.CURRENT : Standing.SUPERSEDED)
         .setIncarnation(node.incarnation())
         .setEarlierLeaseMs(earlierLeaseMs)

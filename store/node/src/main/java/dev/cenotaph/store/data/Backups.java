@@ -9,19 +9,15 @@ import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.FolderDisk;
-import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.BackupCatalog;
-import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.BackupInfo;
-import dev.cenotaph.store.log.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -49,22 +45,10 @@ import org.jspecify.annotations.Nullable;
 public final class Backups implements BackupCatalog {
   private static final int RETAINED = 2;
 
-  /** It is apart from the manifest, which a scrub may be replacing meanwhile. */
-  private static final String SET_ASIDE = "set-aside";
-
   /** One call of {@link #prune} is short, since checkpoints wait for the same thread. */
   private static final Duration PRUNING_TURN = Duration.ofSeconds(1);
 
   private static final Duration NOTE_RUNNING_EVERY = Duration.ofMinutes(1);
-  private static final Duration LONG_STOP = Duration.ofHours(1);
-
-  record Aside(int format, long atMs) {
-    static final int FORMAT = 1;
-
-    Aside {
-      Formats.check(format, FORMAT);
-    }
-  }
 
   private final Path root;
   private final Layout layout;
@@ -127,21 +111,13 @@ public final class Backups implements BackupCatalog {
       found.sort(Comparator.comparingLong(backup -> backup.entry().takenAtMs()));
     }
     for (Backup backup : found) {
-      skipStop(backup.folder());
+      markIn(backup.folder()).skipStop();
       add(backup);
     }
   }
 
-  /**
-   * A long stop does not count towards a set-aside backup's retention, since it looks just like a
-   * start on clocks that are all ahead. The mark's time says when the node last ran.
-   */
-  private void skipStop(Path folder) throws IOException {
-    Path mark = folder.resolve(SET_ASIDE);
-    long stoppedMs = Files.exists(mark) ? clock.millis() - changedAtMs(mark) : 0;
-    if (Math.abs(stoppedMs) > LONG_STOP.toMillis()) {
-      writeAside(folder, Backup.readFile(folder, SET_ASIDE, Aside.class).atMs() + stoppedMs);
-    }
+  private SetAsideMark markIn(Path folder) {
+    return new SetAsideMark(folder, clock);
   }
 
   private void noteRunning() throws IOException {
@@ -149,14 +125,10 @@ public final class Backups implements BackupCatalog {
       notedRunningAtNanos = System.nanoTime();
       for (Backup backup : all()) {
         if (!restorable().contains(backup)) {
-          touchAside(backup.folder());
+          markIn(backup.folder()).noteRunning();
         }
       }
     }
-  }
-
-  private void touchAside(Path folder) throws IOException {
-    Files.setLastModifiedTime(folder.resolve(SET_ASIDE), FileTime.from(clock.instant()));
   }
 
   static String nameOf(long number) {
@@ -186,8 +158,8 @@ public final class Backups implements BackupCatalog {
   }
 
   private synchronized void noteIfAside(Path folder) {
-    if (Files.exists(folder.resolve(SET_ASIDE))) {
-      setAsideAtMs.put(folder, Backup.readFile(folder, SET_ASIDE, Aside.class).atMs());
+    if (markIn(folder).exists()) {
+      setAsideAtMs.put(folder, markIn(folder).atMs());
     }
   }
 
@@ -335,13 +307,7 @@ public final class Backups implements BackupCatalog {
   }
 
   private void markAside(Path folder) throws IOException {
-    writeAside(folder, setAsideClock.latestMs());
-  }
-
-  private void writeAside(Path folder, long atMs) throws IOException {
-    Io.checked(
-        () -> JsonFiles.write(new FolderDisk(folder), SET_ASIDE, new Aside(Aside.FORMAT, atMs)));
-    touchAside(folder);
+    markIn(folder).write(setAsideClock.latestMs());
   }
 
   private Backup take(JournaledEngine engine, LogMarker applied, boolean aside) throws IOException {
