@@ -5,6 +5,8 @@ A model that wrote none of these changes read them at 08685c6a. It ran no test, 
 After this reading, the lost cases of `SeatingTest` and `SalvageTest` came back, the first as an expected failure of known-24. `StoreReportsTest` and `WebhooksTest` now allow only `node_down` alerts.
 open-2, open-3 and open-19 got tests that are expected to fail. `AttachLocksTest` is still not restored.
 
+`CongestionTest` has its 2 s of calm again, and `OverloadedGateTest` its read under load. The gate's two other old checks are back as expected failures of peak-1.
+
 ## Changed tests
 
 This covers the changes since 427827bd outside `connectors/`, `server/hub` and `sdk/`, and one earlier commit. Files that are not named only gained cases or assertions, or followed a changed signature.
