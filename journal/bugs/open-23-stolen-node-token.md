@@ -19,7 +19,7 @@ On a cluster, the node with the old token stopped serving at the second member's
 
 ## Cost
 
-The named node is out from that restart until its own. A thief who can also take over the node's address can still pose as it to clients, until `init --new-keys`.
+The named node is out from that restart until its own. With three copies, its shards are out during one partner's restart, as an independent tester showed (seal-3). A thief who can also take over the node's address can still pose as it to clients, until `init --new-keys`.
 
 ## Test
 

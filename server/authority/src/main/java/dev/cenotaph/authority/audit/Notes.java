@@ -33,6 +33,8 @@ import java.util.stream.Stream;
  * <p>{@link SignedRecords} has 'D'.
  */
 public final class Notes {
+  private static final int ANSWERS_SEARCHED = 100;
+
   static final char KEYS = 'K';
 
   private final Table table;
@@ -102,6 +104,15 @@ public final class Notes {
 
   public boolean has(Action action) {
     return table.get(idKey(action.message())) != null;
+  }
+
+  /**
+   * Whether a caller is known to have been answered for this entry or one soon after it. A
+   * checkpoint gives a time too, but shows no such thing.
+   */
+  public boolean wasAnswered(long position) {
+    return marks.after(position - 1, ANSWERS_SEARCHED).values().stream()
+        .anyMatch(mark -> mark.getSource() == Source.SOURCE_ANSWER);
   }
 
   SortedMap<Long, Acknowledgement> acknowledgements(long afterPosition, int limit) {

@@ -71,11 +71,13 @@ final class AcknowledgementTimes {
     for (int waits = 0; waits < FLUSHES_AWAITED && stored(position).isEmpty(); waits++) {
       Uninterruptibles.sleepUninterruptibly(FLUSH_EVERY);
     }
+    if (!Calls.await(audit.latest(state -> state.notes().wasAnswered(position)))) {
+      // Its callers may all have been told that it is not confirmed.
+      Calls.await(controls.onceArchived());
+    }
     return stored(position)
         .orElseGet(
             () -> {
-              // Its callers may all have been told that it is not confirmed.
-              Calls.await(controls.onceArchived());
               commit(List.of(seen));
               return stored(position).orElseThrow();
             });

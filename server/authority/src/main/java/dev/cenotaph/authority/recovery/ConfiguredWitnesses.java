@@ -10,15 +10,18 @@ import java.util.Set;
  * Whatever may have witnessed an erasure, by a member's configuration.
  *
  * @param processes the names of the store nodes, hubs and second agents
- * @param archive whether the members keep one
+ * @param archivists the present members, if they keep an archive. A removed one's folder stays,
+ *     stale.
  */
-record ConfiguredWitnesses(Set<String> processes, boolean archive) {
+record ConfiguredWitnesses(Set<String> processes, Set<String> archivists) {
   static ConfiguredWitnesses of(NodeConfig config) {
     return new ConfiguredWitnesses(
         config.cluster().nodes().stream()
             .filter(node -> node.store() != null)
             .map(NodeSpec::name)
             .collect(toSet()),
-        config.archive() != null);
+        config.archive() == null
+            ? Set.of()
+            : config.cluster().authority().stream().map(NodeSpec::name).collect(toSet()));
   }
 }

@@ -227,8 +227,12 @@ record Histories(
    * too.
    */
   boolean mayLackErasures(Image image, ConfiguredWitnesses witnesses) {
-    long archives = images.stream().filter(one -> one.name().startsWith(Images.ARCHIVE_OF)).count();
-    return (witnesses.archive() && 2 * archives < members)
+    Set<String> read = images.stream().map(Image::name).collect(toSet());
+    long archives =
+        witnesses.archivists().stream()
+            .filter(name -> read.contains(Images.ARCHIVE_OF + name))
+            .count();
+    return 2 * archives < witnesses.archivists().size()
         || !storesVouch(image, witnesses.processes());
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * safe to reveal.
  */
 final class Access {
+  private static final String CHANGE = "The change";
   private static final int READS_IN_FLIGHT = 16_384;
 
   private record Seen<T>(long revision, long shown, T result) {}
@@ -92,14 +93,18 @@ final class Access {
    * lose it unnoticed.
    */
   CompletableFuture<Outcome> vouchFor(Change change, Outcome outcome) {
+    String what =
+        waits(outcome)
+            ? "The request, which must wait for a hold or the brakes before it erases,"
+            : CHANGE;
     return isReliedOn(change, outcome)
-        ? vouchFor(outcome.getMark()).thenApply(witnessed -> outcome)
+        ? vouchFor(outcome.getMark(), what).thenApply(witnessed -> outcome)
         : CompletableFuture.completedFuture(outcome);
   }
 
   /** Waits and fails as the command with this mark would, if a caller relied on it. */
   CompletableFuture<Void> onceWitnessed(long mark) {
-    return witnesses.await(mark).thenCompose(held -> vouchFor(mark));
+    return witnesses.await(mark).thenCompose(held -> vouchFor(mark, CHANGE));
   }
 
   /** See {@link Witnesses#archived}. */
@@ -107,8 +112,8 @@ final class Access {
     return witnesses.archived(mark).thenAccept(lack -> lack.check("The erasure"));
   }
 
-  private CompletableFuture<Void> vouchFor(long mark) {
-    return witnesses.acknowledgeable(mark).thenAccept(lack -> lack.check("The change"));
+  private CompletableFuture<Void> vouchFor(long mark, String what) {
+    return witnesses.acknowledgeable(mark).thenAccept(lack -> lack.check(what));
   }
 
   /**
@@ -117,8 +122,8 @@ final class Access {
    */
   private static boolean isReliedOn(Change change, Outcome outcome) {
     Control control = change.getControl();
-    return outcome.getErased().getResultsList().stream()
-            .anyMatch(one -> one.getErasureId() > 0 || one.getHeldRequest() != 0)
+    return outcome.getErased().getResultsList().stream().anyMatch(one -> one.getErasureId() > 0)
+        || waits(outcome)
         || change.hasReopen()
         || change.hasDeclare()
         || change.hasMove()
@@ -126,6 +131,10 @@ final class Access {
         || control.hasLift()
         || control.hasRevokeToken()
         || (control.hasBrakes() && !control.getBrakes().hasCancelBatch());
+  }
+
+  private static boolean waits(Outcome outcome) {
+    return outcome.getErased().getResultsList().stream().anyMatch(one -> one.getHeldRequest() != 0);
   }
 
   /** The position of the last fence that the outcome may tell of, or 0. */

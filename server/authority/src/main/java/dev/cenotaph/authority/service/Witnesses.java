@@ -187,7 +187,7 @@ public final class Witnesses {
 
   /** Whether an archive lacks a command for some seconds, whoever has witnessed it. */
   CompletableFuture<Lack> archived(long mark) {
-    return soon(() -> inAnArchive(mark));
+    return archive.flush().thenCompose(shipped -> soon(() -> inAnArchive(mark)));
   }
 
   private CompletableFuture<Lack> inAnArchive(long mark) {

@@ -34,6 +34,7 @@ class CertificateTest extends ApiTest {
     api.authority.witnesses().archiveTo((mark, enough) -> completedFuture(copies.get()));
     assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(503);
     ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    assertThat(api.get("/v1/audit/checkpoint").status()).isEqualTo(200);
     assertThat(api.get(FIRST).status()).isEqualTo(503);
 
     copies.set(Copies.SOME);

@@ -93,7 +93,8 @@ class LostFactsTest {
   @ParameterizedTest
   @CsvSource({"0, true", "1, true", "2, false"})
   void theArchivesMayHaveBeenTheOnlyWitnesses(int foldersLeft, boolean closed) throws IOException {
-    found.ofMembers(3).store("ledger-0", before).archive = true;
+    found.ofMembers(3).store("ledger-0", before).archivists = Set.of("0", "1", "2");
+    found.disk(Images.ARCHIVE_OF + "a-removed-member", before);
     for (int member = 0; member < foldersLeft; member++) {
       found.disk(Images.ARCHIVE_OF + member, before);
     }

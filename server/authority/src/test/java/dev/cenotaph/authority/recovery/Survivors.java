@@ -26,7 +26,7 @@ final class Survivors implements AutoCloseable {
   private final List<Image> opened = new ArrayList<>();
   private final Path dir;
   int hubs;
-  boolean archive;
+  Set<String> archivists = Set.of();
   private long era;
   private int members = 1;
   private Ruling ruling = Ruling.NONE;
@@ -98,7 +98,7 @@ final class Survivors implements AutoCloseable {
         Recover.newBuilder().setRevision(era),
         ruling,
         Set.of(),
-        new ConfiguredWitnesses(configured, archive),
+        new ConfiguredWitnesses(configured, archivists),
         "olga");
     rebuild.notes().addAll(hosting.settle(sorted.base(), behind, "olga"));
     return new Result(sorted.base(), rebuild.mergeAuditTrails(), rebuild.notes(), era);

@@ -257,7 +257,7 @@ class WitnessesTest extends AuthorityFixture {
     settled(hold());
     assertUnconfirmed(
         settled(authority.erase(List.of(change("ann", 0)), remote(), RequestTerms.NONE)),
-        "store nodes are silent");
+        "must wait for a hold");
   }
 
   @Test

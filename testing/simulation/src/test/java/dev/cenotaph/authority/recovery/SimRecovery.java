@@ -86,7 +86,7 @@ public final class SimRecovery implements AutoCloseable {
             era.setRevision(ERA),
             ruling,
             Set.of(),
-            new ConfiguredWitnesses(stores.stream().map(Store::name).collect(toSet()), false),
+            new ConfiguredWitnesses(stores.stream().map(Store::name).collect(toSet()), Set.of()),
             "operator");
     Image base = sources.base();
     // Each command of the first era has made one mark.

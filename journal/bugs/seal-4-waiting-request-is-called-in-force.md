@@ -1,0 +1,25 @@
+# seal-4: an unconfirmed request that waits sounded like an erasure
+
+## Found by
+
+An independent tester of the fixes to archives and keys.
+
+## How it showed
+
+It got "The change is in force", while its subject was still served.
+
+## Cause
+
+The fix of [oath-3](oath-3-waiting-request-has-no-witness.md) used the message for erasures.
+
+## Fix
+
+The answer says that the request must wait.
+
+## Cost
+
+None.
+
+## Test
+
+`WitnessesTest.norIsARequestThatWaitsCalledSaved`.
