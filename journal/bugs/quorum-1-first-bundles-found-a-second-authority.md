@@ -30,7 +30,7 @@ The bug remains during that first day, and no fix can keep the manual of the rel
 | 2 | The cluster runs, and its members are replaced. The same hosts are installed afresh, and `up` is run. The present members cannot reach them. | They serve nothing. |
 
 Those hosts have the same files and clocks in both runs, and get the same messages. So they act alike. A call from the present members would not arrive in run 2, and a shorter window only moves the boundary.
-Only a step by an operator at every first start, or storage that outlives the hosts, tells the runs apart. The first would make every existing installation script wait for good. The second is an archive, beside which an empty authority already serves nothing.
+Only a step by an operator at every first start, or storage that outlives the hosts, tells the runs apart. The first would make every existing installation script wait for good. That is a cost and no proof, and it has not been built. The second is an archive, beside which an empty authority already serves nothing.
 
 ## Test
 

@@ -83,10 +83,10 @@ class RightsTest {
           Participation/Record: copy-0 notes-0
           Participation/Start: copy-0 notes-0
           Peer/Archived: authority-1
-          Peer/Restorable: authority-1
           Peer/AwaitApplied: authority-1
           Peer/AwaitVouched: authority-1
           Peer/Cleared: authority-1
+          Peer/Restorable: authority-1
           Peer/Sighted: authority-1
           Peer/Time: authority-1
           Shards/Watch: operator auditor writer other-writer authority-1 copy-0 notes-0
