@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Format;
+import dev.cenotaph.postgres.catalog.Renames;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.SharedScripts;

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cenotaph.postgres.catalog.Declarations;
 import dev.cenotaph.postgres.catalog.Format;
+import dev.cenotaph.postgres.catalog.Renames;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.fence.Retention;

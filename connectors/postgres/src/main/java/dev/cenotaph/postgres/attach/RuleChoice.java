@@ -2,6 +2,7 @@ package dev.cenotaph.postgres.attach;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cenotaph.postgres.catalog.Renames;
 import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PersonalTable;

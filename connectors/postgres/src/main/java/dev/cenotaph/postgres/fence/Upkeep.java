@@ -79,10 +79,15 @@ final class Upkeep {
             .formatted(Quote.list(linking, Column::sql), Scripts.MEMBER));
     List<Column> keys = numberedKeys(schema, table);
     if (!keys.isEmpty()) {
+      // It sorts before zzz_cen_moved, so it can tell a row that comes from another partition.
       triggers.put(
-          "zzz_cen_skipped",
+          "zzz_cen_key",
           "AFTER INSERT ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION cenotaph_private.nothing()"
               .formatted(Scripts.MEMBER, Quote.any(keys, key -> refuseSkipped(table, key))));
+      triggers.put(
+          "zzz_cen_key_changed",
+          "AFTER UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION cenotaph_private.nothing()"
+              .formatted(Scripts.MEMBER, Quote.any(keys, key -> refuseIfChanged(table, key))));
     }
     if (Retention.of(schema).mayKeep(table)) {
       triggers.put(
@@ -108,6 +113,11 @@ final class Upkeep {
         .filter(column -> ValueType.of(column).name().matches("bigint|numeric"))
         .distinct()
         .toList();
+  }
+
+  private static String refuseIfChanged(PersonalTable table, Column key) {
+    return "(%s IS DISTINCT FROM %s AND %s)"
+        .formatted(key.in("NEW"), key.in("OLD"), refuseSkipped(table, key));
   }
 
   private static String refuseSkipped(PersonalTable table, Column key) {

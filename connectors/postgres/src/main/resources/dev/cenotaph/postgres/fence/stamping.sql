@@ -185,12 +185,6 @@ BEGIN
   RETURN CASE WHEN now IS NOT NULL AND cenotaph_private.allow_move(was, now, moves, attached) THEN now END;
 END $$;
 
--- What is left of a stamp whose link has been cleared. Only the app's own update of a table that moves lets go.
-CREATE OR REPLACE FUNCTION cenotaph_private.let_go(was text[], moves boolean) RETURNS text[] LANGUAGE plpgsql AS $$
-BEGIN
-  RETURN cenotaph_private.minus(was, CASE WHEN moves AND pg_trigger_depth() = 1 THEN cenotaph_private.live(was) ELSE '{?}' END);
-END $$;
-
 CREATE OR REPLACE FUNCTION cenotaph_private.refuse_referrer(owner text, attached integer) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM cenotaph_private.audit_owner(owner, 'key_in_use', attached);

@@ -24,7 +24,9 @@ class BeyondTheFenceTest extends AttachedBank {
     sql(app, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     server.sql("ALTER ROLE viewer BYPASSRLS");
 
-    expectedToFail("open-5", () -> assertFails("42501", app, "TABLE bodies"));
+    List<String> seen = sql(app, "TABLE bodies");
+
+    expectedToFail("open-5", () -> assertThat(seen).doesNotContain("note on ann"));
   }
 
   @ParameterizedTest

@@ -113,6 +113,12 @@ class RandomHistoryTest extends RandomHistory {
     store.close();
     server.restoreDump();
     claim();
+    // The model gives the rows that have moved since the dump back to their former owners.
+    for (String fault : faultDetails()) {
+      if (fault.contains("accept_lost_moves")) {
+        server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
+      }
+    }
     reconnect();
     Map<Integer, Long> generations = new TreeMap<>(model.generations);
     model = dumped;

@@ -1,11 +1,9 @@
-package dev.cenotaph.postgres.attach;
+package dev.cenotaph.postgres.catalog;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
-import dev.cenotaph.postgres.catalog.Schema;
-import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.model.Rule;
 import java.sql.SQLException;
@@ -20,7 +18,7 @@ import java.util.function.UnaryOperator;
  * The fence's columns that have been renamed since the last attach. Attach compares the file with
  * the earlier rules under the present names, so a renamed column keeps its stamps.
  */
-final class Renames {
+public final class Renames {
   /** If the fence has lost a column, the rest cannot be paired. */
   private static final String FENCED =
       """
@@ -37,7 +35,7 @@ final class Renames {
   private final List<Fenced> fenced;
 
   /** While the fence stands. Columns that are renamed later in the transaction are followed too. */
-  Renames(Sql sql) throws SQLException {
+  public Renames(Sql sql) throws SQLException {
     this.sql = sql;
     fenced =
         sql.list(
@@ -45,7 +43,7 @@ final class Renames {
             row -> new Fenced(row.getInt(1), row.getLong(2), row.getInt(3), row.getString(4)));
   }
 
-  List<Schema.Entry> in(List<Schema.Entry> entries) throws SQLException {
+  public List<Schema.Entry> in(List<Schema.Entry> entries) throws SQLException {
     HashBasedTable<Integer, String, String> names = HashBasedTable.create();
     for (Fenced column : fenced) {
       sql.texts(PRESENT_NAME, column.oid, column.number)
@@ -90,7 +88,7 @@ final class Renames {
     return new Rule(rule.listed(), links, keys(rule.types(), own));
   }
 
-  static <T> Map<String, T> keys(Map<String, T> map, UnaryOperator<String> names) {
+  public static <T> Map<String, T> keys(Map<String, T> map, UnaryOperator<String> names) {
     Map<String, T> renamed = new TreeMap<>();
     map.forEach((name, value) -> renamed.put(names.apply(name), value));
     return renamed;
