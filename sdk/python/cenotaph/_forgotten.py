@@ -12,6 +12,7 @@ from .database import Column, Cursor, SqlDatabase
 _SAMPLE_ROWS = 200
 _VALUES_AT_ONCE = 512
 _COMPARED_WITH_A_PARAMETER = re.compile(r"""(\w+)["`]?\s*=\s*(?:\?|%s|%\(|\$1|:\w)""")
+_TABLE_READ = re.compile(r"""\b(?:from|join|table)\s+(?:["`\w]+\.)?["`]?(\w+)""")
 _INTEGER = re.compile(r"0|[1-9][0-9]{0,17}")
 _LOG = logging.getLogger("cenotaph")
 
@@ -53,7 +54,7 @@ class ForgottenRows:
     def count(self, tx: Cursor, subjects: Sequence[str], statements: Sequence[str]) -> Counter[str]:
         """`statements` are those of the service's own count. The tables in them are passed over."""
         said = " ".join(set(statements)).lower()
-        known = self._kept | set(re.findall(r"\w+", said))
+        known = self._kept | set(_TABLE_READ.findall(said))
         searched = set(_COMPARED_WITH_A_PARAMETER.findall(said)) - {"id"}
         tables: dict[str, list[Column]] = defaultdict(list)
         for column in self._database.columns(tx):

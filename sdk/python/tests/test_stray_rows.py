@@ -136,5 +136,39 @@ def test_a_number_is_found_under_a_name_that_count_does_not_use(new_database: Ne
         pytest.fail("The count is zero, and a row is left")
 
 
+def test_a_table_that_is_named_like_a_column_is_searched(new_database: NewDatabase) -> None:
+    shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "CREATE TABLE customer AS SELECT 'ann' AS id")
+    assert counted(shop.service, "ann") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="latch-3")
+def test_a_tenants_number_is_not_taken_for_a_subject(new_database: NewDatabase) -> None:
+    shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "ALTER TABLE notes ADD tenant INT")
+        shop.run(tx, "CREATE TABLE prices AS SELECT CAST(7 AS INT) AS tenant")
+
+    def count(tx: cenotaph.Cursor, subject: str) -> int:
+        query = "SELECT count(*) FROM notes WHERE tenant = ? AND customer = ?"
+        return int(shop.run(tx, query, 7, subject).fetchone()[0])
+
+    service = cenotaph.Service(NO_GATE, shop.database, delete=shop.delete, count=count)
+    if counted(service, "7") != [0]:
+        pytest.fail("The tenant's price counts as the subject's")
+
+
+@pytest.mark.xfail(strict=True, raises=cenotaph.Unavailable, reason="latch-8")
+def test_a_wider_count_is_not_taken_for_a_restore(new_database: NewDatabase) -> None:
+    shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "INSERT INTO cenotaph_guard VALUES ('ann', 3)")
+        shop.fill(tx, "ann")
+    narrow = cenotaph.Service(NO_GATE, shop.database, delete=shop.delete, count=lambda tx, _: 1)
+    narrow.accept_rows("ann")
+    assert shop.service.answer_export("ann", "")
+
+
 def counted(service: cenotaph.Service[cenotaph.Cursor], *subjects: str) -> list[int]:
     return [one["rows"] for one in service.answer_count(subjects)["results"]]

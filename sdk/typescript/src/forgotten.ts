@@ -45,7 +45,11 @@ export async function forgottenRows(
   kept: readonly string[],
 ): Promise<Map<string, number>> {
   const said = [...statements].join(" ").toLowerCase();
-  const known = new Set([...kept.map((one) => one.toLowerCase()), ...said.split(/\W+/)]);
+  const read = [...said.matchAll(/\b(?:from|join|table)\s+(?:["\w]+\.)?"?(\w+)/g)];
+  const known = new Set([
+    ...kept.map((one) => one.toLowerCase()),
+    ...read.map((found) => found[1]),
+  ]);
   const searched = new Set([...said.matchAll(/(\w+)"?\s*=\s*\$1\b/g)].map((found) => found[1]));
   searched.delete("id");
   const rows = new Map<string, number>();

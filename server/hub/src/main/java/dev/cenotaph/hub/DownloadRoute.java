@@ -14,10 +14,10 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 
 /**
  * Carries an object's bytes to the bearer of a download's URL. A store cannot withdraw a URL of its
@@ -27,7 +27,9 @@ import java.util.concurrent.CompletableFuture;
  */
 record DownloadRoute(GateRoute gate, String self) {
   private static final Duration LIFE = Duration.ofMinutes(1);
+  private static final Duration READERS_PATIENCE = Duration.ofMinutes(10);
   private static final int CHUNK_BYTES = 64 << 10;
+  private static final int BYTES_PER_BARRIER = 1 << 20;
   private static final PercentEscaper SEGMENT =
       new PercentEscaper("-._", /* plusForSpace= */ false);
 
@@ -85,12 +87,25 @@ record DownloadRoute(GateRoute gate, String self) {
         .thenCompose(live -> exchange.awaitSender())
         .thenCompose(held -> tenant.objects().open(link.folder(), link.name(), link.tag(), range))
         .thenAcceptAsync(
-            found -> send(context, link.folder(), found.orElseThrow(DownloadRoute::noSuchObject)),
+            found -> send(context, tenant, link, found.orElseThrow(DownloadRoute::noSuchObject)),
             exchange.threads());
   }
 
-  private void send(Context context, Folder folder, ObjectStore.Content content) {
-    try (InputStream body = content.body()) {
+  private void send(
+      Context context, Tenant tenant, DownloadLink link, ObjectStore.Content content) {
+    // A slow reader takes minutes to drain the socket's buffers, and looks idle meanwhile.
+    var socket =
+        ServletContextRequest.getServletContextRequest(context.req())
+            .getConnectionMetaData()
+            .getConnection()
+            .getEndPoint();
+    long usualMs = socket.getIdleTimeout();
+    socket.setIdleTimeout(READERS_PATIENCE.toMillis());
+    Exchange.of(context).whenEnded(() -> socket.setIdleTimeout(usualMs));
+    try (var body =
+        new ResumedBody(
+            content,
+            rest -> tenant.objects().open(link.folder(), link.name(), link.tag(), rest).join())) {
       content.headers().forEach(context.status(content.status())::header);
       context
           .header(Header.ACCEPT_RANGES, "bytes")
@@ -99,8 +114,14 @@ record DownloadRoute(GateRoute gate, String self) {
           .header(Header.CONTENT_SECURITY_POLICY, "script-src 'none'");
       byte[] chunk = new byte[CHUNK_BYTES];
       boolean wanted = !context.method().equals(HandlerType.HEAD);
-      for (int size; wanted && (size = body.readNBytes(chunk, 0, CHUNK_BYTES)) > 0; ) {
-        requireLive(folder);
+      for (int size, sinceBarrier = 0;
+          wanted && (size = body.read(chunk)) > 0;
+          sinceBarrier += size) {
+        if (sinceBarrier >= BYTES_PER_BARRIER) {
+          gate.read(tenant, List.of(link.folder().subject())).join();
+          sinceBarrier = 0;
+        }
+        requireLive(link.folder());
         context.res().getOutputStream().write(chunk, 0, size);
       }
     } catch (IOException e) {
