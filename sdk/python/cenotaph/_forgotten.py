@@ -40,6 +40,10 @@ class Overheard:
         return next(self._tx)
 
 
+def tables_in(statements: Sequence[str]) -> set[str]:
+    return set(_TABLE_READ.findall(" ".join(set(statements)).lower()))
+
+
 class ForgottenRows:
     """Searches only the columns that seem to hold subjects' ids, so that it scans no other table.
 
@@ -53,9 +57,10 @@ class ForgottenRows:
 
     def count(self, tx: Cursor, subjects: Sequence[str], statements: Sequence[str]) -> Counter[str]:
         """`statements` are those of the service's own count. The tables in them are passed over."""
-        said = " ".join(set(statements)).lower()
-        known = self._kept | set(_TABLE_READ.findall(said))
-        searched = set(_COMPARED_WITH_A_PARAMETER.findall(said)) - {"id"}
+        known = self._kept | tables_in(statements)
+        # Of two compared columns, one may be a tenant's.
+        compared = [set(_COMPARED_WITH_A_PARAMETER.findall(one.lower())) for one in set(statements)]
+        searched = {name for names in compared if len(names) == 1 for name in names} - {"id"}
         tables: dict[str, list[Column]] = defaultdict(list)
         for column in self._database.columns(tx):
             if column.table.lower() not in known:

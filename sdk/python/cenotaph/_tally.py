@@ -6,15 +6,17 @@ a restore of one table, and may be erased ones.
 
 import hashlib
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import Generic, TypeVar, cast
 
-from .database import Database
+from ._forgotten import Overheard, tables_in
+from .database import Database, SqlDatabase
 
 Tx = TypeVar("Tx")
 
 # A tally is kept as a guard is, so that any Database can hold it. An absent one reads as 1.
 _NO_TALLY = 1
 _NO_ROWS = 2
+_PER_DIGEST = 1 << 32
 
 
 class Tally(Generic[Tx]):
@@ -26,14 +28,26 @@ class Tally(Generic[Tx]):
         if generation == 1:
             return False
         tally = self._database.guard(tx, _key(subject, generation))
-        return tally != _NO_TALLY and _NO_ROWS + int(self._count(tx, subject)) > tally
+        if tally == _NO_TALLY:
+            return False
+        now = self._present(tx, subject)
+        return now > tally and now // _PER_DIGEST == tally // _PER_DIGEST
 
     def take(self, tx: Tx, subject: str, generation: int) -> None:
         """The caller holds the subject's guard."""
-        self._set(tx, subject, generation, _NO_ROWS + int(self._count(tx, subject)))
+        self._set(tx, subject, generation, self._present(tx, subject))
 
     def drop(self, tx: Tx, subject: str, generation: int) -> None:
         self._set(tx, subject, generation, _NO_TALLY)
+
+    def _present(self, tx: Tx, subject: str) -> int:
+        """The number lies under a digest of the tables, since a later `count` may read others."""
+        statements: list[str] = []
+        sql = isinstance(self._database, SqlDatabase)
+        rows = int(self._count(cast(Tx, Overheard(tx, statements)) if sql else tx, subject))
+        tables = " ".join(sorted(tables_in(statements)))
+        digest = int(hashlib.sha256(tables.encode()).hexdigest()[:5], 16) if tables else 0
+        return digest * _PER_DIGEST + _NO_ROWS + rows
 
     def _set(self, tx: Tx, subject: str, generation: int, tally: int) -> None:
         self._database.lock_guard(tx, _key(subject, generation))

@@ -70,8 +70,9 @@ def test_a_customer_is_exported_erased_restored_and_reopened(
             shop.write(ann, 1)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_write_that_reached_no_hub_is_audited_later(
-    new_database: NewDatabase, cluster: RunningCluster
+    restarts: bool, new_database: NewDatabase, cluster: RunningCluster
 ) -> None:
     name, ann, port = unique("shop"), unique("ann"), ports()
     hubs = {
@@ -90,14 +91,15 @@ def test_a_write_that_reached_no_hub_is_audited_later(
             soon(lambda: not any(listening(int(url.rsplit(":", 1)[1])) for url in hubs.values()))
             assert not written()
             with pytest.raises(cenotaph.Unavailable):
-                shop.write(ann, -1)
+                shop.write(unique("malformed"), -1)
         # Another process, which has only the database.
         restarted = cenotaph.Service(
             cluster.app.gate(name), shop.database, delete=shop.delete, count=shop.count
         )
 
         def audited() -> bool:
-            restarted.read(ann, lambda tx: None)
+            with suppress(cenotaph.Unavailable):
+                (restarted if restarts else shop.service).read(ann, lambda tx: None)
             return "write_refused" in cluster.run("audit", ann, "--json")
 
         soon(audited)

@@ -143,7 +143,6 @@ def test_a_table_that_is_named_like_a_column_is_searched(new_database: NewDataba
     assert counted(shop.service, "ann") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="latch-3")
 def test_a_tenants_number_is_not_taken_for_a_subject(new_database: NewDatabase) -> None:
     shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
     with shop.database.transaction(Purpose.WRITE) as tx:
@@ -159,7 +158,6 @@ def test_a_tenants_number_is_not_taken_for_a_subject(new_database: NewDatabase) 
         pytest.fail("The tenant's price counts as the subject's")
 
 
-@pytest.mark.xfail(strict=True, raises=cenotaph.Unavailable, reason="latch-8")
 def test_a_wider_count_is_not_taken_for_a_restore(new_database: NewDatabase) -> None:
     shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
     with shop.database.transaction(Purpose.WRITE) as tx:
@@ -168,6 +166,12 @@ def test_a_wider_count_is_not_taken_for_a_restore(new_database: NewDatabase) -> 
     narrow = cenotaph.Service(NO_GATE, shop.database, delete=shop.delete, count=lambda tx, _: 1)
     narrow.accept_rows("ann")
     assert shop.service.answer_export("ann", "")
+
+    shop.service.accept_rows("ann")
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.fill(tx, "ann")
+    with pytest.raises(cenotaph.Unavailable):
+        shop.service.answer_export("ann", "")
 
 
 def counted(service: cenotaph.Service[cenotaph.Cursor], *subjects: str) -> list[int]:

@@ -31,6 +31,13 @@ export function overheard<Tx extends PostgresClient>(tx: Tx, statements: Set<str
   });
 }
 
+const namesIn = (text: string, pattern: RegExp) => [
+  ...new Set([...text.toLowerCase().matchAll(pattern)].map((found) => String(found[1]))),
+];
+
+export const tablesIn = (statements: Set<string>) =>
+  namesIn([...statements].join(" "), /\b(?:from|join|table)\s+(?:["\w]+\.)?"?(\w+)/g);
+
 /**
  * Counts subjects' rows in the tables that the service's own statements do not name.
  *
@@ -44,13 +51,10 @@ export async function forgottenRows(
   statements: Set<string>,
   kept: readonly string[],
 ): Promise<Map<string, number>> {
-  const said = [...statements].join(" ").toLowerCase();
-  const read = [...said.matchAll(/\b(?:from|join|table)\s+(?:["\w]+\.)?"?(\w+)/g)];
-  const known = new Set([
-    ...kept.map((one) => one.toLowerCase()),
-    ...read.map((found) => found[1]),
-  ]);
-  const searched = new Set([...said.matchAll(/(\w+)"?\s*=\s*\$1\b/g)].map((found) => found[1]));
+  const known = new Set([...kept.map((one) => one.toLowerCase()), ...tablesIn(statements)]);
+  // Of two compared columns, one may be a tenant's.
+  const compared = [...statements].map((one) => namesIn(one, /(\w+)"?\s*=\s*\$\d/g));
+  const searched = new Set(compared.filter((names) => names.length === 1).flat());
   searched.delete("id");
   const rows = new Map<string, number>();
   for (const column of (await tx.query(COLUMNS)).rows as Column[]) {

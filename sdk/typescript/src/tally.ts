@@ -1,10 +1,12 @@
 import { createHash } from "node:crypto";
-import type { Database } from "./database.js";
+import { type Database, type PostgresClient, PostgreSQL } from "./database.js";
+import { overheard, tablesIn } from "./forgotten.js";
 import type { Claim } from "./gate.js";
 
 // A tally is kept as a guard is, so that any Database can hold it. An absent one reads as 1.
 const NO_TALLY = 1;
 const NO_ROWS = 2;
+const PER_DIGEST = 2 ** 32;
 
 /** No subject's id has a space, and the hash keeps the key as short as one. */
 const keyOf = ({ subject, generation }: Claim) =>
@@ -24,7 +26,9 @@ export class Tally<Tx> {
   async isExceeded(tx: Tx, claim: Claim): Promise<boolean> {
     if (claim.generation === 1) return false;
     const tally = await this.database.guard(tx, keyOf(claim));
-    return tally !== NO_TALLY && (await this.#present(tx, claim)) > tally;
+    if (tally === NO_TALLY) return false;
+    const now = await this.#present(tx, claim);
+    return now > tally && Math.floor(now / PER_DIGEST) === Math.floor(tally / PER_DIGEST);
   }
 
   /** The caller holds the subject's guard. */
@@ -36,8 +40,17 @@ export class Tally<Tx> {
     return this.#set(tx, claim, NO_TALLY);
   }
 
+  /** The number lies under a digest of the tables, since a later `count` may read others. */
   async #present(tx: Tx, { subject }: Claim): Promise<number> {
-    return NO_ROWS + Number(await this.count(tx, subject));
+    const statements = new Set<string>();
+    const sql = this.database instanceof PostgreSQL;
+    const rows = await this.count(
+      sql ? overheard(tx as Tx & PostgresClient, statements) : tx,
+      subject,
+    );
+    const tables = tablesIn(statements).sort().join(" ");
+    const digest = tables ? createHash("sha256").update(tables).digest("hex").slice(0, 5) : "0";
+    return parseInt(digest, 16) * PER_DIGEST + NO_ROWS + Number(rows);
   }
 
   async #set(tx: Tx, claim: Claim, tally: number): Promise<void> {

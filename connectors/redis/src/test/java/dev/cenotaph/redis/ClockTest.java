@@ -163,6 +163,7 @@ class ClockTest extends CacheFixture {
 
   /** That is the stated price of a lease. No agent answers the default's barrier. */
   private void assertOnlyTheLeaseServes() throws Exception {
+    assertThat(cache.get("ann", "k")).isPresent();
     KnownBug.expectedToFail("known-12", this::assertReadsFail);
     assertThatIOException()
         .isThrownBy(() -> new RedisCache(pool, server.config().keys()).get("ann", "k"))

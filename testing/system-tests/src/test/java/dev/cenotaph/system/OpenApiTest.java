@@ -94,6 +94,7 @@ class OpenApiTest {
     // members.
     assertThat(api.neverSucceeded())
         .containsExactly(
+            "GET /v1/stores/{store}/objects/{file}",
             "POST /v1/accept-loss",
             "POST /v1/authority/members",
             "POST /v1/authority/members/{node}/remove",
