@@ -63,3 +63,8 @@ These [leads](leads.md) were looked into and dropped. Unless an entry names a te
 
 - A search store that still purges after a repair. `purge` returns after 10 s by design. On real nodes `purge --wait` ended within 3 s for all five engines, and no file outside the backups had the erased values.
 - The deadlock in `claim.sql` for further orders of one customer (`AddressesTest.anotherRowOfItsOwnersWaitsForNoForeignKeyThoughRowsJoinIt`). A new owner is a move, which the manual says can deadlock.
+
+## Later leads in the authority and Redis
+
+- An erasure that got 503 is listed like any other. A list says only that it is in force and who has swept, and a repeated `erase` keeps failing. Its certificate did say too much, which is senate-4.
+- Redis's `loaded` is never cleared. `CustodyLedger.noteLoss` keeps only the first loss.

@@ -10,7 +10,6 @@ A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [list
 - On AWS, an archived object cannot be read until it is restored (botocore's reference, `InvalidObjectState`). One such object should fail its subject's whole export, and `downloads` should sign a URL that does not work.
 - `lists` names an object that was stored before versioning and then deleted by another program, while `downloads` gives 404. This was seen once (SeaweedFS issue 10681).
 - An export of a foreign Redis string of 40 MiB failed once with "Read timed out", on a busy machine. The agent keeps the driver's 2 s.
-- `RedisConfig.connect` sets no limit on waiting for the pool, so many `onLease()` threads should wait far beyond 10 s for a frozen server.
 
 ## Deployments
 
@@ -32,7 +31,6 @@ These were not run.
 
 - `psycopg_pool`'s `getconn` should run the pool dry, since the library only closes connections. It was not run.
 - Seen once, in the control of libs-1: after a restore, a raised store's erasure went back to partial, although the hub itself had deleted those rows before. By the code, it waits for `reopened-rows`.
-- While a service was down, one library `export` was sent again and again, and added many entries to the subject's audit trail. By the code each is `subject_exported`, though nothing was delivered.
 - Slow links, `check-service`, and addresses in a Python vendor's tracebacks were not run.
 
 ## PostgreSQL and apps
@@ -49,9 +47,6 @@ These were not run.
 
 ## Recorded histories
 
-- **split-2 may need no old data.** In one run a three-copy node lost only its data folder a minute after a split had ended, at the end of a drain. The store cleaned again, and four
-  certificates got a later `first_completed_at`. `CopyContext.heldModulus` gives an empty folder the first modulus, and `SplitLedger.started` then clears the parting. If the other half has
-  a copy down, complete erasures may become partial. One try with a single copy did not show it.
 - The unregistered copy of record-1 counts as in sync, and a sound copy was written off in its favour. If it cannot lead, the shard bears one failure less than it shows. That was not tried.
 - A batch that gets record-2's `may or may not` could be stored, so an app that retries it would double a log's rows or a queue's jobs.
 
@@ -127,7 +122,6 @@ The reader cannot tell these from real ids: a heading with the ids' own form (`D
 - Promise V21 ("one readable archive is enough") is now "most archives", as disaster-4 needs.
 - leads-7 is noticed only by the node that the shard left. It is missed if that node has lost its spool, or if the shard moves again before the node returns.
 - `SurvivingBackups` compares clocks of different machines. It was not run with three copies or with replicas.
-- A base's `delete_newer_rows` order survives a recovery. It was not tried with a later reopening that the recovery lacks.
 - At level 4, a recovery that forgets the old directory's retirement can leave two directories.
 - `FieldFatesTest` fails when anyone adds a field to Summary, SavedControls, SavedHolds, Registration, Hosting or Directives. Add the name to one of its lists. It checks that a fate is declared, and not that it is true.
 - Seen on a cluster, with no test in the project: `store add` for a store that was found by its file, and the second recovery after leads-7's `diverged`.
@@ -181,16 +175,17 @@ These come from reading the code.
 
 ## Witnesses, recovery and the archive
 
-- `GET /v1/erasures` lists an erasure that got 503 like any other, and `completed` webhooks wait behind its `acknowledged`.
 - A change waits only for the answering node's archive. With a volume for each host, bring them all to a recovery.
 - A plain `hold confirm --yes` still opens the stores, as the scripts of 0.4.0 need. The console only names the commands.
-- A grace period delays the erasures that are repeated after a total loss, and `hold confirm` does not wait for them. The manual says to.
-- vouch-4 returns if the empty authority's disks are wiped again before the restore.
 - Two dead first agents make erasures 503 if there is no archive and they are most of the nodes, though their standbys serve.
 - `witness.pml` and the simulation's operator lack the rule of "all but one store". The cost of waiting for the archive was not measured.
 - A copy that dies between beginning a new log and saving its id still stops a recovered shard, until `accept-loss`.
 - A lost store node that returns after a recovery with an unsealed revocation is not believed. Only releases before 0.3.0 made those.
-- Still not tried from the old lists: a hung archive on a real mount, recovery during a change of members, `SurvivingBackups` and clocks, a surviving `delete_newer_rows` order, two directories at level 4, and leads-7 with a lost spool.
+- Still not tried from the old lists: a hung archive on a real mount, recovery during a change of members, `SurvivingBackups` and clocks, two directories at level 4, and leads-7 with a lost spool.
+- A member learns of a second agent from `node.json`. With one store, old disks with a file from before that agent do not wait for it. A file from before `archive set` may likewise hide an erasure that only the archives witnessed.
+- A recovered reopening's `reopened_at` in status and lists is still the recovery's time, since clients use it as a flag.
+- If the nodes of a store that was retired after the backup still run, their old marks count in a recovery. That was not tried.
+- `witness.pml` has neither second agents nor the archive's rule.
 
 ## The authority's members
 
@@ -199,21 +194,28 @@ These come from reading the code.
 - The simulation has neither `Clearance`, listeners, blockers nor partings. `startup.pml` still has a fixed membership. I ran no change of members with 0.4.0 in the cluster.
 - A running member beside an uncleared majority answers "cannot reach a leader", to `hold confirm` too. The command then tries the next member, but a lone `curl` gets no advice.
 - From the old list: no retry for a minute after a failed `installSnapshot`, and the replica's set-aside backup that holds a split.
+- Ratis 3.3.1 also closes a server on any exception in `StateMachineUpdater.run`, and when a leader finds itself outside a new configuration. Look for those in the log if that test fails again.
 
 ## Repairs and full disks
 
 - A moved copy that has only a trimmed log is deleted, with that log's later writes.
 - Seen once by a tester: a nearly full follower that is restarted stays at "Its data is catching up" until it has room, so `start --wait` and `recheck` do not succeed.
+- A queue's acks and dead letters for jobs in a repaired gap were only read.
+- `Swap.canStandAlone` goes by the node's name. The new end of an only copy's move, put back while the old end is dead, was not tried.
 
 ## PostgreSQL: failovers and restores
 
-- A backup on the same timeline that lacks only the last second's keys advances no sequence.
-- `KnownKeys` passes over a sequence that the agent may not update, or that counts down or cycles. On 15, an app's own unlogged sequence may fail its query after a promotion.
-- When the agent refuses a deposed primary, the alert says only that the node is down.
+- `KnownKeys` passes over a sequence that the agent may not update, or that counts down or cycles.
 - `doctor` does not know that a database has older rules than its agent has seen.
 - An app that supplies its own integer keys in a column with a used sequence can get `CE004` for a skipped one.
 - The costs of the look-up of skipped keys and of logged sequences were not measured.
 - Still untried: the exit code of step 7 of the upgrade from 0.3.0, a publisher's dropped partition, and a trial under load.
+- Read: two agents that both call their own server `localhost` take a deposed primary for a restore.
+- Read: a recovery does not ask agents for the served history, so an agent that was away can meet an old one. An agent with a new disk does not close a database that has lost its whole fence.
+- Read: a table that is joined by several keys has no guard on swept keys for the second after a sequence is reset.
+- Read: a restore loses the swept keys of rows that were newer than the backup, so a late save of such a row with a null link may be accepted.
+- Seen twice, with 12 clusters starting at once on four cores: a freshly attached database did not open within 90 s. The logs were not kept.
+- Not tried: large `COPY` loads, point-in-time recovery, and a crash of the primary under load.
 
 ## PostgreSQL: rules and sweeps
 
@@ -223,14 +225,19 @@ These come from reading the code.
 - A live row can still pin a hidden one by a composite foreign key, or by one that is not from subject column to subject column.
 - A subscription that lacks `cenotaph.swept` is a fault, but its tables stay open with their stamps' names unchecked.
 - The cost of the extra call in the policy of shared tables, and of the patrol's look for lost owners, was not measured.
+- Read: a team's `BEFORE UPDATE` trigger that is `ENABLE ALWAYS` or `REPLICA` runs during a `blank`, unchecked, and could keep the old value.
+- Read: an old row that fails a `NOT VALID` check should stop its own anonymizing, and a move of its parent, with `23514`.
+- In a table that moves, clearing a subject column that has no foreign key frees the row, even if the same transaction deletes the user.
+- A live row that has a `blank`'s exact text clashes with it unnoticed under a deferrable unique constraint.
+- Read: a double-entry journal that a house account's posting also points at may be hidden with its customer, and keep that erasure partial.
 
 ## Services, buckets and Redis
 
-- Retiring the directory while a vendor needs it is allowed, and should act like outer-5.
-- A counted service's export has a reopened subject's restored rows. It has no guard to date them by.
 - python.md now names `close_returns=True` for `psycopg_pool`. It was not run.
-- `store add` on one machine still compares endpoints as text, so one prefix can join twice under two addresses.
-- All leads on AWS, Redis's two timeouts, repeated `subject_exported` events and `check-service`'s gaps are untried.
+- All leads on AWS, the Redis agent's timeout and `check-service`'s gaps are untried.
+- The cost of the search for forgotten tables and of downloads through hubs was not measured. Downloads were not run with TLS or a proxy.
+- A restored directory that has a subject's rows but not its address still settles as `not_checked`. A hold that is placed between a hub's question and its call to a vendor is missed.
+- Seen: a manual store's pending line says that it is at work, and does not name `attest`. `status` does not mark an overdue erasure. A settled erasure's printed certificate says "First complete at: unknown".
 
 ## From a tester of five members
 
@@ -254,22 +261,16 @@ These come from reading the code.
 ## From a tester of the witnesses
 
 - While the stores are closed, `up` waits five minutes and exits with 1. It leaves the authority running. I saw this once.
-- A grace period should delay the repeated erasures after a total loss, while `hold confirm` opens the stores at once. I did not run it.
-- All hubs count as one store in `Quorums`, so a cluster with only services may have the open case of vouch-2.
 - I did not test agents, five members, clusters from `init`, or a slow archive.
 
 ## From a tester of PostgreSQL's failovers
 
-- Read: the lease is now logged, so it can outlast a backend's crash, and `recall` then does nothing. That could matter for an unlogged table's sequence.
-- Read: `skipped_key` goes by the column's name, so a rename would end the refusal.
-- Read: two restores or promotions that reach the same timeline number have the same history, as in keys-2.
 - Not tried: the upgrade on 18, an upgrade with 0.4.0's leftover rows, older rules, and the clean-up of anonymized rows. I only read those changes.
 
 ## From a tester of the fixes to Redis and buckets
 
 - An export of 1,100 small objects from a versioned bucket once passed Python's 30 s, at a load average above 140.
 - By reading: a hub of 0.4.0 ignores `?unanswered=true`, so live subjects' writes that are handed in to it leave no event.
-- By reading: Redis's `loaded` is never cleared, so each later start of the agent reports a loss again.
 - I did not run TypeScript, MySQL, `FolderWalk`'s page ends, nested prefixes, mixed hubs or `delete-newer-rows`.
 
 ## After the fixes: checks still to make
@@ -278,6 +279,5 @@ These come from reading the code.
 - `store-down.json` once had 83,356 failed writes, with three copies at 100,000 writes a second on a saturated machine. It was not traced.
 - These were each seen once: workers stopped after a takeover, `RebuiltCopiesTest` hung, a write waited 16 s with no fault, 46 writes ended `Unknown` in a bulk erasure, five gets missed a row in a split, four splits at peak never reported, and the small bench failed three writes.
 - An independent reader lists [fixes that are left to try, and cases that changed tests have lost](bugs/changed-tests-of-0.5.0.md).
-- These fixes are left to try: a marker that delays a name's next upload (buckets-10), a probe of `.uploads/` in exports (buckets-17), a wait for the sweep (outer-13), a wait only for subjects with a recent URL (outer-14), and a list of a service's tables (outer-16).
 - At a load average of about 200, `OverloadTest.aThousandFullPagesAtOnce` once met `UNAVAILABLE`. The node may have cut a starved client as stalled. Eight repeats at a load of 120 did not show it.
 - In the same run, `check-service` called an answer "cut short" when its socket was closed just as it connected, probably by the limit on connecting. The message should say that it could not connect.
