@@ -151,6 +151,18 @@ class MovesTest extends AttachedBank {
   }
 
   @Test
+  void aLinkThatATriggerClearsKeepsItsOwner() throws Exception {
+    server.sql(
+        """
+        CREATE FUNCTION clear() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE pots SET who = NULL; RETURN NULL; END';
+        CREATE TRIGGER clear AFTER INSERT ON notes EXECUTE FUNCTION clear()""");
+
+    sql(app, "INSERT INTO notes VALUES ('bo')");
+
+    assertThat(erase("pat")).isEqualTo(3);
+  }
+
+  @Test
   void aClearedLinkMayLeadToAnotherOwnerBeforeTheCommit() throws Exception {
     sql(app, "BEGIN; UPDATE pots SET who = NULL WHERE id = 1;" + MOVE + "; COMMIT");
 
