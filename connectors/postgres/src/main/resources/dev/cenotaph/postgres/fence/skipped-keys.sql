@@ -25,9 +25,13 @@ DECLARE
 BEGIN
   IF former IS NULL THEN
     RETURN false;
+  ELSIF cenotaph_private.subject_of(former) IN (SELECT cenotaph_private.subject_of(o) FROM unnest(owners) o WHERE o <> '?')
+      OR (owners = '{?}' AND cenotaph_private.carried(cenotaph_private.subject_of(former)) IS NOT NULL)
+      -- The anonymized row itself may change partitions, or be restored.
+      OR (owners = '{}' AND (current_setting('cenotaph.moving_' || table_id, true) <> '' OR NOT cenotaph_private.caller_is_bound())) THEN
+    RETURN false;
   END IF;
-  RETURN (SELECT bool_and(cenotaph_private.subject_of(o) <> cenotaph_private.subject_of(former)) FROM unnest(owners) o WHERE o <> '?')
-    AND (SELECT bool_and(link ->> 'reuse' = 'never' AND link ->> 'kind' = 'PARENT' AND pair.value::name = key_column)
+  RETURN (SELECT bool_and(link ->> 'reuse' = 'never' AND link ->> 'kind' = 'PARENT' AND pair.value::name = key_column)
       FROM cenotaph.attached keyed, cenotaph.attached a, jsonb_array_elements(a.rule -> 'links') link,
         jsonb_each_text(nullif(link #> '{via,on}', 'null')) pair
       WHERE keyed.id = table_id
@@ -52,6 +56,9 @@ BEGIN
     END IF;
   END IF;
   IF cenotaph_private.any_swept(table_id, 'key') AND cenotaph_private.takes_swept_key(table_id, key_column, key, owners) THEN
+    -- A row that names nobody else is most likely a late copy of the swept one.
+    PERFORM cenotaph_private.refuse_late(cenotaph_private.swept_owner(table_id, 'key', cenotaph_private.digest(ROW(trim_scale(key)))))
+    WHERE owners <@ '{?}';
     PERFORM cenotaph_private.audit_owner(nullif(owners[1], '?'), 'key_in_use', table_id);
     RAISE 'cenotaph: this % was that of an erased subject''s row', key_column
       USING ERRCODE = 'CE004', HINT = 'Fetch a new key, and retry. If keys are used twice on purpose, say so in each join''s "reused".';

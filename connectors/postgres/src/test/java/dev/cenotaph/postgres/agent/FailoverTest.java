@@ -282,6 +282,8 @@ class FailoverTest extends AttachedBank {
     server.sql("SELECT setval('carts_id_seq', max(id)) FROM carts");
 
     assertFails("CE004", app, NEW_CART);
+    assertFails("CE004", app, "UPDATE carts SET id = " + swept);
+    assertFails("CE001", app, "INSERT INTO carts VALUES (" + swept + ", NULL)");
     assertFails("CE001", app, "INSERT INTO items VALUES (" + swept + ")");
     fence("2", 3);
     sql(app, "SELECT cenotaph.carry('2', 3); INSERT INTO carts VALUES (" + swept + ", 2)");
