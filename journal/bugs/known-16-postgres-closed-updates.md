@@ -63,14 +63,16 @@ Tests: `ClosedWritesTest.itNamesEachSubjectWhoseRowsItMet`.
 A refusal that finds no room in the sequences is now counted in another, and the agent makes an event of each. Those events name `(unknown)`, and have the time at which the agent took them.
 `OpenBugsTest.writesWithNoAgentAndNoConnectionToSpareAreAudited` now requires both events. Only its check of the second one's subject is expected to fail.
 
-## Why the rest is a limit
+## What is left to try
 
 Both cases answer `CE003`, store nothing, and claim no record. The first has the proof above. In the second, the writer's own backend is the only process that knows of the write, and its transaction must fail. These outlast that:
 
 | Place | Why it does not serve |
 |---|---|
 | Sequences | Each holds eight bytes, and none can be created by a transaction that fails. Any number of them fills up while the agent is down. |
-| A non-transactional `pg_logical_emit_message` | Reading it needs a replication slot or `pg_walinspect`. Without a slot the WAL is recycled, and with one a dead agent fills the server's disk. |
+| A non-transactional `pg_logical_emit_message` | Reading it needs a replication slot or `pg_walinspect`. Without a slot the WAL is recycled. With one, a dead agent fills the server's disk unless `max_slot_wal_keep_size` is set. |
 | The server's log, files, or aborted rows in the heap | The agent would need a superuser's rights, and rotation or a vacuum removes them. |
 
 So no bounded place can name every such write, and an unbounded one would let refused writes take the database down. None of these was built.
+
+The second case can still be narrowed, by such a bounded slot or by a second connection that is reserved beforehand. It stays open.
