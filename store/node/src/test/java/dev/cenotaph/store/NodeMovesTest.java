@@ -77,7 +77,9 @@ class NodeMovesTest {
           @Override
           public void inquire(Position question, StreamObserver<OfferRequest> reply) {
             try {
-              reply.onNext(successor.apply(question));
+              OfferRequest.Builder offer = successor.apply(question).toBuilder();
+              offer.getReachesBuilder().setBackedUp(question.getBackedUp());
+              reply.onNext(offer.build());
               reply.onCompleted();
             } catch (StatusRuntimeException e) {
               reply.onError(e);
