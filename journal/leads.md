@@ -49,6 +49,7 @@ These were not run.
 
 - The unregistered copy of record-1 counts as in sync, and a sound copy was written off in its favour. If it cannot lead, the shard bears one failure less than it shows. That was not tried.
 - A batch that gets record-2's `may or may not` could be stored, so an app that retries it would double a log's rows or a queue's jobs.
+- No recorded history has judged the brakes, an upgrade or the promises about time on 0.5.0.
 
 ## Members, the archive and reports
 
@@ -186,6 +187,7 @@ These come from reading the code.
 - A recovered reopening's `reopened_at` in status and lists is still the recovery's time, since clients use it as a flag.
 - If the nodes of a store that was retired after the backup still run, their old marks count in a recovery. That was not tried.
 - `witness.pml` has neither second agents nor the archive's rule.
+- Seen: the 503 names `cenotaph archive status`, which needs a node's name. `restore --no-archive` says "too few store nodes left" when all are there. With a hung archive, `erase` says that no node answered, and `/v1/archive` has no `problem`.
 
 ## The authority's members
 
@@ -200,7 +202,8 @@ These come from reading the code.
 
 - A moved copy that has only a trimmed log is deleted, with that log's later writes.
 - Seen once by a tester: a nearly full follower that is restarted stays at "Its data is catching up" until it has room, so `start --wait` and `recheck` do not succeed.
-- A queue's acks and dead letters for jobs in a repaired gap were only read.
+- A queue's dead letters in a repaired gap were not tried.
+- Only members that heard a commit remember it, so replacing members while a store is down may hide a disk that went back.
 - `Swap.canStandAlone` goes by the node's name. The new end of an only copy's move, put back while the old end is dead, was not tried.
 
 ## PostgreSQL: failovers and restores
@@ -238,6 +241,8 @@ These come from reading the code.
 - The cost of the search for forgotten tables and of downloads through hubs was not measured. Downloads were not run with TLS or a proxy.
 - A restored directory that has a subject's rows but not its address still settles as `not_checked`. A hold that is placed between a hub's question and its call to a vendor is missed.
 - Seen: a manual store's pending line says that it is at work, and does not name `attest`. `status` does not mark an overdue erasure. A settled erasure's printed certificate says "First complete at: unknown".
+- Seen once: a certificate said that a retired manual store was not checked "because the subject had been reopened or had no identifier". Neither was so.
+- Seen once: the Python library's `export` fails with advice to use `--without`, but has no such parameter. Nor has TypeScript's.
 
 ## From a tester of five members
 
@@ -278,6 +283,7 @@ These come from reading the code.
 - The fixes' [cost](measurements/cost-of-0.5.0.md) has been measured only under heavy load on built-in stores. The brief's three failures, `machine-loss.json`, `reshape.json` and `soak.json` have not run on them with three copies.
 - `store-down.json` once had 83,356 failed writes, with three copies at 100,000 writes a second on a saturated machine. It was not traced.
 - These were each seen once: workers stopped after a takeover, `RebuiltCopiesTest` hung, a write waited 16 s with no fault, 46 writes ended `Unknown` in a bulk erasure, five gets missed a row in a split, four splits at peak never reported, and the small bench failed three writes.
-- An independent reader lists [fixes that are left to try, and cases that changed tests have lost](bugs/changed-tests-of-0.5.0.md).
+- An independent reader lists [fixes that are left to try, and cases that changed tests have lost](bugs/changed-tests-of-0.5.0.md), and so does [a later one](bugs/changed-tests-of-0.5.0-later.md).
+- latch-7 has no test in the project. The expected failures of open-18 and outer-1 do not isolate their bugs, and that of known-24 does not check its reason.
 - At a load average of about 200, `OverloadTest.aThousandFullPagesAtOnce` once met `UNAVAILABLE`. The node may have cut a starved client as stalled. Eight repeats at a load of 120 did not show it.
 - In the same run, `check-service` called an answer "cut short" when its socket was closed just as it connected, probably by the limit on connecting. The message should say that it could not connect.

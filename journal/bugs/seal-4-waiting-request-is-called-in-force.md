@@ -14,7 +14,7 @@ The fix of [oath-3](oath-3-waiting-request-has-no-witness.md) used the message f
 
 ## Fix
 
-The answer says that the request must wait.
+The answer says that the request must wait, and is saved but not confirmed. The first fix kept the words "in force", and the tester's script still failed.
 
 ## Cost
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grant;
@@ -104,6 +105,21 @@ class DeploymentTest {
         .isEqualTo(before);
     assertThat(config("a.example", "ledger-0").token()).isEqualTo(ledger.token());
     assertThat(ledger.folders().log()).isEqualTo("/log/nodes/ledger-0/log");
+  }
+
+  @Test
+  void aPartnerThatHasYetToRestartTakesTheReplacedToken() throws IOException {
+    init(TOPOLOGY, false);
+    Grants partner = new Grants(config("a.example", "ledger-1").grants());
+    assertThat(partner.authenticate("Bearer " + config("a.example", "ledger-0").token()))
+        .isPresent();
+
+    Deployment again = new Deployment(dir, dir.resolve("topology.json"), false);
+    again.replaceToken("ledger-0");
+    again.write();
+
+    String next = "Bearer " + config("a.example", "ledger-0").token();
+    KnownBug.expectedToFail("seal-3", () -> assertThat(partner.authenticate(next)).isPresent());
   }
 
   @Test

@@ -76,6 +76,18 @@ final class OwnershipModel {
     return copy;
   }
 
+  /** The owners that a row of the earlier model has gained. */
+  Set<Owner> receiversSince(OwnershipModel earlier) {
+    Set<Owner> receivers = new HashSet<>();
+    for (Row was : earlier.rows) {
+      for (Row now : rows(row -> row.id() == was.id())) {
+        now.table.links.forEach(
+            link -> receivers.addAll(difference(now.owners(link), was.owners(link))));
+      }
+    }
+    return receivers;
+  }
+
   void commit() {
     for (Row row : awaitingReferrers) {
       for (Link link : row.table.links) {

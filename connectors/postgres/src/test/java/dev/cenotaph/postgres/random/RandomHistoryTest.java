@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.postgres.attach.Attachment;
 import java.sql.SQLException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,8 +105,11 @@ class RandomHistoryTest extends RandomHistory {
     log.add("-- dump");
     server.dump();
     OwnershipModel dumped = model.begin(false);
+    Set<Owner> receivers = new HashSet<>();
     for (int i = 0; i < 10; i++) {
+      OwnershipModel before = model.begin(false);
       write();
+      receivers.addAll(model.receiversSince(before));
     }
     erase();
     sweep();
@@ -116,6 +121,7 @@ class RandomHistoryTest extends RandomHistory {
     // The model gives the rows that have moved since the dump back to their former owners.
     for (String fault : faultDetails()) {
       if (fault.contains("accept_lost_moves")) {
+        assertThat(model.dead(receivers)).as("erased receivers, for: %s", fault).isNotEmpty();
         server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
       }
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * safe to reveal.
  */
 final class Access {
-  private static final String CHANGE = "The change";
+  private static final String CHANGE = "The change is in force";
   private static final int READS_IN_FLIGHT = 16_384;
 
   private record Seen<T>(long revision, long shown, T result) {}
@@ -95,7 +95,7 @@ final class Access {
   CompletableFuture<Outcome> vouchFor(Change change, Outcome outcome) {
     String what =
         waits(outcome)
-            ? "The request, which must wait for a hold or the brakes before it erases,"
+            ? "The request must wait for a hold or the brakes before it erases. It is saved"
             : CHANGE;
     return isReliedOn(change, outcome)
         ? vouchFor(outcome.getMark(), what).thenApply(witnessed -> outcome)
@@ -109,7 +109,7 @@ final class Access {
 
   /** See {@link Witnesses#archived}. */
   CompletableFuture<Void> onceArchived(long mark) {
-    return witnesses.archived(mark).thenAccept(lack -> lack.check("The erasure"));
+    return witnesses.archived(mark).thenAccept(lack -> lack.check("The erasure is in force"));
   }
 
   private CompletableFuture<Void> vouchFor(long mark, String what) {

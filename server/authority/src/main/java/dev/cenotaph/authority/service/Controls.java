@@ -163,7 +163,7 @@ public final class Controls {
         .confirm(outcome)
         .thenApply(
             lack -> {
-              lack.check(what);
+              lack.check(what + " is in force");
               return outcome;
             });
   }

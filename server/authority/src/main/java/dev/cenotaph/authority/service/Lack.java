@@ -19,10 +19,12 @@ enum Lack {
     this.advice = advice;
   }
 
-  /** Throws, unless nothing is lacking. {@code what} names the change, and begins a sentence. */
-  void check(String what) {
+  /**
+   * Throws, unless nothing is lacking. {@code done} says what has happened, and begins a sentence.
+   */
+  void check(String done) {
     if (this != NOTHING) {
-      throw new UnavailableException(what + " is in force, but not confirmed. " + advice);
+      throw new UnavailableException(done + ", but not confirmed. " + advice);
     }
   }
 }

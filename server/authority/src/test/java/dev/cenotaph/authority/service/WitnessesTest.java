@@ -255,9 +255,12 @@ class WitnessesTest extends AuthorityFixture {
   void norIsARequestThatWaitsCalledSaved() {
     letElectorsFallSilent();
     settled(hold());
-    assertUnconfirmed(
-        settled(authority.erase(List.of(change("ann", 0)), remote(), RequestTerms.NONE)),
-        "must wait for a hold");
+    CompletableFuture<?> request =
+        settled(authority.erase(List.of(change("ann", 0)), remote(), RequestTerms.NONE));
+    loop.pass(Duration.ofSeconds(6));
+    assertThatThrownBy(() -> answer(request))
+        .hasMessageContainingAll("must wait for a hold", "but not confirmed")
+        .hasMessageNotContaining("in force");
   }
 
   @Test

@@ -116,7 +116,8 @@ public final class Failure extends RuntimeException {
 
   static Failure unavailable(String detail) {
     Matcher unconfirmed =
-        Pattern.compile("The [a-z, ]+ is in force, but not confirmed.*").matcher(detail);
+        Pattern.compile("The [a-z ]+( is in force|\\. It is saved), but not confirmed.*")
+            .matcher(detail);
     if (unconfirmed.find()) {
       return new Failure(Kind.UNAVAILABLE, unconfirmed.group() + ".");
     }
