@@ -219,6 +219,7 @@ These come from reading the code.
 - Read: a restore loses the swept keys of rows that were newer than the backup, so a late save of such a row with a null link may be accepted.
 - Seen twice, with 12 clusters starting at once on four cores: a freshly attached database did not open within 90 s. The logs were not kept.
 - Not tried: large `COPY` loads, point-in-time recovery, and a crash of the primary under load.
+- A backup that is taken between a move and its dating has the move, but by the code it still needs `accept_lost_moves`. Seed 2 of `RandomHistoryTest` seems to meet that.
 
 ## PostgreSQL: rules and sweeps
 

@@ -2,7 +2,8 @@
 
 A model that wrote none of these changes read them at edec9ab5, with two later changes to `NodeMovesTest` and `FailoverTest`. It ran no test, model, mutant or script. This follows [the first reading](changed-tests-of-0.5.0.md), which ended at 08685c6a.
 
-After this reading, `OnlyStoreDownTest` began to check the new answer on real processes, with a built-in store. `RandomHistoryTest` now accepts a closed database only if its model has an erased subject who gained a row since the dump.
+After this reading, `OnlyStoreDownTest` began to check the new answer on real processes, with a built-in store. `RandomHistoryTest` now accepts a closed database only if its model has a subject who gained a row, and was erased since the dump.
+A first form required the gain to follow the dump too, and seed 2 failed it. A move that the agent has yet to date counts as lost, though the dump has it.
 The mutant `postgres-key-action-frees-row` got a new test. Nobody else has read those three changes.
 
 ## Changed tests

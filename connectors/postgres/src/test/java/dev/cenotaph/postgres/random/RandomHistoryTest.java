@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.random;
 
+import static com.google.common.collect.Sets.difference;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Writes, erasures, reopenings, new rules, restores and archived partitions, in random order. */
 class RandomHistoryTest extends RandomHistory {
+  /** Moves from before a dump count too, since the agent may not have dated them by then. */
+  private final Set<Owner> receivers = new HashSet<>();
+
   private static final int STEPS = 150;
 
   static LongStream seeds() {
@@ -80,6 +84,13 @@ class RandomHistoryTest extends RandomHistory {
     checkEverything();
   }
 
+  @Override
+  void write() throws Exception {
+    OwnershipModel before = model.begin(false);
+    super.write();
+    receivers.addAll(model.receiversSince(before));
+  }
+
   private void step() throws Exception {
     switch (random.nextInt(75)) {
       case 0, 1, 2 -> erase();
@@ -105,11 +116,8 @@ class RandomHistoryTest extends RandomHistory {
     log.add("-- dump");
     server.dump();
     OwnershipModel dumped = model.begin(false);
-    Set<Owner> receivers = new HashSet<>();
     for (int i = 0; i < 10; i++) {
-      OwnershipModel before = model.begin(false);
       write();
-      receivers.addAll(model.receiversSince(before));
     }
     erase();
     sweep();
@@ -121,7 +129,9 @@ class RandomHistoryTest extends RandomHistory {
     // The model gives the rows that have moved since the dump back to their former owners.
     for (String fault : faultDetails()) {
       if (fault.contains("accept_lost_moves")) {
-        assertThat(model.dead(receivers)).as("erased receivers, for: %s", fault).isNotEmpty();
+        assertThat(difference(model.dead(receivers), dumped.dead(receivers)))
+            .as("erased receivers, for: %s", fault)
+            .isNotEmpty();
         server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
       }
     }
