@@ -7,3 +7,5 @@ but for the cases in [open-4](open-4-a-disk-goes-back-with-its-spool.md). A copy
 When nothing is known to be lost, the command says so, and adds that any later write is lost.
 
 The test is `DiskIdentityTest.aRepairReportsWhatOnlyTheMembersRememberEvenAfterTwoStarts`. It was seen to fail without the fix.
+
+With this fix the mutant `split-repair-below-the-cut` survived, because its test's recovered authority still remembered the commits. It now forgets those too.

@@ -368,6 +368,7 @@ class NodeSplitTest {
     TestNode.copy(dir.resolve("old"), node.layout().backups());
     // As after a recovery of the authority, which knows the cut but not how far the log went.
     node.record.log = Optional.of(LogMark.getDefaultInstance());
+    node.record.committed = List.of();
 
     startUnready();
     hear(CLEANING);
