@@ -116,7 +116,7 @@ final class HubService extends HubGrpc.HubImplBase {
 
   private static Status statusOf(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
-    if (cause instanceof UnsupportedOperationException) {
+    if (cause instanceof NoExport) {
       return Status.UNIMPLEMENTED.withDescription(cause.getMessage());
     }
     return (cause instanceof StoreFailure ? Status.FAILED_PRECONDITION : Status.UNAVAILABLE)

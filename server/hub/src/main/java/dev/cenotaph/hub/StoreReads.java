@@ -159,7 +159,7 @@ final class StoreReads {
             .orElse(null);
     if (page == null) {
       if (level == StoreLevel.ATTESTED || showsRows(subject)) {
-        throw new UnsupportedOperationException("it offers no export");
+        throw new NoExport();
       }
       return RowPage.getDefaultInstance();
     }

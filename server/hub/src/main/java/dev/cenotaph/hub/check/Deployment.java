@@ -8,7 +8,6 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
-import dev.cenotaph.hub.service.ServiceAddress;
 import dev.cenotaph.hub.service.ServiceCalls;
 import dev.cenotaph.hub.service.ServiceClient;
 import dev.cenotaph.protocol.Generations;
@@ -44,9 +43,9 @@ final class Deployment implements AutoCloseable {
 
   private int subjects;
 
-  Deployment(ServiceAddress address, int gatePort) throws IOException {
+  Deployment(ServiceClient service, int gatePort) throws IOException {
     gate = new PlayedGate(gatePort, threads);
-    service = new ServiceClient(new ServiceCalls(), address);
+    this.service = service;
   }
 
   static void require(boolean holds, String otherwise) throws StoreFailure {
@@ -170,7 +169,6 @@ final class Deployment implements AutoCloseable {
   @Override
   public void close() {
     gate.close();
-    service.calls().close();
     threads.shutdownNow();
   }
 }

@@ -10,6 +10,7 @@ import dev.cenotaph.hub.service.ServiceClient;
 import dev.cenotaph.hub.service.UnfencedClient;
 import dev.cenotaph.protocol.StoreLevel;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,8 @@ public final class ServiceCheck {
   /** {@code failure} is null if the check passed. */
   public record Result(String check, @Nullable String failure) {}
 
+  private static final Duration WARMING_UP = Duration.ofSeconds(30);
+
   private ServiceCheck() {}
 
   /**
@@ -32,9 +35,15 @@ public final class ServiceCheck {
   public static Optional<StoreLevel> run(
       ServiceAddress address, @Nullable Integer gatePort, Consumer<Result> report)
       throws IOException {
-    try (ServiceCalls calls = new ServiceCalls()) {
+    try (ServiceCalls calls = new ServiceCalls(WARMING_UP)) {
       ServiceClient service = new ServiceClient(calls, address);
-      if (!passes("level", service::level, report)) {
+      // The first call also loads this process's HTTP client, which is not the service's slowness.
+      Io.Action first =
+          () -> {
+            calls.send(address, "/state", null, WARMING_UP);
+            service.level();
+          };
+      if (!passes("level", first, report)) {
         return Optional.empty();
       }
       StoreLevel level = gatePort == null ? service.level() : StoreLevel.FENCED;
@@ -44,14 +53,14 @@ public final class ServiceCheck {
       boolean earned =
           gatePort == null
               ? allPass(new UnfencedChecks(new UnfencedClient(service, level)).all(), report)
-              : isFenced(address, gatePort, report);
+              : isFenced(service, gatePort, report);
       return earned ? Optional.of(level) : Optional.empty();
     }
   }
 
-  private static boolean isFenced(ServiceAddress address, int gatePort, Consumer<Result> report)
+  private static boolean isFenced(ServiceClient service, int gatePort, Consumer<Result> report)
       throws IOException {
-    try (Deployment target = new Deployment(address, gatePort)) {
+    try (Deployment target = new Deployment(service, gatePort)) {
       // Nothing else can pass unless the service answers, and asks this gate.
       if (!passes("state", target.service::state, report)
           || !passes("write", target::knownSubject, report)) {

@@ -15,11 +15,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.client.BytesRequestContent;
 import org.eclipse.jetty.client.CompletableResponseListener;
+import org.eclipse.jetty.client.Connection;
 import org.eclipse.jetty.client.ContentResponse;
+import org.eclipse.jetty.client.Destination;
+import org.eclipse.jetty.client.DuplexConnectionPool;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.client.transport.HttpClientTransportOverHTTP;
 import org.eclipse.jetty.http.HttpCookieStore;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.AbstractConnection;
+import org.eclipse.jetty.io.ClientConnector;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +36,13 @@ import org.jspecify.annotations.Nullable;
 public final class ServiceCalls implements AutoCloseable {
   private static final String PREFIX = "/cenotaph/v1";
   private static final int MAX_ANSWER_BYTES = 8 << 20;
-  private static final long CONNECT_MS = 3000;
+  private static final Duration CONNECT = Duration.ofSeconds(3);
 
   /** Longer than the time between two polls, and shorter than common servers keep a connection. */
   private static final long IDLE_MS = 1500;
+
+  /** The limit on idling also runs while a connection is being set up, which load can slow. */
+  private static final long UNUSED_MS = 60_000;
 
   /** Many stores may share one address, and a slow one must not use up the others' connections. */
   private static final int CONNECTIONS_PER_ADDRESS = 8192;
@@ -69,18 +78,41 @@ public final class ServiceCalls implements AutoCloseable {
     }
   }
 
-  private final HttpClient http = new HttpClient();
+  /** Gives a connection the short limit on idling once it has served a call. */
+  private static final class Pool extends DuplexConnectionPool {
+    Pool(Destination destination) {
+      super(destination, CONNECTIONS_PER_ADDRESS);
+    }
+
+    @Override
+    public boolean release(Connection connection) {
+      ((AbstractConnection) connection).getEndPoint().setIdleTimeout(IDLE_MS);
+      return super.release(connection);
+    }
+  }
+
+  private final HttpClient http;
 
   public ServiceCalls() {
+    this(CONNECT);
+  }
+
+  public ServiceCalls(Duration toConnect) {
+    this(toConnect, new ClientConnector());
+  }
+
+  ServiceCalls(Duration toConnect, ClientConnector connector) {
+    HttpClientTransportOverHTTP transport = new HttpClientTransportOverHTTP(connector);
+    transport.setConnectionPoolFactory(Pool::new);
+    http = new HttpClient(transport);
     QueuedThreadPool threads = new QueuedThreadPool(200, 2);
     threads.setName("services");
     threads.setDaemon(true);
     http.setExecutor(threads);
     http.setFollowRedirects(false);
     http.setHttpCookieStore(new HttpCookieStore.Empty());
-    http.setConnectTimeout(CONNECT_MS);
-    http.setIdleTimeout(IDLE_MS);
-    http.setMaxConnectionsPerDestination(CONNECTIONS_PER_ADDRESS);
+    http.setConnectTimeout(toConnect.toMillis());
+    http.setIdleTimeout(UNUSED_MS);
     http.setMaxRequestsQueuedPerDestination(CONNECTIONS_PER_ADDRESS);
     try {
       http.start();
