@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.google.common.base.Splitter;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.core.TestPorts;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,8 @@ final class Browser implements AutoCloseable {
         new ChromeDriver(
             new ChromeDriverService.Builder()
                 .usingDriverExecutable(program("chromedriver"))
+                // Selenium would pick any port below 32768, and so perhaps a stopped node's.
+                .usingPort(TestPorts.reserve())
                 .build(),
             options);
   }
