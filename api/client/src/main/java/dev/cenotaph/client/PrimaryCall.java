@@ -1,5 +1,6 @@
 package dev.cenotaph.client;
 
+import dev.cenotaph.protocol.rpc.ConnectionLostException;
 import dev.cenotaph.protocol.v1.RowsGrpc;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -40,14 +41,16 @@ final class PrimaryCall<Q, R> {
   }
 
   /**
-   * Whether to try again after a read has failed. An only copy has no heir, unless it has moved.
+   * Whether to try again after a read has failed. An only copy has no heir, unless it has moved,
+   * but only a new connection shows whether it is down.
    */
   static boolean repeats(Route route, Connection tried, Status status) {
     return !route.closed()
         && PrimarySearch.mayPass(status)
         && (route.awaitsMap()
             || !route.copies().equals(List.of(tried))
-            || status.getCode() == Status.Code.ABORTED);
+            || status.getCode() == Status.Code.ABORTED
+            || status.getCause() instanceof ConnectionLostException);
   }
 
   /** What the caller is told of the last attempt. A shard with no primary is unavailable. */

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.protocol.Limits;
+import dev.cenotaph.protocol.capacity.Capacity;
 import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.rpc.CallCosts;
+import dev.cenotaph.protocol.v1.GetRequest;
 import dev.cenotaph.protocol.v1.Reason;
 import dev.cenotaph.protocol.v1.Row;
 import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,6 +61,36 @@ class ReadsAndBlobsTest {
     assertThat(documents.download("s", "k", back)).isTrue();
     assertThat(Arrays.mismatch(back.toByteArray(), blob)).isEqualTo(-1);
     assertThat(documents.download("s", "absent", back)).isFalse();
+  }
+
+  @Test
+  void aReadIsRepeatedWhenAnOnlyCopyHasCutItsCallerOffAsStalled() throws Exception {
+    AtomicBoolean stalls = new AtomicBoolean();
+    cluster.store(
+        "pages",
+        StoreKind.KEY_VALUE,
+        new FakeRows() {
+          @Override
+          public void get(GetRequest request, StreamObserver<Row> replies) {
+            if (stalls.getAndSet(false)) {
+              CallCosts.claim().buffer(1);
+            } else {
+              super.get(request, replies);
+            }
+          }
+        });
+    StoreClient pages =
+        cluster.client(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(50))).store("pages");
+    assertThat(pages.get("s", "absent").get()).isEmpty();
+
+    stalls.set(true);
+    var read = pages.get("s", "absent");
+    while (!read.isDone()) {
+      Capacity.ofProcess().memory().makeRoom();
+      Thread.sleep(50);
+    }
+
+    assertThat(read.get()).isEmpty();
   }
 
   @Test

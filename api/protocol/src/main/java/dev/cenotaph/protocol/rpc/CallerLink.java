@@ -63,6 +63,8 @@ final class CallerLink extends FrameLink {
   private @Nullable Channel channel;
   private @Nullable Future<?> keepalive;
   private int silentIntervals;
+  private boolean answered;
+  private boolean abandoned;
 
   CallerLink(EventLoop loop, Target target) {
     super(loop);
@@ -111,6 +113,7 @@ final class CallerLink extends FrameLink {
   @Override
   void received(Frame frame) throws IOException {
     silentIntervals = 0;
+    answered = true;
     CallerCall<?, ?> call = calls.get(frame.call);
     if (call != null) {
       call.received(frame);
@@ -129,6 +132,9 @@ final class CallerLink extends FrameLink {
     if (cause != null) {
       ending = Status.UNAVAILABLE.withDescription(cause.toString()).withCause(cause);
     }
+    if (answered && !abandoned) {
+      ending = ending.withCause(new ConnectionLostException(cause));
+    }
     if (keepalive != null) {
       keepalive.cancel(false);
     }
@@ -141,6 +147,7 @@ final class CallerLink extends FrameLink {
   private void abandon(Status why) {
     if (!isClosed()) {
       ending = why;
+      abandoned = true;
       close(channel, null);
     }
   }
