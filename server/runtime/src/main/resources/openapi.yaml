@@ -2188,7 +2188,7 @@ components:
   securitySchemes: {token: {type: http, scheme: bearer}}
   responses:
     Problem:
-      description: "RFC 9457 problem details: 400 for bad input, 401 without a token, 403 for the wrong role, 421 from a node that is not the shard's primary, 429 under overload, 503 if unconfirmed or if the node is stopping"
+      description: "RFC 9457 problem details: 400 for bad input, 401 without a token, 403 for the wrong role, 421 from a node that is not the shard's primary, 429 under overload, 503 if unconfirmed or if the node is stopping. The reason of an authority node's 503 is no_majority while it waits for a leader or a majority, and unconfirmed if the change is in force but lacks its witnesses"
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Problem:

@@ -3,6 +3,7 @@ package dev.cenotaph.client;
 import static dev.cenotaph.client.Connection.RECONNECT_GAP;
 
 import dev.cenotaph.protocol.Failover;
+import dev.cenotaph.protocol.Unavailability;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.IOException;
@@ -92,7 +93,15 @@ final class NodeGroup implements AutoCloseable {
     return () -> timer.cancel(false);
   }
 
-  private RuntimeException unanswered(Throwable last) {
+  private static boolean unconfirmed(@Nullable Throwable failure) {
+    return failure != null
+        && Unavailability.UNCONFIRMED.detailOf(Status.fromThrowable(failure)).isPresent();
+  }
+
+  private Throwable unanswered(Throwable last) {
+    if (unconfirmed(last)) {
+      return last;
+    }
     String cause = Status.fromThrowable(last).getDescription();
     return Status.UNAVAILABLE
         .withDescription(
@@ -109,7 +118,7 @@ final class NodeGroup implements AutoCloseable {
     private final Q request;
     private final long endNanos;
 
-    /** The last failure that was not the deadline's, which says nothing of the cause. */
+    /** The failure that says most: that the change is in force, or else the last but a timeout. */
     private volatile @Nullable Throwable reason;
 
     Call(MethodDescriptor<Q, R> method, Q request, Duration expected) {
@@ -134,9 +143,14 @@ final class NodeGroup implements AutoCloseable {
         attempt.giveUp();
         boolean timedOut = Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
         answer.completeExceptionally(
-            unanswered(timedOut ? Objects.requireNonNullElse(reason, failure) : failure));
+            unanswered(
+                timedOut || unconfirmed(reason)
+                    ? Objects.requireNonNullElse(reason, failure)
+                    : failure));
       } else {
-        reason = failure;
+        if (!unconfirmed(reason)) {
+          reason = failure;
+        }
         attempt.failed();
       }
     }

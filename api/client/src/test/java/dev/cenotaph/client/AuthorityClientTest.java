@@ -216,6 +216,16 @@ class AuthorityClientTest {
   }
 
   @Test
+  void thatAChangeIsInForceOutweighsLaterFailures() {
+    members.forEach(member -> member.paused = true);
+    members.get(0).excuses.addAll(List.of("[unconfirmed] It is in force", "It is starting"));
+    AuthorityClient impatient =
+        cluster.client(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(5))).authority();
+    assertThatThrownBy(() -> impatient.erase("ann").get())
+        .hasRootCauseMessage("UNAVAILABLE: authority-0: [unconfirmed] It is in force");
+  }
+
+  @Test
   void aBadTokenOrIdIsNotRetried() {
     AuthorityClient stranger = cluster.client("wrong", ClientOptions.DEFAULT).authority();
     assertThatThrownBy(() -> stranger.erase("ann").get()).hasMessageContaining("UNAUTHENTICATED");

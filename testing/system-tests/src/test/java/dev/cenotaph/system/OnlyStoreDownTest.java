@@ -9,6 +9,7 @@ import dev.cenotaph.protocol.config.StoreSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,12 @@ class OnlyStoreDownTest {
                               .body())
                       .contains("in force, but not confirmed"));
       assertThat(cluster.erasure("1").get("state").asText()).isEqualTo("partial");
+      soon()
+          .untilAsserted(
+              () ->
+                  assertThat(Hosts.command(Map.of(), 5, dir, "erase", "ann", "--yes"))
+                      .contains("is in force, but not confirmed")
+                      .doesNotContain("did not answer"));
 
       cluster.restart("ledger-0");
       cluster.put("ledger-0", "ann", 1, "late").expect(409);

@@ -36,9 +36,14 @@ public final class AuthorityApi implements Consumer<Routes>, AutoCloseable {
         .auditTo(events -> audit.recordAll(events.stream().map(Action::of).toList()));
   }
 
+  private static Problem unavailable(UnavailableException e) {
+    Problem problem = new Problem(503, e.getMessage());
+    return e.reason().map(why -> problem.with("reason", why.reason())).orElse(problem);
+  }
+
   @Override
   public void accept(Routes routes) {
-    routes.explain(UnavailableException.class, e -> new Problem(503, e.getMessage()));
+    routes.explain(UnavailableException.class, AuthorityApi::unavailable);
     routes.explain(ConflictException.class, e -> new Problem(409, e.getMessage()));
     routes.explain(RevokedException.class, e -> new Problem(401, e.getMessage()));
     new ErasureRoutes(authority).addTo(routes);

@@ -125,7 +125,7 @@ public final class AuditLog {
   }
 
   static UnavailableException unavailable(Throwable cause) {
-    return new UnavailableException(
+    return UnavailableException.noMajority(
         "The audit log is unavailable: " + Throwables.getRootCause(cause).getMessage());
   }
 

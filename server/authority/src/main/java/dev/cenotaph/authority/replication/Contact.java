@@ -31,12 +31,8 @@ final class Contact {
 
   Contact(LongSupplier nanos) {
     this.nanos = nanos;
-    begin();
-  }
-
-  /** Counts the silence from now, for a member that a leader has just brought up to date. */
-  synchronized void begin() {
-    leaderAnsweredAt = nanos.getAsLong();
+    // To have caught up shows no leader, since a member's own snapshot can be enough for that.
+    leaderAnsweredAt = nanos.getAsLong() - LEADERLESS_AFTER.toNanos();
     ledAt = leaderAnsweredAt;
   }
 

@@ -110,7 +110,6 @@ final class Member implements Group, AutoCloseable {
   @Override
   public boolean caughtUp() {
     if (!caughtUp && gate.mayAnswer(applied.position())) {
-      contact.begin();
       caughtUp = true;
     }
     return caughtUp;

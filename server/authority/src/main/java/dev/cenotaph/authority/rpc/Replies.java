@@ -4,6 +4,7 @@ import dev.cenotaph.authority.service.ConflictException;
 import dev.cenotaph.authority.service.OvertakenException;
 import dev.cenotaph.authority.service.RevokedException;
 import dev.cenotaph.authority.service.UnavailableException;
+import dev.cenotaph.protocol.Unavailability;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -25,8 +26,13 @@ final class Replies {
       return status(failure.getCause());
     } else if (failure instanceof StatusRuntimeException thrown) {
       return thrown.getStatus();
-    } else if (failure instanceof UnavailableException) {
-      return Status.UNAVAILABLE.withDescription(failure.getMessage());
+    } else if (failure instanceof UnavailableException unavailable) {
+      String detail = String.valueOf(failure.getMessage());
+      return unavailable
+          .reason()
+          .filter(Unavailability.UNCONFIRMED::equals)
+          .map(why -> why.status(detail))
+          .orElse(Status.UNAVAILABLE.withDescription(detail));
     } else if (failure instanceof ConflictException) {
       return Status.FAILED_PRECONDITION.withDescription(failure.getMessage());
     } else if (failure instanceof OvertakenException) {

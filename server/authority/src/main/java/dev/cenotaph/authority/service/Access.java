@@ -225,7 +225,8 @@ final class Access {
 
   private <T> Seen<T> look(Function<View, T> reader, @Nullable Throwable catchUpFailure) {
     if (catchUpFailure != null) {
-      throw new UnavailableException("This authority node cannot reach a leader", catchUpFailure);
+      throw UnavailableException.noMajority(
+          "This authority node cannot reach a leader", catchUpFailure);
     }
     return replica
         .read(view -> see(view, reader))

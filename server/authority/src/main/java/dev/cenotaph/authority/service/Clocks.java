@@ -67,7 +67,7 @@ record Clocks(Loop loop, MemberLinks links, Replica replica, IntSupplier level) 
               }
             } else if (last) {
               span.completeExceptionally(
-                  new UnavailableException(
+                  UnavailableException.noMajority(
                       "This authority node cannot reach a majority to ask the time, which the brakes need"));
             }
           },

@@ -24,7 +24,7 @@ enum Lack {
    */
   void check(String done) {
     if (this != NOTHING) {
-      throw new UnavailableException(done + ", but not confirmed. " + advice);
+      throw UnavailableException.unconfirmed(done + ", but not confirmed. " + advice);
     }
   }
 }

@@ -156,7 +156,7 @@ final class Proposer {
       // The leader may still have the command, and a retry would only queue behind it.
       releaseErasures(sent, group::catchUp);
       UnavailableException unknown =
-          new UnavailableException("The authority could not confirm the change", failure);
+          UnavailableException.noMajority("The authority could not confirm the change", failure);
       batch.forEach(proposal -> proposal.outcome.completeExceptionally(unknown));
       return;
     }
@@ -258,7 +258,7 @@ final class Proposer {
             .remove()
             .outcome
             .completeExceptionally(
-                new UnavailableException("The authority is not committing in time"));
+                UnavailableException.noMajority("The authority is not committing in time"));
       }
     }
 

@@ -1,13 +1,37 @@
 package dev.cenotaph.authority.service;
 
+import dev.cenotaph.protocol.Unavailability;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** This node cannot answer now. A change may or may not take effect. */
 public final class UnavailableException extends RuntimeException {
+  private final @Nullable Unavailability reason;
+
   public UnavailableException(String message) {
-    super(message);
+    this(null, message, null);
   }
 
-  public UnavailableException(String message, Throwable cause) {
+  private UnavailableException(
+      @Nullable Unavailability reason, String message, @Nullable Throwable cause) {
     super(message, cause);
+    this.reason = reason;
+  }
+
+  public Optional<Unavailability> reason() {
+    return Optional.ofNullable(reason);
+  }
+
+  public static UnavailableException noMajority(String message) {
+    return noMajority(message, null);
+  }
+
+  static UnavailableException noMajority(String message, @Nullable Throwable cause) {
+    return new UnavailableException(Unavailability.NO_MAJORITY, message, cause);
+  }
+
+  static UnavailableException unconfirmed(String message) {
+    return new UnavailableException(Unavailability.UNCONFIRMED, message, null);
   }
 
   public static UnavailableException callerLeft() {

@@ -17,18 +17,23 @@ final class Watermark {
 
   private final Loop loop;
   private final Duration patience;
-  private final Supplier<String> whenLate;
+  private final Supplier<UnavailableException> failure;
   private final NavigableMap<Long, CompletableFuture<Long>> awaited = new TreeMap<>();
   private volatile long value = -1;
 
+  /** For a figure that only the members' own progress raises. */
   Watermark(Loop loop, String whenLate) {
-    this(loop, PATIENCE, () -> whenLate);
+    this(() -> UnavailableException.noMajority(whenLate), loop, PATIENCE);
   }
 
   Watermark(Loop loop, Duration patience, Supplier<String> whenLate) {
+    this(() -> new UnavailableException(whenLate.get()), loop, patience);
+  }
+
+  private Watermark(Supplier<UnavailableException> failure, Loop loop, Duration patience) {
     this.loop = loop;
     this.patience = patience;
-    this.whenLate = whenLate;
+    this.failure = failure;
   }
 
   /** -1 until the first advance. */
@@ -65,7 +70,7 @@ final class Watermark {
   private void giveUp(long figure) {
     CompletableFuture<Long> late = awaited.remove(figure);
     if (late != null) {
-      late.completeExceptionally(new UnavailableException(whenLate.get()));
+      late.completeExceptionally(failure.get());
     }
   }
 }

@@ -23,7 +23,8 @@ class HoldConfirmationTest extends ApiTest {
     ApiFixture.Answer hold = postWitnessedBy(List.of(), "/v1/holds", HOLD);
 
     assertThat(hold.status()).isEqualTo(503);
-    assertThat(hold.text()).contains("Hold 1 is in force, but not confirmed");
+    assertThat(hold.text())
+        .contains("Hold 1 is in force, but not confirmed", "\"reason\":\"unconfirmed\"");
     assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(423);
     assertThat(postWitnessedBy(List.of(), "/v1/erasures/h1/cancel", "").status()).isEqualTo(503);
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.authority.replication.wire.Standing;
 import dev.cenotaph.protocol.members.Membership;
 import dev.cenotaph.protocol.v1.MemberList;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ContactTest {
   private static final Standing LEADER = Standing.newBuilder().setLeads(true).build();
@@ -18,6 +20,7 @@ class ContactTest {
 
   @Test
   void aFollowerNeedsBothItsLeadersAppendsAndItsAnswersButOutlastsAnElection() {
+    contact.observe(true, false);
     during(2, () -> contact.observe(false, false));
     assertThat(contact.led()).isTrue();
 
@@ -30,6 +33,21 @@ class ContactTest {
 
     contact.observe(false, true);
     assertThat(contact.led()).isTrue();
+  }
+
+  @Test
+  void aRecoveredMemberHasCaughtUpAtOnceButIsLedOnlyOnceAMajorityFollows(@TempDir Path root)
+      throws Exception {
+    try (Cluster cluster = new Cluster(root, 3)) {
+      cluster.start(0);
+      cluster.replication(0).admit(LogPosition.NONE);
+      cluster.awaitCaughtUp(0);
+      assertThat(cluster.replication(0).led()).isFalse();
+
+      cluster.start(1);
+      cluster.replication(1).admit(LogPosition.NONE);
+      Cluster.await("a leader", cluster.replication(0)::led);
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.cenotaph.cli.remote;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Throwables;
+import dev.cenotaph.protocol.Unavailability;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -11,8 +12,6 @@ import java.nio.file.FileSystemException;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Why a command could not do its work, in words for the operator and as an exit code. */
@@ -109,18 +108,20 @@ public final class Failure extends RuntimeException {
       case UNAUTHENTICATED, PERMISSION_DENIED, FAILED_PRECONDITION ->
           new Failure(Kind.REFUSED, status.getDescription());
       case UNAVAILABLE, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED ->
-          unavailable(String.valueOf(status.getDescription()));
+          Unavailability.UNCONFIRMED
+              .detailOf(status)
+              .map(Failure::unconfirmed)
+              .orElseGet(() -> unavailable(String.valueOf(status.getDescription())));
       default -> new Failure(Kind.FAILED, status.getCode() + ": " + status.getDescription());
     };
   }
 
+  /** The node has answered, and says what is in force. */
+  static Failure unconfirmed(String detail) {
+    return new Failure(Kind.UNAVAILABLE, detail + ".");
+  }
+
   static Failure unavailable(String detail) {
-    Matcher unconfirmed =
-        Pattern.compile("The [a-z ]+( is in force|\\. It is saved), but not confirmed.*")
-            .matcher(detail);
-    if (unconfirmed.find()) {
-      return new Failure(Kind.UNAVAILABLE, unconfirmed.group() + ".");
-    }
     return new Failure(
         Kind.UNAVAILABLE,
         "The cluster did not answer (%s). Asking again is safe, unless it would undo a later change; \"cenotaph status\" shows its nodes."

@@ -3,11 +3,14 @@ package dev.cenotaph.cli.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.Failover;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Json;
+import dev.cenotaph.protocol.Unavailability;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.NodeSpec;
@@ -21,11 +24,9 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,6 +43,11 @@ public final class HttpApi {
 
   /** Longer than a node waits for the authority before it gives up and says so. */
   private static final Duration AUTHORITY_TIMEOUT = Duration.ofSeconds(15);
+
+  /** On a busy machine, an election can take several tries. */
+  private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
 
   /** For work that grows with a store's size. {@link KeepAliveSockets} notice a dead machine. */
   private static final Duration NO_TIMEOUT = Duration.ZERO;
@@ -200,8 +206,16 @@ public final class HttpApi {
 
   /** The authority node that leads the fence log. Each knows only whether it does itself. */
   public String leader() throws IOException {
-    return askEach(node -> Optional.of(node.name()).filter(name -> leads(node)), refusal -> {})
-        .orElseThrow(() -> Failure.unavailable("no authority node leads"));
+    return askMembers(
+        node -> {
+          if (leads(node)) {
+            return node.name();
+          }
+          JsonNode problem =
+              Json.MAPPER.createObjectNode().put("reason", Unavailability.NO_MAJORITY.reason());
+          throw Failure.ofHttp(
+              HttpURLConnection.HTTP_UNAVAILABLE, "no authority node leads", problem);
+        });
   }
 
   private boolean leads(NodeSpec node) {
@@ -280,22 +294,36 @@ public final class HttpApi {
   /** Every node gets the same idempotency key, so a change takes effect once. */
   private InputStream askAuthority(String method, String path, Duration timeout, byte[] body) {
     String key = method.equals("GET") ? null : UUID.randomUUID().toString();
-    Set<String> refusals = new LinkedHashSet<>();
-    return askEach(node -> Optional.of(send(node, method, path, timeout, body, key)), refusals::add)
-        .orElseThrow(() -> Failure.unavailable(String.join("; ", refusals)));
+    return askMembers(node -> send(node, method, path, timeout, body, key));
+  }
+
+  /** Gives the first answer of any authority node, and waits out an election. */
+  private <T> T askMembers(Function<NodeSpec, T> call) {
+    Stopwatch waited = Stopwatch.createStarted();
+    while (true) {
+      Refusals refusals = new Refusals();
+      Optional<T> answer = askEach(call, refusals);
+      if (answer.isPresent()) {
+        return answer.get();
+      }
+      if (!refusals.mayPass() || waited.elapsed().compareTo(ELECTION_PATIENCE) > 0) {
+        throw refusals.failure();
+      }
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_ROUNDS);
+    }
   }
 
   /** Asks the authority nodes in turn for an answer, passing over those that are unavailable. */
-  private <T> Optional<T> askEach(Function<NodeSpec, Optional<T>> call, Consumer<String> refusals) {
+  private <T> Optional<T> askEach(Function<NodeSpec, T> call, Refusals refusals) {
     return failover.askInTurn(
         member -> {
           try {
-            return call.apply(cluster.authority().get(member));
+            return Optional.of(call.apply(cluster.authority().get(member)));
           } catch (Failure e) {
             if (e.kind() != Failure.Kind.UNAVAILABLE) {
               throw e;
             }
-            refusals.accept(e.getMessage());
+            refusals.add(e);
             return Optional.empty();
           }
         });
