@@ -30,21 +30,24 @@ import org.jspecify.annotations.Nullable;
 final class History {
   private static final int PATIENCE_S = 5;
 
-  private static final String MOVES = "cenotaph.new_move, cenotaph.dated_move, cenotaph.history";
+  private static final String MOVES =
+      "cenotaph.new_move, cenotaph.dated_move, cenotaph.history, cenotaph.move_group";
 
   private static final String HAS_MOVES =
       "SELECT EXISTS (TABLE cenotaph.new_move) OR EXISTS (TABLE cenotaph.dated_move)";
 
-  /** What only an agent in charge adds to. One that stands by follows the rules and keys too. */
+  /** What only an agent in charge adds to. One that stands by follows the rest too. */
   record Past(Served served, KnownMoves moves) {}
 
-  record Whole(Past past, KnownRules.Attached rules, KnownKeys.Saved keys) {}
+  record Whole(
+      Past past, KnownRules.Attached rules, KnownKeys.Saved keys, RecentMoves.Saved recentMoves) {}
 
   private final Memo<Past> memo;
   private final List<String> addresses;
   private final String url;
   private final KnownRules rules;
   private final KnownKeys keys;
+  private final RecentMoves recentMoves;
   private volatile Past past;
   private Past onDisk;
   private volatile @Nullable Keeper keeper;
@@ -59,6 +62,7 @@ final class History {
     this.url = url;
     this.rules = rules;
     this.keys = keys;
+    recentMoves = new RecentMoves(disk);
     addresses = Primary.hosts(file.url()).stream().map(Sql::address).toList();
     memo = new Memo<>(disk, "history", Past.class);
     onDisk = memo.read().orElse(new Past(Served.NOTHING, KnownMoves.NONE));
@@ -71,6 +75,7 @@ final class History {
       Whole theirs = Json.parse(record.toByteArray(), Whole.class);
       rules.remember(theirs.rules);
       keys.learn(theirs.keys);
+      recentMoves.learn(theirs.recentMoves);
       past = new Past(theirs.past.served.orLater(past.served), theirs.past.moves.and(past.moves));
       save();
     }
@@ -96,7 +101,9 @@ final class History {
               requireHeir(sql);
               boolean losing = last.hadWritesThatMayBeLost(sql);
               keys.recall(sql, losing);
-              return last.passTo(sql, Primary.behind(sql, url).get(0), losing);
+              Served heir = last.passTo(sql, Primary.behind(sql, url).get(0), losing);
+              recentMoves.recall(sql);
+              return heir;
             });
     synchronized (this) {
       keeper = authority;
@@ -115,8 +122,11 @@ final class History {
 
   /** Notes what apps have done since the last call. */
   boolean follow(Sql sql) throws SQLException, IOException {
-    if (keys.follow(sql) && isInherited()) {
-      past.moves.dateNew(sql);
+    if (keys.follow(sql)) {
+      if (isInherited()) {
+        past.moves.dateNew(sql);
+      }
+      recentMoves.follow(sql);
     }
     return true;
   }
@@ -148,16 +158,17 @@ final class History {
 
   /** Whether the database would show or accept what the one before it did not. */
   boolean mustStayClosed(Sql sql) throws SQLException, IOException {
-    return !rules.follow(sql) || !lostMoves(sql).isEmpty();
+    return !rules.follow(sql) || !past.moves.faults(sql).isEmpty();
   }
 
   List<StoreFault> lostMoves(Sql sql) throws SQLException {
-    return past.moves.faults(sql);
+    List<StoreFault> toTheErased = past.moves.faults(sql);
+    return toTheErased.isEmpty() ? RecentMoves.faults(sql) : toTheErased;
   }
 
   /** Tells the authority of any change, if this agent is in charge. It does not wait. */
   synchronized void send() throws IOException {
-    Whole now = new Whole(past, rules.newest(), keys.known());
+    Whole now = new Whole(past, rules.newest(), keys.known(), recentMoves.known());
     Keeper authority = keeper;
     if (authority != null && !now.equals(sent)) {
       Future<?> commit = authority.keep(ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(now)));

@@ -38,7 +38,7 @@ record KnownMoves(long throughMs, List<String> givers) {
   private static final String PROBLEM =
       """
       is from before %s, by when apps had passed rows to subjects who are now erased. Restore a later backup. \
-      Or delete those rows, and run SELECT cenotaph.accept_lost_moves(%s). Their former owners include %s""";
+      Or delete those rows, repeat any moves to other subjects, and run SELECT cenotaph.accept_lost_moves(%s). Their former owners include %s""";
 
   /** The sooner a move is dated, the fewer backups seem to lack it. */
   boolean dateNew(Sql sql) throws SQLException {
@@ -74,11 +74,13 @@ record KnownMoves(long throughMs, List<String> givers) {
   }
 
   List<StoreFault> faults(Sql sql) throws SQLException {
-    return throughMs == 0
-            || sql.holds("SELECT moves_through_ms >= ? FROM cenotaph.history", throughMs)
-        ? List.of()
-        : List.of(
-            Faults.ofTheDatabase(
-                PROBLEM.formatted(Instant.ofEpochMilli(throughMs), throughMs, givers), true));
+    if (throughMs == 0
+        || sql.holds("SELECT moves_through_ms >= ? FROM cenotaph.history", throughMs)) {
+      return List.of();
+    }
+    long allMs = Math.max(throughMs, RecentMoves.lostThroughMs(sql));
+    return List.of(
+        Faults.ofTheDatabase(
+            PROBLEM.formatted(Instant.ofEpochMilli(throughMs), allMs, givers), true));
   }
 }

@@ -207,6 +207,7 @@ public final class PostgresEngine implements MirroredEngine, RememberedEngine, R
     link.acrossTables(
         sql -> {
           SweepMarkers.requireHeard(sql, Targets.of(targets));
+          RecentMoves.requireNoneLost(sql, Targets.of(targets));
           return record.note(sql, Targets.of(targets));
         });
   }

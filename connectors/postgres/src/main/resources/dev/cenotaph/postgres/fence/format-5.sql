@@ -33,6 +33,7 @@ CREATE UNLOGGED TABLE cenotaph.run (id uuid NOT NULL DEFAULT gen_random_uuid(), 
 CREATE TABLE cenotaph.new_move (receiver text COLLATE "C" NOT NULL, giver text COLLATE "C" NOT NULL, attached integer NOT NULL);
 CREATE TABLE cenotaph.dated_move (LIKE cenotaph.new_move, at_ms bigint NOT NULL, PRIMARY KEY (receiver, giver, attached));
 CREATE INDEX ON cenotaph.dated_move (giver);
+CREATE TABLE cenotaph.move_group (id integer PRIMARY KEY, at_ms bigint NOT NULL, lost_ms bigint);
 
 -- A publication of all tables would refuse changes to these.
 ALTER TABLE cenotaph.new_move REPLICA IDENTITY FULL;

@@ -24,6 +24,11 @@ CREATE OR REPLACE FUNCTION cenotaph.reinstate() RETURNS void LANGUAGE sql AS $$
   UPDATE cenotaph.history SET reinstated = true
 $$;
 
+-- cenotaph.move_group has the time of the newest move to each of these groups of subjects, and of the newest that a
+-- restore has undone. See RecentMoves.java.
+CREATE OR REPLACE FUNCTION cenotaph_private.move_group_of(subject text) RETURNS integer LANGUAGE sql STABLE
+RETURN get_byte(sha256(convert_to(subject, 'UTF8')), 0) % 64;
+
 -- Dates the committed moves to these owners, or some of anyone's. So a backup has each move up to its moves_through_ms.
 -- That stands still while the database lacks a move which it is required to have. See KnownMoves.java.
 CREATE OR REPLACE FUNCTION cenotaph_private.date_moves(required_ms bigint, receivers text[]) RETURNS void LANGUAGE plpgsql AS $$
@@ -36,7 +41,10 @@ BEGIN
   IF FOUND THEN
     WITH taken AS (DELETE FROM cenotaph.new_move WHERE ctid = ANY (ARRAY(
       SELECT ctid FROM cenotaph.new_move WHERE (receiver = ANY (receivers)) IS NOT FALSE
-      LIMIT CASE WHEN receivers IS NULL THEN 10000 END)) RETURNING *)
+      LIMIT CASE WHEN receivers IS NULL THEN 10000 END)) RETURNING *),
+    grouped AS (INSERT INTO cenotaph.move_group AS had
+      SELECT DISTINCT cenotaph_private.move_group_of(cenotaph_private.subject_of(receiver)), date_ms FROM taken
+      ON CONFLICT (id) DO UPDATE SET at_ms = greatest(had.at_ms + 1, excluded.at_ms))
     INSERT INTO cenotaph.dated_move SELECT DISTINCT receiver, giver, attached, date_ms FROM taken
     ON CONFLICT (receiver, giver, attached) DO UPDATE SET at_ms = excluded.at_ms;
   END IF;
@@ -44,5 +52,6 @@ END $$;
 
 -- An administrator's word that the rows whose moves a restore has undone are dealt with. The fault gives the number.
 CREATE OR REPLACE FUNCTION cenotaph.accept_lost_moves(through_ms bigint) RETURNS void LANGUAGE sql AS $$
-  UPDATE cenotaph.history SET moves_through_ms = greatest(moves_through_ms, through_ms)
+  UPDATE cenotaph.history SET moves_through_ms = greatest(moves_through_ms, through_ms);
+  UPDATE cenotaph.move_group SET lost_ms = NULL WHERE lost_ms <= through_ms
 $$;

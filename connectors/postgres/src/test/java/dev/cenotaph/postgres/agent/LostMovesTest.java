@@ -1,12 +1,18 @@
 package dev.cenotaph.postgres.agent;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.protocol.StoreFaults;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +42,7 @@ class LostMovesTest extends AttachedBank {
     String fault = String.join("", faultDetails());
     assertThat(fault).contains("[bo in public.notes]");
     server.sql("DELETE FROM notes WHERE customer = 'bo'");
-    server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
+    accept(fault);
     store.engine().grant(() -> Duration.ofMinutes(1));
     assertThat(faultDetails()).isEmpty();
     assertThat(sql(app, READ)).containsExactly("note on ann");
@@ -122,12 +128,75 @@ class LostMovesTest extends AttachedBank {
   void soDoesOneThatLacksOnlyMovesToLiveSubjects() throws Exception {
     server.dump();
     sql(app, MOVE);
+    store.check();
     erase("ann");
 
     restore();
     erase("ann");
 
     assertThat(sql(app, READ)).containsExactly("note on bo");
+    assertThat(StoreFaults.stopping(store.verifier().survey().getFaultsList())).isEmpty();
+  }
+
+  @Test
+  void aLaterErasureOfTheReceiverWaitsForAnAdministrator(@TempDir Path another) throws Exception {
+    server.dump();
+    sql(app, MOVE);
+    store.check();
+    folder = another;
+    restore();
+    // Neither a later move nor another agent's start hides the loss.
+    sql(app, "UPDATE notes SET customer = 'cy' WHERE customer = 'ann'");
+    store.check();
+    open();
+    String fault = String.join("", faultDetails());
+
+    assertThatThrownBy(() -> erase("cy")).hasMessageContainingAll(fault, "accept_lost_moves");
+
+    List<String> seen = sql(app, READ);
+    expectedToFail("proof-1", () -> assertThat(seen).doesNotContain("note on bo"));
+    server.sql("DELETE FROM notes WHERE customer = 'bo'");
+    accept(fault);
+    open();
+    assertThat(faultDetails()).isEmpty();
+    assertThat(sweep("cy", 100)).isOne();
+  }
+
+  @Test
+  void theAgentsDiskRemembersThatMoveToo() throws Exception {
+    server.dump();
+    sql(app, MOVE);
+    store.check();
+    history = ByteString.EMPTY;
+
+    restore();
+
+    assertThatThrownBy(() -> erase("cy")).hasMessageContaining("accept_lost_moves");
+  }
+
+  @Test
+  void oneAcceptanceCoversTheMovesToErasedAndToLiveSubjects() throws Exception {
+    server.dump();
+    sql(app, MOVE);
+    erase("cy");
+    sql(app, "UPDATE notes SET customer = 'di' WHERE customer = 'ann'");
+    store.check();
+    restore();
+
+    accept(String.join("", faultDetails()));
+
+    assertThat(faultDetails()).isEmpty();
+  }
+
+  @Test
+  void aMoveThatNoAgentSawHoldsUpItsReceiversErasureToo() throws Exception {
+    server.dump();
+    sql(app, MOVE);
+    restore();
+
+    IOException refusal = catchIOException(() -> erase("cy"));
+
+    expectedToFail("proof-1", () -> assertThat(refusal).isNotNull());
   }
 
   @Test
@@ -136,6 +205,10 @@ class LostMovesTest extends AttachedBank {
     store.engine().inherit(history, newest -> new CompletableFuture<>());
 
     assertThatThrownBy(() -> erase("cy")).hasMessageContaining("yet to record");
+  }
+
+  private void accept(String fault) throws Exception {
+    server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
   }
 
   private void restore() throws Exception {

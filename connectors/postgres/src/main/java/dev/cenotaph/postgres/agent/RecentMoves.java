@@ -1,0 +1,105 @@
+package dev.cenotaph.postgres.agent;
+
+import dev.cenotaph.core.Disk;
+import dev.cenotaph.postgres.catalog.Faults;
+import dev.cenotaph.postgres.catalog.Sql;
+import dev.cenotaph.postgres.sweep.Targets;
+import dev.cenotaph.protocol.v1.StoreFault;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * When apps last passed rows to subjects who may still be live. A database that lacks such a move
+ * serves, but a later erasure of its receiver would miss the row, and so waits for an
+ * administrator. Subjects are hashed into a few groups, so that the record stays small and names
+ * nobody. Any thread may call.
+ */
+final class RecentMoves {
+  /** A database that was attached afresh has a later moves_through_ms. */
+  private static final String NOTE_LOST =
+      """
+      INSERT INTO cenotaph.move_group AS had SELECT id, at_ms, at_ms
+      FROM unnest(?::integer[], ?::bigint[]) known (id, at_ms), cenotaph.history WHERE at_ms > moves_through_ms
+      ON CONFLICT (id) DO UPDATE SET at_ms = excluded.at_ms, lost_ms = excluded.lost_ms WHERE had.at_ms < excluded.at_ms""";
+
+  private static final String MAY_BE_THEIRS =
+      """
+      SELECT true FROM w WHERE cenotaph_private.move_group_of(subject) IN (
+        SELECT id FROM cenotaph.move_group WHERE lost_ms IS NOT NULL) LIMIT 1""";
+
+  private static final String PROBLEM =
+      """
+      is from before %s, by when apps had passed rows to other subjects. An erasure of anyone who may have got one \
+      stays partial. Repeat those moves, or delete the rows if their receiver is erased, and run \
+      SELECT cenotaph.accept_lost_moves(%s)""";
+
+  /** The time of each group's newest move. */
+  record Saved(Map<Integer, Long> groups) {}
+
+  private final Memo<Saved> memo;
+  private volatile Saved known;
+
+  RecentMoves(Disk disk) throws IOException {
+    memo = new Memo<>(disk, "moves", Saved.class);
+    known = memo.read().orElse(new Saved(Map.of()));
+  }
+
+  Saved known() {
+    return known;
+  }
+
+  /** Adds what the database has. */
+  void follow(Sql sql) throws SQLException, IOException {
+    Map<Integer, Long> groups = new TreeMap<>();
+    sql.list(
+        "SELECT id, at_ms FROM cenotaph.move_group",
+        row -> groups.merge(row.getInt(1), row.getLong(2), Math::max));
+    learn(new Saved(groups));
+  }
+
+  synchronized void learn(Saved theirs) throws IOException {
+    Map<Integer, Long> groups = new TreeMap<>(known.groups);
+    theirs.groups.forEach((group, atMs) -> groups.merge(group, atMs, Math::max));
+    if (!groups.equals(known.groups)) {
+      Saved now = new Saved(groups);
+      memo.write(now);
+      known = now;
+    }
+  }
+
+  /** Before any of a database's moves is dated: notes in it which of the known ones it lacks. */
+  void recall(Sql sql) throws SQLException {
+    Map<Integer, Long> groups = known.groups;
+    sql.run(
+        NOTE_LOST, groups.keySet().toArray(Integer[]::new), groups.values().toArray(Long[]::new));
+  }
+
+  /** The time of the newest move that the database lacks, or 0. */
+  static long lostThroughMs(Sql sql) throws SQLException {
+    return sql.number("SELECT coalesce(max(lost_ms), 0) FROM cenotaph.move_group");
+  }
+
+  /** Throws if the database may lack a move to any of these subjects. */
+  static void requireNoneLost(Sql sql, Targets targets) throws SQLException, IOException {
+    if (!targets.query(sql, MAY_BE_THEIRS, row -> true).isEmpty()) {
+      throw new IOException(fault(lostThroughMs(sql)).getDetail());
+    }
+  }
+
+  static List<StoreFault> faults(Sql sql) throws SQLException {
+    long throughMs = lostThroughMs(sql);
+    return throughMs == 0 ? List.of() : List.of(fault(throughMs));
+  }
+
+  private static StoreFault fault(long throughMs) {
+    return Faults.ofTheDatabase(
+            PROBLEM.formatted(Instant.ofEpochMilli(throughMs), throughMs), false)
+        .toBuilder()
+        .setKind(StoreFault.Kind.WRITES_LOST)
+        .build();
+  }
+}
