@@ -86,20 +86,20 @@ final class RecentMoves {
   /** Throws if the database may lack a move to any of these subjects. */
   static void requireNoneLost(Sql sql, Targets targets) throws SQLException, IOException {
     if (!targets.query(sql, MAY_BE_THEIRS, row -> true).isEmpty()) {
-      throw new IOException(fault(lostThroughMs(sql)).getDetail());
+      throw new IOException(
+          "The database may have lost a move of rows to this subject. Its writes_lost alert says what to do");
     }
   }
 
   static List<StoreFault> faults(Sql sql) throws SQLException {
     long throughMs = lostThroughMs(sql);
-    return throughMs == 0 ? List.of() : List.of(fault(throughMs));
-  }
-
-  private static StoreFault fault(long throughMs) {
-    return Faults.ofTheDatabase(
-            PROBLEM.formatted(Instant.ofEpochMilli(throughMs), throughMs), false)
-        .toBuilder()
-        .setKind(StoreFault.Kind.WRITES_LOST)
-        .build();
+    if (throughMs == 0) {
+      return List.of();
+    }
+    String problem = PROBLEM.formatted(Instant.ofEpochMilli(throughMs), throughMs);
+    return List.of(
+        Faults.ofTheDatabase(problem, false).toBuilder()
+            .setKind(StoreFault.Kind.WRITES_LOST)
+            .build());
   }
 }

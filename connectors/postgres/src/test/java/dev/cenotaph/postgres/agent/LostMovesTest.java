@@ -151,7 +151,7 @@ class LostMovesTest extends AttachedBank {
     open();
     String fault = String.join("", faultDetails());
 
-    assertThatThrownBy(() -> erase("cy")).hasMessageContainingAll(fault, "accept_lost_moves");
+    assertThatThrownBy(() -> erase("cy")).hasMessageContaining("lost a move");
 
     List<String> seen = sql(app, READ);
     expectedToFail("proof-1", () -> assertThat(seen).doesNotContain("note on bo"));
@@ -171,7 +171,7 @@ class LostMovesTest extends AttachedBank {
 
     restore();
 
-    assertThatThrownBy(() -> erase("cy")).hasMessageContaining("accept_lost_moves");
+    assertThatThrownBy(() -> erase("cy")).hasMessageContaining("lost a move");
   }
 
   @Test
