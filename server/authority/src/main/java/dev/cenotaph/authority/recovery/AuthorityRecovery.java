@@ -36,10 +36,12 @@ import dev.cenotaph.protocol.v1.ShardState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.stream.IntStream;
@@ -114,9 +116,9 @@ public final class AuthorityRecovery implements Closeable {
     images.addOwnDisk();
     survey.members().keySet().forEach(member -> images.addSurvivor(member, peers));
     Long backupTakenAtMs = order.backup == null ? null : images.addBackup(order.backup);
-    List<String> archived =
+    Map<Image, Instant> archives =
         config.archive() == null || order.withoutArchive
-            ? List.of()
+            ? Map.of()
             : images.addArchive(config.archive().of(config.cluster()));
     List<FenceCopyReply> answers = Lists.transform(survey.stores(), StoreCopy::status);
     List<Mark> marks = Lists.transform(answers, FenceCopyReply::getMark);
@@ -130,6 +132,7 @@ public final class AuthorityRecovery implements Closeable {
             mirrors,
             order.overruled,
             images::addEmpty);
+    List<String> archived = notesOn(archives, sources.histories());
     Rebuild rebuild = new Rebuild(sources, images::addEmpty);
     SurvivingTokens survivingTokens =
         new SurvivingTokens(config, sources.withTails(), survey.stores());
@@ -233,6 +236,18 @@ public final class AuthorityRecovery implements Closeable {
     ready.survey.members().forEach((name, boot) -> peers.admit(name, boot, ready.position));
   }
 
+  private static List<String> notesOn(Map<Image, Instant> archives, Histories histories) {
+    List<String> notes = new ArrayList<>();
+    archives.forEach(
+        (archive, last) ->
+            notes.add(
+                histories.mayHaveWitnessed(archive)
+                    ? archive.name() + " took its last change at " + last + "."
+                    : archive.name()
+                        + " was written by an authority on empty or old disks, so it does not show what was lost."));
+    return notes;
+  }
+
   /** The stores show how high an earlier recovery went, if every disk of that one is lost. */
   static long nextEra(List<Image> images, List<StoreCopy> stores, List<ShardState> shards) {
     LongStream heard =
@@ -308,15 +323,15 @@ public final class AuthorityRecovery implements Closeable {
   }
 
   /**
-   * Leaves out the disks of an authority that was started empty and served nobody, if they have so
-   * come by a higher level than the cluster's.
+   * Leaves out the disks and archives of an authority that was started empty and served nobody, if
+   * they have so come by a higher level than the cluster's.
    */
   static List<Image> withoutFalseLevels(List<Image> images, List<FenceCopyReply> answers) {
     List<Image> used =
         images.stream()
             .filter(
                 image ->
-                    image.isBackup()
+                    image.isOperatorsBackup()
                         || image.era() > 0
                         || image.length() > 0
                         || !image.view().startedNodes().isEmpty())

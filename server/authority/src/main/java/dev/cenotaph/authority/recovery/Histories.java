@@ -140,17 +140,30 @@ record Histories(
   }
 
   /**
-   * Whether a disk is of an authority that was started empty in place of the one that another image
-   * is of, and has erased nobody. Its Raft terms say nothing about that image.
+   * Whether a disk or archive is of an authority that was started empty in place of the one that
+   * another image is of, and has erased nobody. Its Raft terms say nothing about that image.
    */
   boolean startedEmpty(Image image) {
-    return !image.isBackup()
+    return !image.isOperatorsBackup()
         && image.era() == 0
         && image.asLoaded().position() == 0
         && images.stream()
-            .filter(other -> other.isBackup() || other.asLoaded().position() > 0)
+            .filter(
+                other ->
+                    other.isOperatorsBackup()
+                        || other.asLoaded().position() > 0
+                        || (other.isBackup() && foundedBefore(other, image)))
             .mapToLong(Histories::foundedAtMs)
             .anyMatch(other -> other != 0 && other != foundedAtMs(image));
+  }
+
+  private static boolean foundedBefore(Image one, Image other) {
+    return foundedAtMs(other) == 0 || foundedAtMs(one) < foundedAtMs(other);
+  }
+
+  /** An authority on empty or old disks fills an empty folder too, with what it knows. */
+  boolean mayHaveWitnessed(Image archive) {
+    return images.contains(archive) && !startedEmpty(archive) && !putBack(archive);
   }
 
   private static long foundedAtMs(Image image) {
@@ -227,7 +240,8 @@ record Histories(
    * too.
    */
   boolean mayLackErasures(Image image, ConfiguredWitnesses witnesses) {
-    Set<String> read = images.stream().map(Image::name).collect(toSet());
+    Set<String> read =
+        images.stream().filter(this::mayHaveWitnessed).map(Image::name).collect(toSet());
     long archives =
         witnesses.archivists().stream()
             .filter(name -> read.contains(Images.ARCHIVE_OF + name))

@@ -301,6 +301,11 @@ final class Image implements Chain, Closeable {
     return name.equals(Images.BACKUP) || name.startsWith(Images.ARCHIVE_OF);
   }
 
+  /** Any other image may be of an authority that was started by mistake. */
+  boolean isOperatorsBackup() {
+    return name.equals(Images.BACKUP);
+  }
+
   void record(Action action) {
     audit.apply(0, action.command());
   }

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.recovery;
 
+import com.google.common.collect.ImmutableMap;
 import dev.cenotaph.authority.archive.ArchiveFolder;
 import dev.cenotaph.authority.archive.v1.Shipment;
 import dev.cenotaph.authority.archive.v1.Stretch;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -67,8 +69,8 @@ final class Images implements Closeable {
     return takenAtMs;
   }
 
-  /** Adds each node's part of the archive, and gives a note on each. */
-  List<String> addArchive(Path archive) {
+  /** Adds each node's part of the archive, and gives the time of its last change. */
+  Map<Image, Instant> addArchive(Path archive) {
     List<ArchiveFolder> folders =
         Files.isDirectory(archive)
             ? reading("the archive", () -> ArchiveFolder.allIn(archive))
@@ -78,12 +80,13 @@ final class Images implements Closeable {
           archive
               + " holds no backup; mount the archive, name another place with --archive, or give --no-archive");
     }
-    return folders.stream()
-        .map(folder -> reading(folder.path().toString(), () -> addArchived(folder)))
-        .toList();
+    return ImmutableMap.copyOf(
+        folders.stream()
+            .map(folder -> reading(folder.path().toString(), () -> addArchived(folder)))
+            .toList());
   }
 
-  private String addArchived(ArchiveFolder folder) throws IOException {
+  private Map.Entry<Image, Instant> addArchived(ArchiveFolder folder) throws IOException {
     String name = ARCHIVE_OF + folder.path().getFileName();
     long backup = folder.newestBackup();
     long takenAtMs = unpack(name, folder.backup(backup)).takenAtMs();
@@ -98,14 +101,11 @@ final class Images implements Closeable {
               allCommitted.run();
               return end;
             };
-    open(name)
-        .load(
-            replay.apply(Replication.FENCE, Shipment::getFence),
-            replay.apply(Replication.AUDIT, Shipment::getAudit));
-    return name
-        + " took its last change at "
-        + Instant.ofEpochMilli(Math.max(takenAtMs, copy.endsAtMs(backup)))
-        + ".";
+    Image image = open(name);
+    image.load(
+        replay.apply(Replication.FENCE, Shipment::getFence),
+        replay.apply(Replication.AUDIT, Shipment::getAudit));
+    return Map.entry(image, Instant.ofEpochMilli(Math.max(takenAtMs, copy.endsAtMs(backup))));
   }
 
   /** Adds an empty image, for use when every other image is overruled or has signed other lines. */

@@ -102,6 +102,24 @@ class LostFactsTest {
         .isEqualTo(closed);
   }
 
+  @ParameterizedTest
+  @CsvSource({"backup", "archive-of-2"})
+  void theArchivesOfAnAuthorityThatWasStartedEmptyWitnessedNothing(String real, @TempDir Path dir)
+      throws IOException {
+    found.images.clear();
+    found.disk(real, before).ofMembers(3).store("ledger-0", before);
+    found.archivists = Set.of("0", "1", "2");
+    try (Timeline mistake = new Timeline(dir)) {
+      mistake.refuse("bo").register("ledger").elect().elect();
+      found.disk(Images.ARCHIVE_OF + 0, mistake).disk(Images.ARCHIVE_OF + 1, mistake);
+
+      Image state = found.recover().state();
+
+      assertThat(state.name()).isEqualTo(real);
+      assertThat(state.view().controls().holds().storesClosed()).isPresent();
+    }
+  }
+
   @Test
   void storesThatJoinedAfterTheBackupMayHaveBeenTheOnlyWitnesses() throws IOException {
     before.apply(
