@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import dev.cenotaph.authority.api.AuthorityApi;
 import dev.cenotaph.authority.api.ClusterRoute;
 import dev.cenotaph.authority.api.MemberRoutes;
+import dev.cenotaph.authority.archive.ArchiveDebut;
 import dev.cenotaph.authority.archive.ArchivePoll;
 import dev.cenotaph.authority.archive.ArchiveRoute;
 import dev.cenotaph.authority.archive.ArchiveWitness;
@@ -116,12 +117,18 @@ public final class AuthorityServer implements AutoCloseable {
     LevelsService levels = new LevelsService(replica, known, logic.witnesses()::cleared);
     AuthorityApi api = own(new AuthorityApi(config, authority, audit));
     BackupRoute backups = new BackupRoute(config, replication, audit);
+    var debut = new ArchiveDebut(data, config.archive(), logic.witnesses()::witnessNewMark);
     Archiver archiver =
         config.archive() == null
             ? null
             : own(
                 new Archiver(
-                    config.archive(), config, replication, authority.controls(), backups::writeTo));
+                    config.archive(),
+                    config,
+                    replication,
+                    authority.controls(),
+                    backups::writeTo,
+                    debut));
     Supplier<CompletableFuture<Mark>> ownMark =
         archiver == null ? () -> archived : archiver::lastMark;
     Function<String, CompletableFuture<Mark>> archivedBy =

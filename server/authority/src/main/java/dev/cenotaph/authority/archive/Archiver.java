@@ -57,6 +57,7 @@ public final class Archiver implements AutoCloseable {
   private final Replication replication;
   private final Controls controls;
   private final Backups backups;
+  private final ArchiveDebut debut;
 
   private final ScheduledExecutorService shipping = thread(NAME);
   private final ScheduledExecutorService backupThread = thread(NAME + "-backup");
@@ -76,8 +77,9 @@ public final class Archiver implements AutoCloseable {
       NodeConfig config,
       Replication replication,
       Controls controls,
-      Backups backups) {
-
+      Backups backups,
+      ArchiveDebut debut) {
+    this.debut = debut;
     folder = new ArchiveFolder(settings.of(config.cluster()).resolve(config.name()));
     place =
         new ArchivePlace(folder.path(), Path.of(config.self().dataDir()).resolve("archived-in"));
@@ -113,8 +115,9 @@ public final class Archiver implements AutoCloseable {
   }
 
   /**
-   * The last command that a recovery could take from this archive. It may be before the {@link
-   * #lastMark}, which needs no backup, and is read after a shipment's commands.
+   * The last command that a recovery could take from this archive. It is empty during the {@link
+   * ArchiveDebut}, and may be before the {@link #lastMark}, which needs no backup, and is read
+   * after a shipment's commands.
    */
   public CompletableFuture<Mark> restorable() {
     return CompletableFuture.completedFuture(restorable);
@@ -180,7 +183,8 @@ public final class Archiver implements AutoCloseable {
     }
     long backup = folder.newestBackup();
     boolean unbroken = backup >= open.last().getUnbrokenFrom();
-    if (unbroken) {
+    boolean counts = debut.isOver();
+    if (unbroken && counts) {
       restorable = shipped;
     }
     if (current && backingUp.isDone()) {
@@ -191,6 +195,9 @@ public final class Archiver implements AutoCloseable {
     }
     if (!unbroken) {
       return backupFailed ? BACKUP_FAILED : "It waits for a backup";
+    }
+    if (!counts) {
+      return "It is new, and counts once half of the store nodes have been heard from. Start them";
     }
     currentAtNanos = beganNanos;
     return backupFailed ? BACKUP_FAILED : null;

@@ -162,6 +162,42 @@ public final class Witnesses {
         .thenApply(Lack.NOTHING::equals);
   }
 
+  /**
+   * Commits a command that changes nothing, and waits however long it takes for the store nodes to
+   * witness it, as they would an erasure. It fails if it cannot commit. Any thread may call.
+   */
+  public CompletableFuture<?> witnessNewMark() {
+    Change nothing = Change.newBuilder().setControl(Control.newBuilder().setAudited(0)).build();
+    return CompletableFuture.supplyAsync(this::clearedAccess, loop)
+        .thenCompose(ready -> ready.commit(nothing))
+        .thenComposeAsync(
+            outcome -> {
+              CompletableFuture<Void> seen = new CompletableFuture<>();
+              completeOnceSeen(outcome.getMark(), seen);
+              return seen;
+            },
+            loop);
+  }
+
+  private Access clearedAccess() {
+    if (access == null || !check.cleared()) {
+      throw new UnavailableException("This authority node is not ready");
+    }
+    return access;
+  }
+
+  private void completeOnceSeen(long mark, CompletableFuture<Void> seen) {
+    if (seenByStores(mark)) {
+      seen.complete(null);
+    } else {
+      loop.schedule(POLL.dividedBy(4), () -> completeOnceSeen(mark, seen));
+    }
+  }
+
+  private boolean seenByStores(long mark) {
+    return reaches(view -> electorate.confirmedDespiteOneStore(view, check.secondAgents), mark);
+  }
+
   /** Like {@link #heldByHalf}, but an archive must have the command too, if one is kept. */
   CompletableFuture<Lack> confirmable(long mark) {
     return soon(
@@ -178,7 +214,7 @@ public final class Witnesses {
   CompletableFuture<Lack> acknowledgeable(long mark) {
     return soon(
         () ->
-            reaches(view -> electorate.confirmedDespiteOneStore(view, check.secondAgents), mark)
+            seenByStores(mark)
                 ? inAnArchive(mark)
                 : archive
                     .copiesOf(mark, Copies.MOST)

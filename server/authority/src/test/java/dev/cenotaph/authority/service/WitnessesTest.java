@@ -53,6 +53,21 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
+  void aNewArchiveWaitsUntilHalfOfThemHoldANewMark() {
+    Mark old = greet("ledger-0", NONE).getNewest();
+    NODES.forEach(node -> greet(node, old));
+    CompletableFuture<?> witnessed = node(0).witnesses().witnessNewMark();
+    loop.pass(Duration.ofSeconds(10));
+    NODES.forEach(node -> greet(node, old));
+    loop.pass(Duration.ofSeconds(1));
+    assertThat(witnessed).isNotDone();
+
+    List.of("ledger-0", "search-0").forEach(node -> greet(node, greet(node, old).getNewest()));
+    loop.pass(Duration.ofSeconds(1));
+    assertThat(witnessed).isCompleted();
+  }
+
+  @Test
   void soDoesAReopening() {
     complete(erase("bo"), "bo");
     NODES.forEach(node -> greet(node, NONE));
