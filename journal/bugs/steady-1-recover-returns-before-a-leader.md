@@ -12,9 +12,10 @@ Six runs at once on four cores all passed, but their logs show the gap. In the t
 
 ## Cause
 
-There were two.
+There were three.
 
 - A member counted as in touch with a leader for five seconds after it had caught up, on the assumption that a leader had brought it there. A recovered node catches up from its own snapshot. So its `/readyz` answered 200 before any election, and the command returned. The election and the snapshot's transfer were still to come. `start --wait` and `up` go by the same answer.
+- A read that began during the election polled for a leader only once, and failed five seconds later even if one had been elected by then. That is [loss-1](loss-1-calls-hang-through-an-election.md), which has its own fix.
 - A command asked each member once. A member waits five seconds for a leader, and one that is catching up refuses at once. So with one member dead, a command bore only five seconds without a leader, and on a busy machine an election takes several tries.
 
 ## Fix

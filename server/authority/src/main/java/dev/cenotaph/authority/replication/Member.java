@@ -317,6 +317,7 @@ final class Member implements Group, AutoCloseable {
     }
     submissions.retry();
     readIndex.retry();
+    clearedIndex.retry();
     applied.forgetExpired();
     if (running.leader().isPresent()) {
       leaderSeen = true;

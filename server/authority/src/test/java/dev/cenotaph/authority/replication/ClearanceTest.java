@@ -8,12 +8,39 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClearanceTest {
   @TempDir Path root;
+
+  /** On a busy machine an election can outlast a call's deadline, so any of a few will do. */
+  @Test
+  void aReadAndACommandThatBeginDuringAnElectionAreAnsweredAfterIt() throws Exception {
+    boolean answered = false;
+    for (int election = 0; election < 8 && !answered; election++) {
+      answered = callsOutlastAnElection(root.resolve("election-" + election));
+    }
+    assertThat(answered).isTrue();
+  }
+
+  private static boolean callsOutlastAnElection(Path dir) throws Exception {
+    try (Cluster cluster = new Cluster(dir, 3)) {
+      cluster.start(0, 1);
+      cluster.replication(0).admit(LogPosition.NONE);
+      cluster.awaitCaughtUp(0);
+      CompletableFuture<?> calls =
+          CompletableFuture.allOf(
+              cluster.fence(0).catchUp(),
+              cluster.fence(0).submit(ByteString.copyFromUtf8("an erasure")));
+
+      cluster.replication(1).admit(LogPosition.NONE);
+
+      return calls.handle((done, failure) -> failure == null).join();
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
