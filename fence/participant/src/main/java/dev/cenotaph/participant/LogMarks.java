@@ -67,7 +67,7 @@ public final class LogMarks {
     barrier.commits().note(mark, soon);
   }
 
-  /** Completes once a majority has heard what is {@link #committed} so far, which may be never. */
+  /** Completes once a majority has synced what is {@link #committed} so far, which may be never. */
   public CompletableFuture<Void> commitsHeard() {
     CompletableFuture<Void> heard = new CompletableFuture<>();
     loop.execute(() -> barrier.onceCommitsAreHeard(() -> heard.complete(null)));

@@ -2,10 +2,13 @@ package dev.cenotaph.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.LeaseOrder;
+import dev.cenotaph.protocol.v1.LogMark;
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest extends Scenario {
@@ -42,6 +45,33 @@ class LeaseTest extends Scenario {
 
     pass(150);
     assertThat(heard).isDone();
+  }
+
+  @Test
+  void aLeaseAlsoBearsMembersWhoseDisksHang() {
+    lease(Lease.Use.ALWAYS);
+    authority.syncedOnlyTo.putAll(Map.of(0, 0L, 1, 0L, 2, 0L));
+
+    node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);
+    var heard = node.logMarks().commitsHeard();
+    pass(100);
+    assertThat(heard).isNotDone();
+
+    pass(150);
+    assertThat(heard).isDone();
+  }
+
+  /** Only the store's own disks know of such a write, so nothing shows it if they are put back. */
+  @Test
+  void aCommitThatNoMemberHasSyncedIsNotConfirmed() {
+    lease(Lease.Use.ALWAYS);
+    Arrays.fill(authority.silent, true);
+
+    node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);
+    var heard = node.logMarks().commitsHeard();
+    pass(1000);
+
+    KnownBug.expectedToFail("open-4", () -> assertThat(heard).isNotDone());
   }
 
   @Test

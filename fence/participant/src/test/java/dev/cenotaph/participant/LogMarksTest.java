@@ -3,8 +3,11 @@ package dev.cenotaph.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.protocol.v1.LogMark;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogMarksTest extends Scenario {
   /** A log from before the marks is judged by the incarnation, and 0 would let any log pass. */
@@ -32,6 +35,50 @@ class LogMarksTest extends Scenario {
     assertThat(heard).isNotDone();
     authority.silent[0] = false;
     pass(100);
+    assertThat(heard).isDone();
+  }
+
+  @Test
+  void andOnlyOnceAMajorityHasSyncedIt() {
+    authority.syncedOnlyTo.putAll(Map.of(0, 5L, 1, 5L, 2, 6L));
+
+    node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);
+    CompletableFuture<Void> heard = node.logMarks().commitsHeard();
+    pass(1);
+    node.logMarks().committed(LogMark.newBuilder().setOffset(9).build(), false);
+    CompletableFuture<Void> later = node.logMarks().commitsHeard();
+    pass(1000);
+
+    assertThat(heard).isNotDone();
+    assertThat(write(new Row("ann", 1)).admitted).as("barriers pass meanwhile").hasSize(1);
+    authority.syncedOnlyTo.put(1, 6L);
+    pass(110);
+    assertThat(heard).isDone();
+    assertThat(later).isNotDone();
+  }
+
+  @Test
+  void aQuickSyncIsNoticedAtOnce() {
+    authority.syncedOnlyTo.putAll(Map.of(0, 0L, 1, 0L, 2, 0L));
+    node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);
+    CompletableFuture<Void> heard = node.logMarks().commitsHeard();
+    pass(2);
+
+    authority.syncedOnlyTo.clear();
+    pass(2);
+
+    assertThat(heard).isDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneMembersHungDiskHoldsNoCommitForLong(int member) {
+    authority.syncedOnlyTo.put(member, 0L);
+
+    node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);
+    CompletableFuture<Void> heard = node.logMarks().commitsHeard();
+    pass(70);
+
     assertThat(heard).isDone();
   }
 

@@ -7,7 +7,9 @@ import dev.cenotaph.protocol.config.Lease;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.LogHead;
+import dev.cenotaph.protocol.v1.LogMark;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,22 @@ class RelayRouteTest extends Scenario {
     authority.fence("ann");
     assertThat(write(ANN).refused).hasSize(1);
     assertThat(authority.barriersToMembers).isZero();
+  }
+
+  @Test
+  void aRelayedCommitWaitsForTheMembersSyncWithNoDirectBarrier() {
+    authority.syncedOnlyTo.putAll(Map.of(0, 5L, 1, 5L, 2, 5L));
+    int direct = authority.barriersToMembers;
+    node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);
+    var heard = node.logMarks().commitsHeard();
+    pass(10);
+    assertThat(heard).isNotDone();
+
+    authority.syncedOnlyTo.clear();
+    pass(10);
+
+    assertThat(heard).isDone();
+    assertThat(authority.barriersToMembers).isEqualTo(direct);
   }
 
   @Test

@@ -36,8 +36,11 @@ import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.SweepReport;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -52,6 +55,10 @@ final class ScriptedAuthority implements AuthorityLink {
   final Set<Refusal> audited = new LinkedHashSet<>();
   final List<SweepReport> reports = new ArrayList<>();
   final List<Runnable> heldReplies = new ArrayList<>();
+
+  /** For each member whose disk lags, the offset up to which it has synced the node's commits. */
+  final Map<Integer, Long> syncedOnlyTo = new HashMap<>();
+
   long membersVersion;
   boolean holdsReplies;
   boolean auditDown;
@@ -148,8 +155,10 @@ final class ScriptedAuthority implements AuthorityLink {
     reported = request.getPosition() - request.getLease().getUninstalled();
     leaseClaims += Integer.signum(request.getLease().getLengthMs());
     long through = Math.min(applied[member], request.getPosition() + request.getMaxFences());
+    BarrierReply.Builder answer = BarrierReply.newBuilder();
+    Optional.ofNullable(syncedOnlyTo.get(member)).ifPresent(answer::setSyncedOnlyTo);
     BarrierReply reply =
-        BarrierReply.newBuilder()
+        answer
             .setRound(request.getRound())
             .setStanding(standing(request.getFrom()))
             .setRoster(incarnation)
@@ -254,8 +263,9 @@ final class ScriptedAuthority implements AuthorityLink {
             .setNonce(request.getNonce())
             .build();
     for (int member = 0; member < 2; member++) {
-      reply.addEndorsements(
-          endorsers[member].endorse(rider, log.head(), incarnation).toBuilder().setMember(member));
+      var endorsement = endorsers[member].endorse(rider, log.head(), incarnation).toBuilder();
+      Optional.ofNullable(syncedOnlyTo.get(member)).ifPresent(endorsement::setSyncedOnlyTo);
+      reply.addEndorsements(endorsement.setMember(member));
     }
     if (!relaySilent) {
       listener.accept(relayAlters.apply(reply.build()), members());

@@ -59,6 +59,14 @@ public final class Barrier {
   /** News of a commit waits this long for a round that is to leave anyway. */
   private static final long NEWS_WAITS_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** The members are asked again about a sync after half of the wait so far, within these. */
+  private static final long SOONEST_ASKING_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final long LATEST_ASKING_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** After this, a member that is slower to answer may have the quicker disk. */
+  private static final Duration SLOW_SYNC = Duration.ofMillis(40);
+
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
@@ -133,6 +141,7 @@ public final class Barrier {
     incarnation = from;
     eraRound = nextRound();
     quorum.forgetOwed();
+    commits.forgetAnswers();
     request();
   }
 
@@ -201,18 +210,31 @@ public final class Barrier {
   }
 
   /**
-   * Runs a step once a majority has had the {@link #commits} so far, or a lease bears an outage.
+   * Runs a step once a majority has synced the {@link #commits} so far, or a lease bears an outage.
    */
   public void onceCommitsAreHeard(Runnable then) {
-    commits.after(nextRound(), then);
+    commits.after(nextRound(), loop.nanos(), then);
     request();
     spareCommitsAnOutage();
   }
 
   private void spareCommitsAnOutage() {
-    if (lease.bearsOutage()) {
-      commits.passed(nextRound());
+    if (lease.bearsOutage(commits.awaitingSync(passed, loop.nanos()).orElse(Duration.ZERO))) {
+      commits.releaseAll();
     }
+  }
+
+  /** A member answers without waiting for its disk, so a later round must ask about the sync. */
+  private void settleCommits() {
+    commits.release(passed, link.members());
+    if (passed == sent) {
+      commits.awaitingSync(passed, loop.nanos()).ifPresent(this::askAgain);
+    }
+  }
+
+  private void askAgain(Duration waited) {
+    long pause = Math.max(SOONEST_ASKING_NANOS, waited.toNanos() / 2);
+    requestAt(loop.nanos() + Math.min(pause, LATEST_ASKING_NANOS));
   }
 
   /** Sends the next round as soon as the pacer allows. */
@@ -247,6 +269,7 @@ public final class Barrier {
       eraRound = nextRound();
       quorum.regroup(link.members());
       riders.forgetEndorsements();
+      commits.forgetAnswers();
       chooseRoutes();
       timer.want(loop.nanos());
     }
@@ -292,6 +315,9 @@ public final class Barrier {
     }
     riders.board(request);
     commits.board(request, passed == 0);
+    if (commits.awaitingSync(passed, loop.nanos()).orElse(Duration.ZERO).compareTo(SLOW_SYNC) > 0) {
+      router.sendNextToAll();
+    }
     lease.sending(request);
     router.send(request.build(), isHedge, lease.lengthMs() > 0);
     // This sets the timer for the round's hedge.
@@ -340,7 +366,7 @@ public final class Barrier {
 
   private void receiveCurrent(int number, BarrierReply reply) {
     router.memberAnswered(number, reply.getRound());
-    commits.heard(reply);
+    commits.heard(number, reply);
     if (proof != null) {
       proof.learn(number, reply);
     }
@@ -385,6 +411,7 @@ public final class Barrier {
         || (followsMajority && appliedByMajority() > applied)) {
       listener.advanced();
     }
+    settleCommits();
   }
 
   private void receiveRelayed(BarrierReply reply) {
@@ -402,6 +429,8 @@ public final class Barrier {
       pass(reply.getRound());
       router.passedByRelay(passed);
       listener.advanced();
+      commits.heardRelayed(reply);
+      settleCommits();
     }
   }
 
@@ -417,7 +446,6 @@ public final class Barrier {
     if (round > passed) {
       passed = round;
       waitingSince = passed == sent ? NOT_WAITING : loop.nanos();
-      commits.passed(round);
     }
   }
 

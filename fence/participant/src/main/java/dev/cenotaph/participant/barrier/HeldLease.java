@@ -192,15 +192,19 @@ public final class HeldLease {
 
   /** Whether requests that have already arrived may be judged now, with no barrier. */
   public boolean covers() {
-    if (terms == null || installed != null || end.left(loop).toNanos() <= 0) {
-      return false;
-    }
-    return terms.use() == Lease.Use.ALWAYS || inOutage();
+    return terms != null && runs() && (terms.use() == Lease.Use.ALWAYS || inOutage());
   }
 
-  /** Whether the node goes on only because it has its lease. */
-  boolean bearsOutage() {
-    return covers() && inOutage();
+  /**
+   * Whether the node goes on only because it has its lease. It is an outage too if the members
+   * answer, and their disks keep a commit waiting as long.
+   */
+  boolean bearsOutage(Duration awaitingSync) {
+    return terms != null && runs() && (inOutage() || awaitingSync.toNanos() >= OUTAGE_NANOS);
+  }
+
+  private boolean runs() {
+    return installed == null && end.left(loop).toNanos() > 0;
   }
 
   private boolean inOutage() {

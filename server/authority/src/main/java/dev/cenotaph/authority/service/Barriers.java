@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.Endorser;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Rider;
@@ -202,6 +203,7 @@ public final class Barriers {
       presence.asked(copy);
       if (request.hasCommitted()) {
         commits.note(request.getFrom(), request.getCommitted());
+        commits.syncedOnlyTo(request.getFrom()).ifPresent(reply::setSyncedOnlyTo);
       }
       if (request.getWantsCommitted()) {
         commits.before(request.getFrom()).ifPresent(reply::setCommittedBefore);
@@ -215,10 +217,13 @@ public final class Barriers {
     }
     if (view.controls().holds().rollback().isEmpty()) {
       for (Rider rider : request.getRidersList()) {
+        Endorsement.Builder endorsement =
+            endorser.endorse(rider, view.head(), view.roster()).toBuilder();
         if (rider.hasCommitted() && view.standing(rider.getFrom()) == Standing.CURRENT) {
           commits.note(rider.getFrom(), rider.getCommitted());
+          commits.syncedOnlyTo(rider.getFrom()).ifPresent(endorsement::setSyncedOnlyTo);
         }
-        reply.addEndorsements(endorser.endorse(rider, view.head(), view.roster()));
+        reply.addEndorsements(endorsement);
       }
     }
     return reply

@@ -13,35 +13,34 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a {@link CommitMemory} through the member's restart. Each copy has one sector, which is
- * overwritten at once and synced a moment later. No barrier waits for either, since a slow disk
- * would then stall every write. A sector that is damaged counts as empty.
+ * overwritten and synced at once. A barrier does not wait for that, so a slow disk delays no read.
+ * A sector that is damaged counts as empty.
  */
 public final class CommitFile implements AutoCloseable {
   /** The name ends with the format's version. */
   static final String NAME = "heard-commits-1";
 
-  private static final Duration SYNC_AFTER = Duration.ofMillis(200);
+  private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
   private static final int SECTOR_BYTES = 512;
   private static final int LENGTH_AT = 4;
   private static final int RECORD_AT = 8;
 
   private final Disk.File file;
   private final ThreadLoop writes = new ThreadLoop("commit-writes");
-  private final ThreadLoop syncs = new ThreadLoop("commit-syncs");
   private final Runnable writeSoon;
   private final List<HeardCommits> atStart = new ArrayList<>();
-  private final Map<CopyId, HeardCommits> unwritten = new ConcurrentHashMap<>();
-  private final AtomicBoolean syncIsDue = new AtomicBoolean();
-  private final AtomicBoolean warned = new AtomicBoolean();
+  private final Map<CopyId, HeardCommits> unsynced = new ConcurrentHashMap<>();
+  private final Map<CopyId, HeardCommits> synced = new ConcurrentHashMap<>();
   private final Map<CopyId, Long> sectors = new HashMap<>();
   private long nextSector;
+  private boolean retryIsDue;
+  private boolean warned;
 
   public CommitFile(Disk folder) {
     file = folder.open(NAME);
@@ -70,44 +69,55 @@ public final class CommitFile implements AutoCloseable {
 
   /** Any thread may call. */
   void save(CopyId copy, HeardCommits heard) {
-    unwritten.put(copy, heard);
+    unsynced.put(copy, heard);
     writeSoon.run();
   }
 
+  /** The copy's last record that this process has synced. Any thread may call. */
+  Optional<HeardCommits> synced(CopyId copy) {
+    return Optional.ofNullable(synced.get(copy));
+  }
+
   private void write() {
-    for (CopyId copy : List.copyOf(unwritten.keySet())) {
-      byte[] record = Objects.requireNonNull(unwritten.remove(copy)).toByteArray();
-      ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
-      sector.putInt(LENGTH_AT, record.length).put(RECORD_AT, record).putInt(0, checksum(sector));
-      long number = sectors.computeIfAbsent(copy, first -> nextSector++);
-      attempt(() -> file.write(sector, number * SECTOR_BYTES));
+    Map<CopyId, HeardCommits> batch = new HashMap<>(unsynced);
+    if (batch.isEmpty() || retryIsDue) {
+      return;
     }
-    if (!syncIsDue.getAndSet(true)) {
-      syncs.schedule(SYNC_AFTER, this::sync);
-    }
-  }
-
-  private void sync() {
-    syncIsDue.set(false);
-    attempt(file::sync);
-  }
-
-  /** A member whose disk is full can still answer barriers. */
-  private void attempt(Runnable step) {
     try {
-      step.run();
+      batch.forEach(this::writeSector);
+      file.sync();
+      synced.putAll(batch);
+      batch.forEach(unsynced::remove);
     } catch (UncheckedIOException e) {
-      if (!warned.getAndSet(true)) {
-        LoggerFactory.getLogger(CommitFile.class).warn("Cannot save {}: {}", NAME, e.toString());
-      }
+      retryLater(e);
     }
+  }
+
+  private void writeSector(CopyId copy, HeardCommits heard) {
+    byte[] record = heard.toByteArray();
+    ByteBuffer sector = ByteBuffer.allocate(SECTOR_BYTES);
+    sector.putInt(LENGTH_AT, record.length).put(RECORD_AT, record).putInt(0, checksum(sector));
+    file.write(sector, sectors.computeIfAbsent(copy, first -> nextSector++) * SECTOR_BYTES);
+  }
+
+  /** The member goes on answering barriers, and writes are confirmed by the others' files. */
+  private void retryLater(UncheckedIOException cause) {
+    if (!warned) {
+      warned = true;
+      LoggerFactory.getLogger(CommitFile.class).warn("Cannot save {}: {}", NAME, cause.toString());
+    }
+    retryIsDue = true;
+    writes.schedule(
+        RETRY_AFTER,
+        () -> {
+          retryIsDue = false;
+          write();
+        });
   }
 
   @Override
   public void close() {
     writes.close();
-    syncs.close();
-    sync();
     file.close();
   }
 }

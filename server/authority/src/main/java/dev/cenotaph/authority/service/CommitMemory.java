@@ -6,8 +6,9 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogMark;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far each copy's log is committed, by its barriers to this member. It tells the copy's next
@@ -15,11 +16,13 @@ import java.util.function.BiConsumer;
  */
 final class CommitMemory {
   private final Map<CopyId, HeardCommits> copies = new ConcurrentHashMap<>();
-  private volatile BiConsumer<CopyId, HeardCommits> saver = (copy, heard) -> {};
+  private volatile @Nullable CommitFile file;
 
-  void keepIn(CommitFile file) {
-    file.atStart().forEach(heard -> copies.put(CopyId.of(heard.getFrom()), heard));
-    saver = file::save;
+  void keepIn(CommitFile kept) {
+    kept.atStart().forEach(heard -> copies.put(CopyId.of(heard.getFrom()), heard));
+    // The last process may have written these and died before its sync.
+    copies.forEach(kept::save);
+    file = kept;
   }
 
   void note(Incarnation from, LogMark committed) {
@@ -35,7 +38,7 @@ final class CommitMemory {
           HeardCommits.Builder next = bounded(copy, from, committed);
           Optional.ofNullable(old).flatMap(known -> before(from, known)).ifPresent(next::setBefore);
           HeardCommits heard = next.build();
-          saver.accept(copy, heard);
+          Optional.ofNullable(file).ifPresent(kept -> kept.save(copy, heard));
           return heard;
         });
   }
@@ -50,6 +53,22 @@ final class CommitMemory {
         .setEpoch(committed.getEpoch())
         .setOffset(committed.getOffset());
     return heard;
+  }
+
+  /** The last offset that would outlast a power cut. It is empty if all that was noted would. */
+  OptionalLong syncedOnlyTo(Incarnation from) {
+    CopyId copy = CopyId.of(from);
+    HeardCommits heard = copies.get(copy);
+    CommitFile kept = file;
+    if (heard == null || kept == null) {
+      return OptionalLong.empty();
+    }
+    long offset =
+        kept.synced(copy)
+            .filter(synced -> isSame(synced.getFrom(), from))
+            .map(synced -> synced.getOwn().getOffset())
+            .orElse(0L);
+    return offset < heard.getOwn().getOffset() ? OptionalLong.of(offset) : OptionalLong.empty();
   }
 
   Optional<LogMark> before(Incarnation from) {

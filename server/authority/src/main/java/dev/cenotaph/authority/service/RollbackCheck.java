@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -73,8 +74,8 @@ final class RollbackCheck {
   /** The copies that have shown a mark of this history since this process started. */
   private final Set<CopyId> agreeing = new HashSet<>();
 
-  /** The copies that have called since then with no mark. */
-  private final Set<CopyId> blank = new HashSet<>();
+  /** The copies that have called since then with no mark. Any thread may read. */
+  private final Set<CopyId> blank = ConcurrentHashMap.newKeySet();
 
   /** The copies whose last mark this history lacks. */
   private final Set<CopyId> contradicting = new HashSet<>();
@@ -155,11 +156,16 @@ final class RollbackCheck {
   }
 
   private String whyWaiting(View view) {
-    return foundingNeedsOperator(view) ? Founding.WAITING : WAITING;
+    return objectionToFounding(view).orElse(WAITING);
   }
 
-  private boolean foundingNeedsOperator(View view) {
-    return view.startedNodes().isEmpty() && Founding.needsOperator(cluster, loop.epochMillis());
+  private Optional<String> objectionToFounding(View view) {
+    return view.startedNodes().isEmpty()
+        ? Founding.objection(
+            cluster,
+            loop.epochMillis(),
+            blank.stream().map(CopyId::node).collect(toUnmodifiableSet()))
+        : Optional.empty();
   }
 
   /** Proposes a change at once, or once it is safe to. Any thread may call. */
@@ -244,7 +250,7 @@ final class RollbackCheck {
   }
 
   private boolean vouchedFor(View view) {
-    if (!archiveAgrees(view) || foundingNeedsOperator(view)) {
+    if (!archiveAgrees(view) || objectionToFounding(view).isPresent()) {
       return false;
     }
     Set<String> started = view.startedNodes();

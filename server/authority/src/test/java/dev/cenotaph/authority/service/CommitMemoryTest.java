@@ -5,19 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FolderDisk;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Rider;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -78,30 +82,64 @@ class CommitMemoryTest extends AuthorityFixture {
         });
   }
 
-  /** The disk takes nothing before the power fails, and the barrier is answered all the same. */
   @Test
-  void soDoesOneThatLostPowerJustAfterItsAnswer(@TempDir Path dir) throws IOException {
-    var powerCut = new CompletableFuture<Void>();
+  void aMemberSaysWhatItHasYetToSyncWhetherRelayedOrNot(@TempDir Path dir) throws IOException {
+    Incarnation relay = incarnation("ledger-1", start("ledger-1", 1, 0).getIncarnation());
+    Incarnation copy = incarnation("ledger-0", start("ledger-0", 1, 0).getIncarnation());
+    Rider.Builder rider = Rider.newBuilder().setNode("ledger-0").setFrom(copy).setCommitted(at(7));
+    Semaphore syncs = new Semaphore(1);
+    try (CommitFile file = syncing(dir, syncs::acquireUninterruptibly)) {
+      node(1).barriers().keepCommitsIn(file);
+      try {
+        soon().until(() -> !ask(from(copy).setCommitted(at(5))).hasSyncedOnlyTo());
+
+        assertThat(ask(from(copy).setCommitted(at(7))).getSyncedOnlyTo()).isEqualTo(5);
+        assertThat(ask(from(relay).addRiders(rider)).getEndorsements(0).getSyncedOnlyTo())
+            .isEqualTo(5);
+      } finally {
+        syncs.release(100);
+      }
+      soon().until(() -> !ask(from(relay).addRiders(rider)).getEndorsements(0).hasSyncedOnlyTo());
+    }
+  }
+
+  @Test
+  void aFailedSyncCountsForNothingAndIsTriedAgain(@TempDir Path dir) throws IOException {
+    Incarnation copy = incarnation("ledger-0", 1);
+    CommitMemory memory = new CommitMemory();
+    List<OptionalLong> atEachSync = new CopyOnWriteArrayList<>();
+    Runnable failsOnce =
+        () -> {
+          atEachSync.add(memory.syncedOnlyTo(copy));
+          if (atEachSync.size() == 1) {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+          }
+        };
+    try (CommitFile file = syncing(dir, failsOnce)) {
+      memory.keepIn(file);
+      memory.note(copy, at(7));
+
+      soon().until(() -> memory.syncedOnlyTo(copy).isEmpty());
+      assertThat(atEachSync).hasSize(2).last().isEqualTo(OptionalLong.of(0));
+    }
+  }
+
+  private static ConditionFactory soon() {
+    return Awaitility.await().pollInSameThread().atMost(Duration.ofMinutes(1));
+  }
+
+  private static CommitFile syncing(Path dir, Runnable beforeSync) throws IOException {
     Disk.File real = new FolderDisk(dir).open(CommitFile.NAME);
-    Disk.File slow =
+    Disk.File watched =
         Reflection.newProxy(
             Disk.File.class,
             (self, method, arguments) -> {
-              if (method.getName().equals("write")) {
-                powerCut.join();
+              if (method.getName().equals("sync")) {
+                beforeSync.run();
               }
               return method.invoke(real, arguments);
             });
-    try (var file = new CommitFile(Reflection.newProxy(Disk.class, (self, open, name) -> slow))) {
-      CommitMemory memory = new CommitMemory();
-      memory.keepIn(file);
-      memory.note(incarnation("ledger-0", 1), at(7));
-      List<LogMark> known = new ArrayList<>();
-      afterRestart(dir, next -> next.before(incarnation("ledger-0", 2)).ifPresent(known::add));
-      powerCut.complete(null);
-
-      KnownBug.expectedToFail("open-4", () -> assertThat(known).containsExactly(at(7)));
-    }
+    return new CommitFile(Reflection.newProxy(Disk.class, (self, open, name) -> watched));
   }
 
   private static void afterRestart(Path dir, Consumer<CommitMemory> steps) throws IOException {
