@@ -40,6 +40,8 @@ class OnlyStoreDownTest {
                   assertThat(Hosts.command(Map.of(), 5, dir, "erase", "ann", "--yes"))
                       .contains("is in force, but not confirmed")
                       .doesNotContain("did not answer"));
+      assertThat(Hosts.command(Map.of(), 5, dir, "hold", "place", "bo", "--reason", "case"))
+          .contains("can place a second hold");
 
       cluster.restart("ledger-0");
       cluster.put("ledger-0", "ann", 1, "late").expect(409);

@@ -35,6 +35,9 @@ class TotalLossTest extends RecoveryFixture {
     }
     soon().until(() -> standing("authority-0").path("problem").asText().contains("does not exist"));
     soon().until(() -> cluster.look("/v1/health").body().contains("archive_out"));
+    assertThat(command("archive", "status").lines())
+        .hasSameSizeAs(AUTHORITY)
+        .anyMatch(line -> line.contains("authority-0") && line.contains("does not exist"));
     Files.createDirectory(archive);
     awaitArchived();
     command("backup", LEDGER);

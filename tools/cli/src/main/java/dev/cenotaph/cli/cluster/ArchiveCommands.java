@@ -3,11 +3,17 @@ package dev.cenotaph.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import dev.cenotaph.cli.ClusterCommand;
+import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.launcher.ArchiveFile;
 import dev.cenotaph.protocol.config.ArchiveSettings;
+import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,7 +26,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "%nExamples:",
       "  cenotaph archive set /mnt/archive --dir run",
-      "  cenotaph archive status authority-0 --dir run"
+      "  cenotaph archive status --dir run"
     },
     subcommands = {
       ArchiveCommands.Choose.class,
@@ -72,18 +78,45 @@ public final class ArchiveCommands {
 
   @Command(
       name = "status",
-      description = "Show how far an authority node's archive is behind.",
-      footer = "  cenotaph archive status authority-0 --dir run")
-  static final class Show extends NodeCommand {
+      description = "Show how far each authority node's archive is behind.",
+      footer = "  cenotaph archive status --dir run")
+  static final class Show extends ClusterCommand {
+    @Parameters(paramLabel = "NODE", arity = "0..1", description = "Ask only this node.")
+    @Nullable String node;
+
     @Override
     protected void run() throws IOException {
+      if (node == null) {
+        showAll();
+        return;
+      }
       checkArgument(
           clusterFile().map().node(node).store() == null, "%s is no authority node", node);
       JsonNode archive = httpApi().archive(node);
-      print(archive, archive.hasNonNull("folder") ? describe(archive) : node + " has no archive.");
+      print(archive, describe(node, archive));
     }
 
-    private static String describe(JsonNode archive) {
+    /** Fails at the end if a node did not answer, so that the others are still shown. */
+    private void showAll() throws IOException {
+      Map<String, JsonNode> archives = new TreeMap<>();
+      Failure unanswered = null;
+      for (NodeSpec member : clusterFile().map().authority()) {
+        try {
+          archives.put(member.name(), httpApi().archive(member.name()));
+        } catch (Failure e) {
+          unanswered = e;
+        }
+      }
+      print(archives, String.join("\n", Maps.transformEntries(archives, Show::describe).values()));
+      if (unanswered != null) {
+        throw unanswered;
+      }
+    }
+
+    private static String describe(String node, JsonNode archive) {
+      if (!archive.hasNonNull("folder")) {
+        return node + " has no archive.";
+      }
       String folder = archive.get("folder").asText();
       String lagMs = archive.get("lag_ms").asText();
       return archive.hasNonNull("problem")

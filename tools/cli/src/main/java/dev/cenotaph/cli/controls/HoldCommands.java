@@ -57,8 +57,7 @@ public final class HoldCommands {
 
     @Override
     protected void run() throws IOException {
-      JsonNode hold =
-          httpApi().post("/v1/holds", new Request(subject, reason, expires, literalIds));
+      JsonNode hold = place();
       print(
           hold,
           "Hold %s keeps %s until %s."
@@ -72,6 +71,20 @@ public final class HoldCommands {
                 "Warning: no store that answered has a row of %s. If the id is mistyped, the"
                     + " person is NOT protected.%n",
                 subject);
+      }
+    }
+
+    private JsonNode place() throws IOException {
+      try {
+        return httpApi().post("/v1/holds", new Request(subject, reason, expires, literalIds));
+      } catch (Failure e) {
+        if (e.kind() != Failure.Kind.UNAVAILABLE) {
+          throw e;
+        }
+        throw new Failure(
+            e.kind(),
+            e.getMessage()
+                + " Asking again can place a second hold. \"cenotaph hold list\" shows both.");
       }
     }
   }
