@@ -186,6 +186,11 @@ public final class TestServer implements AutoCloseable {
     restoreIntoDatabase();
   }
 
+  public void restoreDumpWith(String option) throws IOException {
+    newDatabase();
+    run("pg_restore", "--single-transaction", option, "-d", "bank", "dump");
+  }
+
   public void dumpTable(String name) throws IOException {
     run("pg_dump", "-Fc", "-t", name, "-f", "dump", "bank");
   }

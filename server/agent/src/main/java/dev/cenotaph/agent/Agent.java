@@ -179,6 +179,7 @@ public final class Agent {
             LOG.error("The store is out of service, and will be tried again: {}", cause);
           }
           trouble = cause;
+          node.trouble().set(cause);
         }
         fences.takeBack();
         rest(AFTER_LOSS);
@@ -218,6 +219,7 @@ public final class Agent {
     String beat = store.lastBeat();
     LOG.info("{} is standing by", node.config().name());
     standingBy = true;
+    node.trouble().set("");
     try {
       while (!takeover.due(beat, silence(follower), System.nanoTime())) {
         rest(POLL);
@@ -251,6 +253,7 @@ public final class Agent {
   private void watch(AgentIncarnation opened) throws IOException, InterruptedException {
     incarnation = opened;
     trouble = "it is starting";
+    node.trouble().set("");
     node.meters().counter("cenotaph.agent.incarnations").increment();
     try {
       long idlePolls = BRISK_POLLS;

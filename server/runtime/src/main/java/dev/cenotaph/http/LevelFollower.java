@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ final class LevelFollower {
 
   private final NodeConfig config;
   private final FeatureLevel known;
+  private final Supplier<String> trouble;
   private final Loop loop;
   private final KnownMembers members;
   private final Consumer<String> refused;
@@ -42,6 +44,7 @@ final class LevelFollower {
   LevelFollower(Node node, Loop loop, Consumer<String> refused) {
     config = node.config();
     known = node.level();
+    trouble = node.trouble()::get;
     this.loop = loop;
     members = node.grants().authority();
     this.refused = refused;
@@ -57,6 +60,7 @@ final class LevelFollower {
             .setProcess(config.name())
             .setRelease(Levels.THIS_RELEASE)
             .setKnownLevel(known.get())
+            .setTrouble(trouble.get())
             .build();
     UnaryCalls.call(channel, LevelsGrpc.getMeetMethod(), request, INTERVAL)
         .whenCompleteAsync(

@@ -6,16 +6,19 @@ import dev.cenotaph.protocol.config.NodeConfig;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * What the parts of one node share: its configuration, the tokens it accepts, its meters, and the
  * cluster's feature level.
+ *
+ * @param trouble why this process cannot even begin to serve, or empty. The authority is told.
  */
 public record Node(
-    NodeConfig config, Grants grants, PrometheusMeterRegistry meters, FeatureLevel level) {
+    NodeConfig config, Grants grants, PrometheusMeterRegistry meters, FeatureLevel level, AtomicReference<String> trouble) {
   /** A node that knows no feature level yet. */
   public Node(NodeConfig config, Grants grants, PrometheusMeterRegistry meters) {
-    this(config, grants, meters, new FeatureLevel(0));
+    this(config, grants, meters, new FeatureLevel(0), new AtomicReference<>(""));
   }
 
   public static Node of(NodeConfig config) {
@@ -29,6 +32,6 @@ public record Node(
     Gauge.builder("cenotaph.feature.level", level::get)
         .description("The cluster's feature level, as far as this node knows.")
         .register(meters);
-    return new Node(config, SavedTokens.load(config), meters, level);
+    return new Node(config, SavedTokens.load(config), meters, level, new AtomicReference<>(""));
   }
 }

@@ -10,6 +10,7 @@ import dev.cenotaph.postgres.catalog.Schema;
 import dev.cenotaph.postgres.catalog.Sql;
 import dev.cenotaph.postgres.catalog.Subscriptions;
 import dev.cenotaph.postgres.catalog.UndatedRows;
+import dev.cenotaph.postgres.fence.SharedScripts;
 import dev.cenotaph.postgres.model.PersonalTable;
 import dev.cenotaph.postgres.model.PostgresConfig;
 import dev.cenotaph.postgres.sweep.Unnameable;
@@ -95,8 +96,11 @@ final class Surveyor {
     }
     follow(
         mended,
-        "SELECT cenotaph_private.mend(), cenotaph_private.bind_views(), cenotaph_private.close_views()");
-    for (String table : follow(repaired, "SELECT cenotaph_private.repair_all()::text")) {
+        sql -> {
+          sql.script(SharedScripts.GRANTS);
+          return sql.texts("SELECT cenotaph_private.mend(), cenotaph_private.bind_views(), cenotaph_private.close_views()");
+        });
+    for (String table : follow(repaired, sql -> sql.texts("SELECT cenotaph_private.repair_all()::text"))) {
       LOG.warn("The fence of {} was broken, and has been repaired", table);
     }
     renewFences();
@@ -145,13 +149,13 @@ final class Surveyor {
         : Optional.empty();
   }
 
-  /** Runs a query if the catalogue has changed. What it cannot yet do shows as a fault. */
-  private List<String> follow(CatalogCache<List<String>> done, String query) {
+  /** Does the work if the catalogue has changed. What it cannot yet do shows as a fault. */
+  private List<String> follow(CatalogCache<List<String>> done, Sql.Work<List<String>> work) {
     try {
       return link.transaction(
           sql -> {
             sql.script(Database.INSISTS);
-            return done.get(sql, same -> sql.texts(query));
+            return done.get(sql, work);
           });
     } catch (IOException e) {
       LOG.warn("Cannot yet follow a change to the tables: {}", e.getMessage());

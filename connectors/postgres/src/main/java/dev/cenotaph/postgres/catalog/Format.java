@@ -15,6 +15,11 @@ public final class Format {
       "SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user";
   private static final String STORED = "SELECT format FROM cenotaph.state";
 
+  private static final String OUT_OF_REACH =
+      """
+      SELECT relowner::regrole::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE (nspname, relname) = ('cenotaph', 'state') AND NOT has_table_privilege(c.oid, 'SELECT')""";
+
   private Format() {}
 
   /** It is 0 if the database is not attached. Throws if this release or role cannot work here. */
@@ -67,6 +72,10 @@ public final class Format {
   }
 
   private static boolean hasState(Sql sql) throws SQLException {
+    for (String owner : sql.texts(OUT_OF_REACH)) {
+      throw new SQLException(
+          "The fence belongs to %s, whose rights the url's role lacks. Name that role, or restore again without --no-owner".formatted(owner));
+    }
     return sql.holds("SELECT to_regclass('cenotaph.state') IS NOT NULL");
   }
 }

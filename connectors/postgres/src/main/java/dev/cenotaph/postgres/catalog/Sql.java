@@ -81,7 +81,8 @@ public final class Sql implements Closeable {
       sql.connection.setNetworkTimeout(Runnable::run, patienceS * 1000);
       return sql;
     } catch (SQLException e) {
-      throw failure(e);
+      // The driver quotes a URL that it cannot parse, and this error goes into alerts.
+      throw new IOException(("PostgreSQL: " + e.getMessage()).replace(url, address(url)), e);
     }
   }
 

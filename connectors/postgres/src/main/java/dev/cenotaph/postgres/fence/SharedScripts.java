@@ -11,6 +11,9 @@ public final class SharedScripts {
   /** Takes Cenotaph's own tables from format 3 to format 4. */
   public static final String FORMAT_4 = Sql.resource("fence/format-4.sql");
 
+  /** Gives every role what the fence needs of it, unless it has that. */
+  public static final String GRANTS = Sql.resource("fence/grants.sql");
+
   /** A function that is written in SQL comes after those that it calls. */
   private static final List<String> FUNCTIONS =
       List.of(
@@ -50,6 +53,6 @@ public final class SharedScripts {
 
   /** For the end of any script that creates an object. */
   public static String privileges() {
-    return Sql.resource("fence/privileges.sql");
+    return Sql.resource("fence/privileges.sql") + GRANTS;
   }
 }

@@ -12,8 +12,3 @@ BEGIN
       grantee, 'cenotaph, cenotaph_link, cenotaph_private, cenotaph_rules');
   END LOOP;
 END $$;
-GRANT USAGE ON SCHEMA cenotaph TO PUBLIC;
-GRANT SELECT ON cenotaph.lease, cenotaph.clock, cenotaph.installed_by TO PUBLIC;
--- Policies use these with the rights of whoever queries, who has no USAGE with which to name them.
-GRANT SELECT ON cenotaph_private.fence TO PUBLIC;
-GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA cenotaph, cenotaph_private, cenotaph_rules TO PUBLIC;

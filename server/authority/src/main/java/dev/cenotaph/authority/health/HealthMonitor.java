@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -22,6 +23,7 @@ public final class HealthMonitor {
   private final Controls controls;
   private final Supplier<Map<String, CompletableFuture<Sightings>>> members;
   private final Map<String, Long> membersHeardAtMs = new ConcurrentHashMap<>();
+  private volatile Function<String, Optional<String>> troubleOf = node -> Optional.empty();
 
   private record Poll(List<NodeHealth> members, NodeStates stores, boolean archiveOut) {
     List<NodeHealth> nodes(List<NodeStates.Registered> registered) {
@@ -34,6 +36,11 @@ public final class HealthMonitor {
       Controls controls, Supplier<Map<String, CompletableFuture<Sightings>>> members) {
     this.controls = controls;
     this.members = members;
+  }
+
+  /** Has the health of a node that is down give the reason, if a process of it can still tell. */
+  public void explainBy(Function<String, Optional<String>> troubles) {
+    troubleOf = troubles;
   }
 
   /** Every node that was registered before the call. */
@@ -92,7 +99,7 @@ public final class HealthMonitor {
                   NodeStates.ofMember(name, answer, membersHeardAtMs.getOrDefault(name, 0L)));
             });
     boolean archiveOut = !heard.isEmpty() && heard.stream().allMatch(Sightings::getArchiveStalled);
-    return new Poll(authority, new NodeStates(heard, nowMs), archiveOut);
+    return new Poll(authority, new NodeStates(heard, troubleOf, nowMs), archiveOut);
   }
 
   private static List<String> storeNodes(View view) {

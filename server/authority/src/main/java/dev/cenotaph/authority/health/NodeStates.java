@@ -15,7 +15,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +41,11 @@ final class NodeStates {
   record Registered(String name, String store, List<Copy> copies) {}
 
   private final Map<String, List<Sighting>> newestFirst;
+  private final Function<String, Optional<String>> troubleOf;
   private final long nowMs;
 
-  NodeStates(Collection<Sightings> heard, long nowMs) {
+  NodeStates(Collection<Sightings> heard, Function<String, Optional<String>> troubleOf, long nowMs) {
+    this.troubleOf = troubleOf;
     this.nowMs = nowMs;
     newestFirst =
         heard.stream()
@@ -87,7 +91,7 @@ final class NodeStates {
     List<Sighting> heard = newestFirst.getOrDefault(node.name, List.of());
     List<NodeHealth.Copy> copies =
         node.copies.stream()
-            .map(copy -> of(copy, heard.stream().filter(s -> s.getShard() == copy.shard).toList()))
+            .map(copy -> of(node.name, copy, heard.stream().filter(s -> s.getShard() == copy.shard).toList()))
             .toList();
     long heardAtMs =
         heard.isEmpty()
@@ -122,10 +126,12 @@ final class NodeStates {
   }
 
   /** The current incarnation speaks for the copy, unless only another process is alive. */
-  private static NodeHealth.Copy of(Copy copy, List<Sighting> newestFirst) {
+  private NodeHealth.Copy of(String node, Copy copy, List<Sighting> newestFirst) {
     List<Sighting> fresh = newestFirst.stream().filter(NodeStates::isFresh).toList();
-    if (copy.writtenOff || fresh.isEmpty()) {
-      return new NodeHealth.Copy(copy.shard, copy.writtenOff ? WRITTEN_OFF : DOWN, null);
+    if (copy.writtenOff) {
+      return new NodeHealth.Copy(copy.shard, WRITTEN_OFF, null);
+    } else if (fresh.isEmpty()) {
+      return new NodeHealth.Copy(copy.shard, DOWN, troubleOf.apply(node).orElse(null));
     }
     boolean currentIsUp =
         fresh.stream().anyMatch(s -> s.getBootId() == copy.bootId || s.getCondition().isEmpty());

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.upgrade;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.cache.CacheBuilder;
 import dev.cenotaph.authority.service.Replica;
 import dev.cenotaph.authority.state.View;
@@ -18,15 +19,19 @@ import dev.cenotaph.protocol.v1.NodeRelease;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.function.BooleanSupplier;
 
 /**
  * Tells each process the feature level and the members, and remembers which release the running
- * ones have.
+ * ones have, and what keeps any from serving.
  */
 public final class LevelsService extends LevelsGrpc.LevelsImplBase {
   /** A running process calls every two seconds. */
   private static final Duration GONE_AFTER = Duration.ofSeconds(10);
+
+  private static final int TROUBLE_CHARS = 1000;
 
   private final Replica replica;
   private final KnownMembers members;
@@ -35,6 +40,9 @@ public final class LevelsService extends LevelsGrpc.LevelsImplBase {
   /** A node's token can add two names at most. */
   private final Map<String, NodeRelease> running =
       CacheBuilder.newBuilder().expireAfterWrite(GONE_AFTER).<String, NodeRelease>build().asMap();
+
+  private final Map<String, String> troubles =
+      CacheBuilder.newBuilder().expireAfterWrite(GONE_AFTER).<String, String>build().asMap();
 
   /** {@code cleared} says whether the authority knows that its disks are not old. */
   public LevelsService(Replica replica, KnownMembers members, BooleanSupplier cleared) {
@@ -53,6 +61,7 @@ public final class LevelsService extends LevelsGrpc.LevelsImplBase {
         node);
     checkArgument(Levels.wellFormed(request.getRelease()), "The release is malformed");
     running.put(process, request.getRelease());
+    troubles.put(process, Ascii.truncate(request.getTrouble(), TROUBLE_CHARS, "..."));
     int level = replica.read(view -> levelFor(request, view)).orElse(0);
     reply.onNext(
         MeetReply.newBuilder()
@@ -79,5 +88,13 @@ public final class LevelsService extends LevelsGrpc.LevelsImplBase {
   /** The release of each process that has called lately, by its name. */
   public Map<String, NodeRelease> running() {
     return Map.copyOf(running);
+  }
+
+  /** Why a node's agent, or else its standby, has lately said that it cannot serve. */
+  public Optional<String> troubleOf(String node) {
+    return Stream.of(node, NodeSpec.standbyName(node))
+        .map(process -> troubles.getOrDefault(process, ""))
+        .filter(trouble -> !trouble.isEmpty())
+        .findFirst();
   }
 }

@@ -22,6 +22,8 @@ class ClusterHealthTest {
   private final ShardState.Builder shard = ShardState.newBuilder().setPrimary("s-0");
   private final Map<String, Sighting.Builder> heard = new TreeMap<>();
 
+  private final Map<String, String> said = new TreeMap<>();
+
   ClusterHealthTest() {
     for (String node : List.of("s-0", "s-1", "s-2")) {
       add(node);
@@ -69,6 +71,14 @@ class ClusterHealthTest {
   }
 
   @Test
+  void anAgentThatRefusesItsStoreSaysWhyUnlessTheOtherOneServes() {
+    said.put("s-2", "Another server was promoted");
+    assertThat(troubles()).isEmpty();
+    silence("s-2");
+    assertThat(troubles()).startsWith("s-2 does not serve. Another server was promoted.");
+  }
+
+  @Test
   void aCopyThatAMoveIsFillingIsNotMissed() {
     add("s-3").setReplaces("s-2");
     assertThat(troubles()).isEmpty();
@@ -99,7 +109,7 @@ class ClusterHealthTest {
   private List<String> troubles() {
     Sightings.Builder all = Sightings.newBuilder();
     heard.values().forEach(all::addCopies);
-    NodeStates states = new NodeStates(List.of(all.build()), 10_000);
+    NodeStates states = new NodeStates(List.of(all.build()), node -> Optional.ofNullable(said.get(node)), 10_000);
     List<NodeStates.Registered> nodes =
         heard.keySet().stream()
             .map(
