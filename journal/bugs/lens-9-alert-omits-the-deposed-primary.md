@@ -1,4 +1,4 @@
-# Open: no alert says why a deposed primary stays closed
+# No alert said why a deposed primary stayed closed
 
 ## Found by
 
@@ -14,12 +14,13 @@ Only the incarnation in charge can report a fault. An agent that refuses its dat
 
 ## Fix
 
-None was built. The agent's log gives the reason and the way on. An alert needs a report that takes no incarnation, such as a field in the call by which each process learns the feature level.
+An agent that cannot use its store gives the reason in the call by which each process learns the feature level, which takes no incarnation. The `node_down` alert and the node's health show it.
+That covers every agent and every reason, such as a server that does not answer. A URL that the driver quotes loses its options first, since they may hold a password.
 
 ## Cost
 
-None yet.
+The reason can be 10 s old. While the other agent serves, there is no alert.
 
 ## Test
 
-`PostgresFailoverTest` expects its check of the alerts to fail.
+`PostgresFailoverTest`, whose check of the alerts was an expected failure, and `ClusterHealthTest.anAgentThatRefusesItsStoreSaysWhyUnlessTheOtherOneServes`.

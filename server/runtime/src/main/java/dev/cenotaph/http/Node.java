@@ -15,7 +15,11 @@ import java.util.concurrent.atomic.AtomicReference;
  * @param trouble why this process cannot even begin to serve, or empty. The authority is told.
  */
 public record Node(
-    NodeConfig config, Grants grants, PrometheusMeterRegistry meters, FeatureLevel level, AtomicReference<String> trouble) {
+    NodeConfig config,
+    Grants grants,
+    PrometheusMeterRegistry meters,
+    FeatureLevel level,
+    AtomicReference<String> trouble) {
   /** A node that knows no feature level yet. */
   public Node(NodeConfig config, Grants grants, PrometheusMeterRegistry meters) {
     this(config, grants, meters, new FeatureLevel(0), new AtomicReference<>(""));

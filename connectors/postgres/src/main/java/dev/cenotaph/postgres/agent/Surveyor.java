@@ -98,9 +98,11 @@ final class Surveyor {
         mended,
         sql -> {
           sql.script(SharedScripts.GRANTS);
-          return sql.texts("SELECT cenotaph_private.mend(), cenotaph_private.bind_views(), cenotaph_private.close_views()");
+          return sql.texts(
+              "SELECT cenotaph_private.mend(), cenotaph_private.bind_views(), cenotaph_private.close_views()");
         });
-    for (String table : follow(repaired, sql -> sql.texts("SELECT cenotaph_private.repair_all()::text"))) {
+    for (String table :
+        follow(repaired, sql -> sql.texts("SELECT cenotaph_private.repair_all()::text"))) {
       LOG.warn("The fence of {} was broken, and has been repaired", table);
     }
     renewFences();

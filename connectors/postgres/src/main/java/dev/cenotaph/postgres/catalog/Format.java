@@ -74,7 +74,8 @@ public final class Format {
   private static boolean hasState(Sql sql) throws SQLException {
     for (String owner : sql.texts(OUT_OF_REACH)) {
       throw new SQLException(
-          "The fence belongs to %s, whose rights the url's role lacks. Name that role, or restore again without --no-owner".formatted(owner));
+          "The fence belongs to %s, whose rights the url's role lacks. Name that role, or restore again without --no-owner"
+              .formatted(owner));
     }
     return sql.holds("SELECT to_regclass('cenotaph.state') IS NOT NULL");
   }

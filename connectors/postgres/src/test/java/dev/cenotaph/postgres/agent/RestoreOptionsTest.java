@@ -31,9 +31,16 @@ class RestoreOptionsTest extends AttachedBank {
     server.dump();
     server.restoreDumpWith("--no-owner");
     server.sql("CREATE ROLE dispossessed LOGIN BYPASSRLS PASSWORD 'secret'");
-    config = new PostgresConfig(
-        server.url("dispossessed") + "&password=secret", config.tables(), List.of(), null, false);
+    config =
+        new PostgresConfig(
+            server.url("dispossessed") + "&password=secret",
+            config.tables(),
+            List.of(),
+            null,
+            false);
 
-    assertThatIOException().isThrownBy(this::open).withMessageContainingAll("belongs to postgres", "--no-owner");
+    assertThatIOException()
+        .isThrownBy(this::open)
+        .withMessageContainingAll("belongs to postgres", "--no-owner");
   }
 }

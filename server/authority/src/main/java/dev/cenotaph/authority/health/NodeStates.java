@@ -44,7 +44,8 @@ final class NodeStates {
   private final Function<String, Optional<String>> troubleOf;
   private final long nowMs;
 
-  NodeStates(Collection<Sightings> heard, Function<String, Optional<String>> troubleOf, long nowMs) {
+  NodeStates(
+      Collection<Sightings> heard, Function<String, Optional<String>> troubleOf, long nowMs) {
     this.troubleOf = troubleOf;
     this.nowMs = nowMs;
     newestFirst =
@@ -91,7 +92,12 @@ final class NodeStates {
     List<Sighting> heard = newestFirst.getOrDefault(node.name, List.of());
     List<NodeHealth.Copy> copies =
         node.copies.stream()
-            .map(copy -> of(node.name, copy, heard.stream().filter(s -> s.getShard() == copy.shard).toList()))
+            .map(
+                copy ->
+                    of(
+                        node.name,
+                        copy,
+                        heard.stream().filter(s -> s.getShard() == copy.shard).toList()))
             .toList();
     long heardAtMs =
         heard.isEmpty()

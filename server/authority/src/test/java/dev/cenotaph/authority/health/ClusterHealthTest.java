@@ -109,7 +109,8 @@ class ClusterHealthTest {
   private List<String> troubles() {
     Sightings.Builder all = Sightings.newBuilder();
     heard.values().forEach(all::addCopies);
-    NodeStates states = new NodeStates(List.of(all.build()), node -> Optional.ofNullable(said.get(node)), 10_000);
+    NodeStates states =
+        new NodeStates(List.of(all.build()), node -> Optional.ofNullable(said.get(node)), 10_000);
     List<NodeStates.Registered> nodes =
         heard.keySet().stream()
             .map(
