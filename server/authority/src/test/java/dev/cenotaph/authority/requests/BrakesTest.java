@@ -1,69 +1,26 @@
 package dev.cenotaph.authority.requests;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.authority.state.Act;
 import dev.cenotaph.authority.state.FenceMachine;
-import dev.cenotaph.authority.state.FenceState;
-import dev.cenotaph.authority.state.View;
-import dev.cenotaph.authority.state.v1.Answer;
 import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.BrakePolicy;
 import dev.cenotaph.authority.state.v1.Change;
-import dev.cenotaph.authority.state.v1.Command;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Event;
-import dev.cenotaph.authority.state.v1.HeldRequest;
 import dev.cenotaph.authority.state.v1.Hold;
-import dev.cenotaph.authority.state.v1.Outcome;
 import dev.cenotaph.authority.state.v1.PolicyChange;
-import dev.cenotaph.authority.state.v1.RequestBatch;
-import dev.cenotaph.authority.state.v1.TokenChange;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.levels.LevelledFields;
 import dev.cenotaph.protocol.v1.EraseRequest;
-import dev.cenotaph.protocol.v1.EraseResult;
-import dev.cenotaph.protocol.v1.Fence;
-import dev.cenotaph.protocol.v1.Token;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** The brakes in the fence state, with a snapshot taken and loaded wherever a test says. */
-class BrakesTest {
-  private static final long HOUR_MS = 3_600_000;
-
-  private Path dir;
-  private FenceMachine machine;
-  private long nowMs = 1_000_000;
-  private int format = FenceState.FORMAT;
-
-  @BeforeEach
-  void open(@TempDir Path folder) throws IOException {
-    dir = folder;
-    machine = new FenceMachine(dir.resolve("state"), "cluster");
-    machine.reset();
-    createToken("olga", "configuration");
-  }
-
-  @AfterEach
-  void close() {
-    machine.close();
-  }
-
+class BrakesTest extends BrakesFixture {
   @Test
   void aRequestStartsWhenItsGracePeriodEndsUnlessItIsCancelled() throws IOException {
     set("olga", grace(60));
@@ -360,66 +317,6 @@ class BrakesTest {
     assertThat(view().controls().holds().numbers().waiting().isEmpty()).isTrue();
   }
 
-  /** The model knows of each request when it was made, and whether it has been cancelled. */
-  @Test
-  void twoOperatorsRequestsInAnyOrderEraseOnceAndOnlyWhileOneStands() throws IOException {
-    twoPeople(grace(10).setApproveAbove(40));
-    Random random = new Random(43);
-    Map<String, Long> holds = new TreeMap<>();
-    for (int step = 0; step < 2000; step++) {
-      nowMs += random.nextInt(1000);
-      String subject = "s" + (step / 20 + random.nextInt(3));
-      String by = random.nextBoolean() ? "olga" : "pia";
-      long number = view().controls().holds().requestsOf(subject).last() - random.nextInt(2);
-      long batch = view().controls().holds().request(number).map(HeldRequest::getBatch).orElse(0L);
-      switch (random.nextInt(9)) {
-        case 0, 1 -> erase(by, subject, "s" + (step / 20 + random.nextInt(3)));
-        case 2 -> holds.computeIfAbsent(subject, this::hold);
-        case 3 -> lift(requireNonNullElse(holds.remove(subject), 0L));
-        case 4 -> approve(by, batch);
-        case 5 -> order(by, BrakeOrder.newBuilder().setApproveRequest(number));
-        case 6 ->
-            control(
-                by,
-                random.nextBoolean()
-                    ? Control.newBuilder().setCancel(number)
-                    : Control.newBuilder()
-                        .setBrakes(BrakeOrder.newBuilder().setCancelBatch(batch)));
-        default -> expire();
-      }
-      holds.values().removeIf(refused -> refused == 0);
-      assertThat(erased()).noneMatch(holds::containsKey);
-      if (step % 400 == 0) {
-        reload();
-      }
-    }
-    holds.values().forEach(this::lift);
-    view().controls().brakes().unapproved().stream().forEach(batch -> approve("third", batch));
-    nowMs += 10_000;
-    expire();
-
-    HoldBook book = view().controls().holds();
-    List<HeldRequest> stood =
-        book.numbers().allRequests().minus(book.numbers().cancelled()).stream()
-            .mapToObj(number -> book.request(number).orElseThrow())
-            .toList();
-    assertThat(events("erasure_joined")).hasSizeGreaterThan(10);
-    assertThat(erased())
-        .containsExactlyInAnyOrderElementsOf(
-            stood.stream().map(HeldRequest::getSubject).distinct().toList());
-    for (String subject : erased()) {
-      Act erasure = view().history(subject).get(0);
-      assertThat(stood)
-          .anyMatch(
-              request ->
-                  request.getErasureId() == erasure.position()
-                      && request.getBy().equals(erasure.by())
-                      && request.getAtMs() <= erasure.atMs() - 10_000);
-    }
-    assertThat(book.numbers().waiting().plus(view().controls().brakes().open()))
-        .isEqualTo(Positions.NONE);
-  }
-
   @Test
   void aWaitingRequestsFirstHoldIsAnnounced() {
     set("olga", grace(60));
@@ -511,176 +408,5 @@ class BrakesTest {
     nowMs += 60_000;
     expire();
     assertThat(erased()).containsExactly("ann");
-  }
-
-  /**
-   * The model knows only, of each subject, when it was last asked for afresh and what spares it.
-   */
-  @Test
-  void noOrderOfCommandsErasesEarlyOrLosesARequest() throws IOException {
-    twoPeople(grace(10).setApproveAbove(0));
-    Random random = new Random(41);
-    Map<String, Long> askedAtMs = new TreeMap<>();
-    Map<String, Long> holds = new TreeMap<>();
-    for (int step = 0; step < 2000; step++) {
-      nowMs += random.nextInt(2000);
-      String subject = "s" + (step / 20 + random.nextInt(4));
-      String other = "s" + (step / 20 + random.nextInt(4));
-      List<String> before = erased();
-      long number = view().controls().holds().requestsOf(subject).last();
-      long batch = view().controls().holds().request(number).map(HeldRequest::getBatch).orElse(0L);
-      long events = view().controls().saved().getEvents();
-      switch (random.nextInt(9)) {
-        case 0, 1 -> {
-          erase("olga", subject, other);
-          List.of(subject, other).forEach(asked -> askedAtMs.putIfAbsent(asked, nowMs));
-        }
-        case 2 -> holds.computeIfAbsent(subject, this::hold);
-        case 3 ->
-            control(
-                "olga",
-                Control.newBuilder().setLift(requireNonNullElse(holds.remove(subject), 0L)));
-        case 4 -> approve("pia", batch);
-        case 5 -> order("pia", BrakeOrder.newBuilder().setApproveRequest(number));
-        case 6 ->
-            control(
-                "pia",
-                random.nextBoolean()
-                    ? Control.newBuilder().setCancel(number)
-                    : Control.newBuilder()
-                        .setBrakes(BrakeOrder.newBuilder().setCancelBatch(batch)));
-        default -> expire();
-      }
-      view().controls().events(Positions.range(events + 1, Integer.MAX_VALUE)).stream()
-          .filter(event -> event.getType().equals("erasure_cancelled"))
-          .forEach(event -> askedAtMs.remove(event.getSubject()));
-      for (String fresh : erased().subList(before.size(), erased().size())) {
-        assertThat(askedAtMs.get(fresh)).as(fresh).isLessThanOrEqualTo(nowMs - 10_000);
-        assertThat(holds).doesNotContainKey(fresh);
-      }
-      if (step % 400 == 0) {
-        reload();
-      }
-    }
-    assertThat(erased()).hasSizeGreaterThan(10);
-    holds.values().forEach(hold -> control("olga", Control.newBuilder().setLift(hold)));
-    view().controls().brakes().unapproved().stream().forEach(batch -> approve("pia", batch));
-    nowMs += 10_000;
-    expire();
-    assertThat(erased()).containsExactlyInAnyOrderElementsOf(askedAtMs.keySet());
-    assertThat(view().controls().brakes().braked().plus(view().controls().brakes().open()))
-        .isEqualTo(Positions.NONE);
-  }
-
-  private static PolicyChange.Builder grace(int seconds) {
-    return PolicyChange.newBuilder().setGraceS(seconds);
-  }
-
-  private static PolicyChange.Builder limit(long subjects) {
-    return PolicyChange.newBuilder().setApproveAbove(subjects);
-  }
-
-  private static TokenChange.Builder token(String name) {
-    return TokenChange.newBuilder()
-        .setToken(Token.newBuilder().setName(name).setRole("OPERATOR").setSha256(name));
-  }
-
-  private void twoPeople(PolicyChange.Builder policy) {
-    createToken("pia", "olga");
-    set("olga", policy);
-  }
-
-  private void createToken(String name, String by) {
-    control(by, Control.newBuilder().setCreateToken(token(name)));
-  }
-
-  private Outcome set(String by, PolicyChange.Builder change) {
-    return order(by, BrakeOrder.newBuilder().setSet(change));
-  }
-
-  private Outcome approve(String by, long batch) {
-    return order(by, BrakeOrder.newBuilder().setApproveBatch(batch));
-  }
-
-  private long hold(String subject) {
-    return control("olga", Control.newBuilder().setPlace(Hold.newBuilder().setSubject(subject)))
-        .getNumber();
-  }
-
-  private void lift(long hold) {
-    control("olga", Control.newBuilder().setLift(hold));
-  }
-
-  private void revoke(String name, String by) {
-    control(by, Control.newBuilder().setRevokeToken(token(name)));
-  }
-
-  private RequestBatch batch(long number) {
-    return view().controls().brakes().batch(number).orElseThrow();
-  }
-
-  private List<Event> events(String type) {
-    return view().controls().events(Positions.range(1, Integer.MAX_VALUE)).stream()
-        .filter(event -> event.getType().equals(type))
-        .toList();
-  }
-
-  private void expire() {
-    control("expiry", Control.newBuilder().setExpire(true));
-  }
-
-  private List<EraseResult> erase(String by, String... subjects) {
-    return apply(by, call(EraseRequest.newBuilder(), subjects)).getErased().getResultsList();
-  }
-
-  private Outcome part(int toFollow, String... subjects) {
-    return apply(
-        "olga",
-        call(
-            EraseRequest.newBuilder().setBatchKey("file").setSubjectsToFollow(toFollow), subjects));
-  }
-
-  private static Change.Builder call(EraseRequest.Builder request, String... subjects) {
-    Stream.of(subjects)
-        .forEach(
-            subject -> request.addSubjectsBuilder().setSubject(subject).setExpectedGeneration(1));
-    return Change.newBuilder().setErase(request);
-  }
-
-  private Outcome order(String by, BrakeOrder.Builder order) {
-    return control(by, Control.newBuilder().setBrakes(order));
-  }
-
-  private Outcome control(String by, Control.Builder control) {
-    return apply(by, Change.newBuilder().setControl(control));
-  }
-
-  private Outcome apply(String by, Change.Builder change) {
-    return send(by, change.setSeenRevision(view().revision()));
-  }
-
-  private Outcome send(String by, Change.Builder change) {
-    change.setBy(by).getCallBuilder().setId(UUID.randomUUID().toString());
-    Command command =
-        Command.newBuilder().setFormat(format).setAtMs(nowMs).addChanges(change).build();
-    return Io.call(() -> Answer.parseFrom(machine.apply(0, command.toByteString()))).getOutcomes(0);
-  }
-
-  private void reload() throws IOException {
-    Path snapshot = Files.createTempDirectory(dir, "snapshot");
-    machine.snapshot(snapshot);
-    machine.restore(snapshot);
-  }
-
-  private View view() {
-    return machine.read(view -> view).orElseThrow();
-  }
-
-  private BrakePolicy policy() {
-    return view().controls().brakes().policy().getInForce();
-  }
-
-  private List<String> erased() {
-    return view().fences(0, Integer.MAX_VALUE).stream().map(Fence::getSubject).toList();
   }
 }
