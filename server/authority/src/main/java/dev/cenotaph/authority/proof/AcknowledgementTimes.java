@@ -73,7 +73,7 @@ final class AcknowledgementTimes {
     }
     if (!Calls.await(audit.latest(state -> state.notes().wasAnswered(position)))) {
       // Its callers may all have been told that it is not confirmed.
-      Calls.await(controls.onceArchived());
+      Calls.await(controls.onceWitnessed());
     }
     return stored(position)
         .orElseGet(

@@ -181,12 +181,23 @@ final class ApiFixture implements AutoCloseable {
     report(store, Receipt.newBuilder().setSequence(position).addReports(failed));
   }
 
-  private void report(String store, Receipt.Builder receipt) {
+  /** Has a store node show the newest mark. */
+  void witness(String node) {
+    Attestation.Builder word = Attestation.newBuilder().setClusterId("test").setNode(node);
+    word.setMark(authority.witnesses().attest(word.build()).join().getNewest());
+    authority.witnesses().attest(word.build()).join();
+  }
+
+  Incarnation start(String store) {
     String node = store + "-0";
     StartRequest start =
         StartRequest.newBuilder().setClusterId("test").setNode(node).setBootId(1).build();
     long number = authority.participants().start(start).join().getIncarnation();
-    receipt.setFrom(Incarnation.newBuilder().setNode(node).setNumber(number));
+    return Incarnation.newBuilder().setNode(node).setNumber(number).build();
+  }
+
+  private void report(String store, Receipt.Builder receipt) {
+    receipt.setFrom(start(store));
     authority.participants().confirm(receipt.build()).join();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.cenotaph.authority.service.ArchiveLink;
 import dev.cenotaph.authority.service.ArchiveLink.Copies;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.proof.CertificateWords;
@@ -35,9 +36,22 @@ class CertificateTest extends ApiTest {
     assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(503);
     ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
     assertThat(api.get("/v1/audit/checkpoint").status()).isEqualTo(200);
-    assertThat(api.get(FIRST).status()).isEqualTo(503);
+    api.witness("ledger-0");
+    assertThat(api.get(FIRST).text()).contains("No archive has it");
 
     copies.set(Copies.SOME);
+    assertThat(api.get(FIRST).status()).isEqualTo(200);
+  }
+
+  @Test
+  void norOneThatTooFewStoreNodesHaveWitnessed() throws Exception {
+    api.authority.witnesses().archiveTo(ArchiveLink.NONE);
+    ApiFixture.STORES.forEach(store -> api.start(store));
+    assertThat(api.post("/v1/erasures", "{'subject': 'ann'}").status()).isEqualTo(503);
+    ApiFixture.STORES.forEach(store -> api.confirm(store, 1));
+    assertThat(api.get(FIRST).status()).isEqualTo(503);
+
+    api.witness("ledger-0");
     assertThat(api.get(FIRST).status()).isEqualTo(200);
   }
 

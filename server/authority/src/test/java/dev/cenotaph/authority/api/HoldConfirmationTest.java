@@ -2,7 +2,6 @@ package dev.cenotaph.authority.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cenotaph.protocol.v1.Attestation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -40,11 +39,7 @@ class HoldConfirmationTest extends ApiTest {
     CompletableFuture<Void> running =
         CompletableFuture.runAsync(call, task -> new Thread(task).start());
     while (!running.isDone()) {
-      for (String node : nodes) {
-        Attestation.Builder word = Attestation.newBuilder().setClusterId("test").setNode(node);
-        word.setMark(api.authority.witnesses().attest(word.build()).join().getNewest());
-        api.authority.witnesses().attest(word.build()).join();
-      }
+      nodes.forEach(api::witness);
       Thread.sleep(10);
     }
     return call.get();
