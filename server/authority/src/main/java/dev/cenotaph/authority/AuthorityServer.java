@@ -164,6 +164,7 @@ public final class AuthorityServer implements AutoCloseable {
                 new ErasuresService(authority, audit::streamRefusals)));
     parts.add(rpc::shutdownNow);
     HealthMonitor health = new HealthMonitor(authority.controls(), () -> sightings(logic, members));
+    health.explainBy(levels::troubleOf);
     ProofApi proof = own(new ProofApi(config.cluster().id(), authority, audit));
 
     var routes =

@@ -1,6 +1,5 @@
 package dev.cenotaph.system;
 
-import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.system.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,14 +56,18 @@ class PostgresFailoverTest {
         first.awaitOutput("was promoted in the place of");
         assertThat(cluster.erasure(id).get("state").asText()).isNotEqualTo("complete");
         assertThat(old.sql("SELECT cenotaph.leased()")).containsExactly("f");
-        String alerts = cluster.look("/v1/alerts").expect(200).body();
-        expectedToFail("lens-9", () -> assertThat(alerts).contains("was promoted"));
+        soon().untilAsserted(() -> assertThat(alerts(cluster)).contains("was promoted"));
 
         old.sql("SELECT cenotaph.reinstate()");
         cluster.awaitComplete(id);
         assertThat(old.sql(Bank.count("ann"))).containsExactly("0");
+        soon().untilAsserted(() -> assertThat(alerts(cluster)).doesNotContain("was promoted"));
       }
     }
+  }
+
+  private static String alerts(TestCluster cluster) {
+    return cluster.look("/v1/alerts").expect(200).body();
   }
 
   private static boolean nothingIsFound(TestCluster cluster, String subject) {
