@@ -26,7 +26,8 @@ A key, revocation or written-off disk of which no copy survives cannot be known.
 ## Cost
 
 A certificate's `requested_at` and an audit event's `at` can be null. A mark grows by up to 310 bytes. A document whose record was lost is `UNCONFIRMED`, though its key is listed. A copy that dies just as it begins a new log, before it has saved the id, still stops its shard.
-Saving the id first remains to be tried, as does giving each store's list of disks to the other stores under a seal.
+Saving the id first was weighed and not built. A copy that dies between that save and the log's swap would then name a log that it lacks, and one that has had no log yet stops the shard either way.
+A fix needs a record that the copy has never counted toward a commit, and a recovery that leaves such a copy out of the set. Giving each store's list of disks to the other stores under a seal remains to be tried too.
 
 ## What failed
 
@@ -37,4 +38,4 @@ The first version saved no log id on a real node. The call had a default that di
 ## Test
 
 `LostFactsTest.anErasureThatOnlyAStoreHadIsGivenNoDates`, `AuthorityBackupTest.aBackupRevivesNoKeyAndForgetsNoStore` and `ShardRecoveryTest.restartedCopiesThatHadYetToJoinGoByTheirOwnRecords`.
-`LostFactsTest.itsAuditEventIsNotDatedLaterThanItWas` was expected to fail.
+`LostFactsTest.itsAuditEventIsNotDatedLaterThanItWas` was expected to fail. `ShardMemoryTest.soDoesOneThatDiedJustAsItBeganThatLog` is expected to fail.

@@ -5,4 +5,4 @@ and exited with 4, because the store "is being split". Nothing was lost, and the
 
 Such a recovery has the store clean again, and no copy moves meanwhile. With `--wait`, a drain or a rebalance now waits up to a minute for the cleaning to end, and shows its progress.
 
-The test is `testing/outside/run procedures 9101`. The refusal is a race, and was seen once.
+The refusal is a race, and `testing/outside/run procedures 9101` showed it once. `DrainTest` has no race, since its authority is scripted.

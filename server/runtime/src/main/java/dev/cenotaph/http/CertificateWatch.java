@@ -1,6 +1,7 @@
 package dev.cenotaph.http;
 
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.protocol.config.Grants;
 import dev.cenotaph.protocol.config.LiveTls;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.Tls;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes up the TLS material of a new node.json, and nothing else in it, while the node runs. */
+/** While the node runs, takes up the TLS material and other nodes' tokens in a new node.json. */
 final class CertificateWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CertificateWatch.class);
   private static final Duration INTERVAL = Duration.ofSeconds(2);
@@ -25,11 +26,13 @@ final class CertificateWatch implements AutoCloseable {
   private final ThreadLoop loop = new ThreadLoop("certificates");
   private final Path file;
   private final LiveTls live;
+  private final Grants grants;
   private Tls inUse;
   private List<?> seen = List.of();
   private volatile @Nullable String refusal;
 
-  private CertificateWatch(Path file, Tls first, MeterRegistry meters) {
+  private CertificateWatch(Path file, Tls first, Grants grants, MeterRegistry meters) {
+    this.grants = grants;
     this.file = file;
     inUse = first;
     live = LiveTls.of(first);
@@ -50,7 +53,7 @@ final class CertificateWatch implements AutoCloseable {
   /** Null for a node without TLS. */
   static @Nullable CertificateWatch of(Node node, Path file) {
     Tls first = node.config().tls();
-    return first == null ? null : new CertificateWatch(file, first, node.meters());
+    return first == null ? null : new CertificateWatch(file, first, node.grants(), node.meters());
   }
 
   private void look() {
@@ -60,7 +63,9 @@ final class CertificateWatch implements AutoCloseable {
       List<?> version = Arrays.asList(now.fileKey(), now.lastModifiedTime(), now.size());
       if (refusal != null || !version.equals(seen)) {
         seen = version;
-        takeUp(NodeConfig.read(file).tls());
+        NodeConfig found = NodeConfig.read(file);
+        takeUp(found.tls());
+        grants.admitNewNodeTokens(found.grants());
         refusal = null;
       }
     } catch (IOException | RuntimeException e) {

@@ -8,7 +8,6 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cenotaph.core.FileTrees;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Grant;
@@ -118,8 +117,10 @@ class DeploymentTest {
     again.replaceToken("ledger-0");
     again.write();
 
+    partner.admitNewNodeTokens(config("a.example", "ledger-1").grants());
+
     String next = "Bearer " + config("a.example", "ledger-0").token();
-    KnownBug.expectedToFail("seal-3", () -> assertThat(partner.authenticate(next)).isPresent());
+    assertThat(partner.authenticate(next)).map(Grant::name).contains("ledger-0");
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class Grants {
   private final @Nullable String store;
   private final KnownMembers authority = new KnownMembers();
   private List<Token> ofMembers = List.of();
+  private List<Token> reconfigured = List.of();
   private volatile Supplier<CompletableFuture<Boolean>> refresh =
       () -> CompletableFuture.completedFuture(true);
   private volatile TokenList tokenList = TokenList.getDefaultInstance();
@@ -136,6 +137,16 @@ public final class Grants {
     tokenList = merged;
   }
 
+  /**
+   * Takes the grants of a configuration that has changed while the node runs. Only a known node's
+   * new token counts, beside its old one, so that it is heard whichever of the two restarts first.
+   */
+  public synchronized void admitNewNodeTokens(List<Grant> grants) {
+    reconfigured =
+        grants.stream().filter(grant -> grant.role() == Role.NODE).map(Grant::toMessage).toList();
+    byHash = inForce(tokenList);
+  }
+
   /** Says that revocations may be missing until the future, which must not fail, completes. */
   public void currentAfter(CompletableFuture<?> heard) {
     current = heard;
@@ -168,7 +179,13 @@ public final class Grants {
   }
 
   private Map<String, Grant> inForce(TokenList listed) {
-    return live(merge(configured, listed.toBuilder().addAllTokens(ofMembers).build()));
+    List<Token> known = merge(configured, listed.toBuilder().addAllTokens(ofMembers).build());
+    Set<Holder> holders = known.stream().map(Holder::of).collect(toSet());
+    Map<String, Token> tokens = new LinkedHashMap<>();
+    Stream.concat(known.stream(), reconfigured.stream())
+        .filter(token -> holders.contains(Holder.of(token)))
+        .forEach(token -> tokens.putIfAbsent(token.getSha256(), token));
+    return live(List.copyOf(tokens.values()));
   }
 
   private boolean listed(String sha256) {

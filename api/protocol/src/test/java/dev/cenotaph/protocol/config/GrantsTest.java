@@ -17,4 +17,21 @@ class GrantsTest {
 
     assertThat(Grants.merge(List.of(newer), listed)).containsExactlyInAnyOrder(app, newer);
   }
+
+  @Test
+  void aChangedConfigurationAddsOnlyAKnownNodesNewTokenUnlessItIsRevoked() {
+    Grants grants =
+        new Grants(List.of(Grant.of("a-0", Role.NODE, "old"), Grant.of("app", Role.WRITER, "w")));
+    Grant renewed = Grant.of("a-0", Role.NODE, "new");
+
+    grants.admitNewNodeTokens(
+        List.of(renewed, Grant.of("b-0", Role.NODE, "b"), Grant.of("app", Role.WRITER, "w2")));
+
+    assertThat(List.of("old", "new", "b", "w", "w2"))
+        .filteredOn(token -> grants.authenticate("Bearer " + token).isPresent())
+        .containsExactly("old", "new", "w");
+    Token revoked = renewed.toMessage().toBuilder().setRevokedIn(1).build();
+    grants.learn(TokenList.newBuilder().setVersion(1).addTokens(revoked).build());
+    assertThat(grants.authenticate("Bearer new")).isEmpty();
+  }
 }
