@@ -75,18 +75,27 @@ class Cursor(Protocol):
 
 @dataclass(frozen=True)
 class Column:
-    """A column that could hold a subject's id. The SQL is ready for `SqlDatabase.query`."""
+    """A column that could hold a subject's id. The SQL is ready for `SqlDatabase.query`.
+
+    `table` has a schema's name only if it is off the search path. `parent` is the table and column
+    that a foreign key leads to, as in "users.id", or is empty.
+    """
 
     table: str
     name: str
     table_sql: str
     value_sql: str
     integer: bool
+    parent: str
 
 
 _UNANSWERED = (
     "CREATE TABLE IF NOT EXISTS cenotaph_unanswered (id VARCHAR(36) PRIMARY KEY,"
     " subject VARCHAR(128) NOT NULL, generation BIGINT NOT NULL, taken_until BIGINT NOT NULL)"
+)
+_KEYS = (
+    "CREATE TABLE IF NOT EXISTS cenotaph_keys"
+    " (subject VARCHAR(64) PRIMARY KEY, basis VARCHAR(64) NOT NULL, digests TEXT NOT NULL)"
 )
 
 
@@ -103,6 +112,8 @@ class SqlDatabase(Database[Cursor]):
     END: ClassVar[Mapping[Purpose, Sequence[str]]] = {}
     UPSERT: ClassVar[str]
     COLUMNS: ClassVar[str | None] = None
+    EXACTLY: ClassVar[str] = "{}"
+    """A value under no collation that would take two ids for one."""
     LOCKING: ClassVar[str] = " FOR UPDATE"
 
     def __init__(self, connect: Callable[[], Any]) -> None:
@@ -158,7 +169,7 @@ class SqlDatabase(Database[Cursor]):
         return closing(connection.cursor()) if connection else nullcontext(tx)
 
     def columns(self, tx: Cursor) -> list[Column]:
-        """The text and integer columns of the service's own tables."""
+        """The text, JSON and integer columns of the service's own tables."""
         if self.COLUMNS is None:
             return []
         tx.execute(self.COLUMNS)
@@ -170,9 +181,10 @@ class SqlDatabase(Database[Cursor]):
                 source.replace("%", percent),
                 value.replace("%", percent),
                 bool(integer),
+                parent or "",
             )
-            for table, name, source, value, integer in tx.fetchall()
-            if not table.startswith("cenotaph_")
+            for table, name, source, value, integer, parent in tx.fetchall()
+            if not table.rpartition(".")[2].startswith("cenotaph_")
         ]
 
     def run(self, tx: Cursor, statement: str, *values: object) -> None:
@@ -203,6 +215,7 @@ class SQLite(SqlDatabase):
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id INTEGER PRIMARY KEY CHECK (id = 1), mark TEXT NOT NULL, progress TEXT NOT NULL)",
         _UNANSWERED,
+        _KEYS,
         "INSERT OR IGNORE INTO cenotaph_state VALUES (1, '', '')",
     )
     BEGIN = {
@@ -212,8 +225,12 @@ class SQLite(SqlDatabase):
     }
     UPSERT = "INSERT OR IGNORE INTO cenotaph_guard VALUES (?, 1)"
     LOCKING = ""
+    EXACTLY = "{} COLLATE BINARY"
     COLUMNS = """
-        SELECT t.name, c.name, printf('"%w"', t.name), printf('"%w"', c.name), c.type LIKE '%INT%'
+        SELECT t.name, c.name, printf('"%w"', t.name), printf('"%w"', c.name), c.type LIKE '%INT%',
+            (SELECT min(k."table" || '.' || coalesce(k."to",
+                    (SELECT name FROM pragma_table_info(k."table") WHERE pk = k.seq + 1)))
+                FROM pragma_foreign_key_list(t.name) k WHERE k."from" = c.name COLLATE NOCASE)
         FROM sqlite_master t, pragma_table_info(t.name) c
         WHERE t.type = 'table' AND t.rootpage > 0 AND t.name NOT GLOB 'sqlite_*'
     """
@@ -230,6 +247,7 @@ class PostgreSQL(SqlDatabase):
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id int PRIMARY KEY CHECK (id = 1), mark text NOT NULL, progress text NOT NULL)",
         _UNANSWERED,
+        _KEYS,
         "INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING",
     )
     BEGIN = {
@@ -245,15 +263,24 @@ class PostgreSQL(SqlDatabase):
         "INSERT INTO cenotaph_guard VALUES (?, 1)"
         " ON CONFLICT (subject) DO UPDATE SET generation = cenotaph_guard.generation"
     )
+    # A schema with guards of its own is another service's.
     COLUMNS = """
-        SELECT c.relname, a.attname, c.oid::regclass::text,
+        SELECT CASE WHEN pg_table_is_visible(c.oid) THEN '' ELSE n.nspname || '.' END || c.relname,
+            a.attname, c.oid::regclass::text,
             quote_ident(a.attname) || CASE t.typcategory WHEN 'N' THEN '' ELSE '::text' END,
-            t.typcategory = 'N'
+            t.typcategory = 'N',
+            (SELECT min(p.attrelid::regclass::text || '.' || p.attname)
+                FROM pg_constraint k JOIN pg_attribute p ON p.attrelid = k.confrelid
+                    AND p.attnum = k.confkey[array_position(k.conkey, a.attnum)]
+                WHERE k.conrelid = c.oid AND k.conparentid = 0)
         FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid JOIN pg_type t ON t.oid = a.atttypid
-        WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND pg_table_is_visible(c.oid)
-            AND c.relnamespace <> 'pg_catalog'::regnamespace AND a.attnum > 0
+            JOIN pg_namespace n ON n.oid = c.relnamespace
+        WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND a.attnum > 0
+            AND n.nspname !~ '^(pg_|information_schema$|cenotaph(_private)?$)'
+            AND (pg_table_is_visible(c.oid) OR has_schema_privilege(n.oid, 'USAGE') AND n.oid NOT IN
+                (SELECT relnamespace FROM pg_class WHERE relname = 'cenotaph_guard'))
             AND has_column_privilege(c.oid, a.attnum, 'SELECT') AND NOT row_security_active(c.oid)
-            AND (t.typcategory = 'S' OR t.typname IN ('uuid', 'int4', 'int8'))
+            AND (t.typcategory = 'S' OR t.typname IN ('uuid', 'int4', 'int8', 'json', 'jsonb'))
     """
 
     def _check(self, connection: Any) -> None:
@@ -271,6 +298,7 @@ class MySQL(SqlDatabase):
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id INT PRIMARY KEY, mark TEXT NOT NULL, progress LONGTEXT NOT NULL) ENGINE=InnoDB",
         _UNANSWERED + " ENGINE=InnoDB",
+        _KEYS + " ENGINE=InnoDB",
         "INSERT IGNORE INTO cenotaph_state VALUES (1, '', '')",
     )
     BEGIN = {
@@ -292,12 +320,20 @@ class MySQL(SqlDatabase):
     UPSERT = (
         "INSERT INTO cenotaph_guard VALUES (?, 1) ON DUPLICATE KEY UPDATE generation = generation"
     )
+    EXACTLY = "CAST({} AS BINARY)"
     COLUMNS = """
         SELECT table_name, column_name, CONCAT('`', REPLACE(table_name, '`', '``'), '`'),
-            CONCAT('`', REPLACE(column_name, '`', '``'), '`'), data_type IN ('int', 'bigint')
+            CONCAT(IF(data_type = 'json', 'CAST(`', '`'), REPLACE(column_name, '`', '``'),
+                IF(data_type = 'json', '` AS CHAR)', '`')),
+            data_type IN ('int', 'bigint'), parent
         FROM information_schema.columns JOIN information_schema.tables
             USING (table_schema, table_name)
+        LEFT JOIN (SELECT table_name AS child, column_name AS link,
+                MIN(CONCAT(referenced_table_name, '.', referenced_column_name)) AS parent
+            FROM information_schema.key_column_usage WHERE table_schema = DATABASE() GROUP BY 1, 2
+        ) AS links ON child = table_name AND link = column_name
         WHERE table_schema = DATABASE() AND table_type = 'BASE TABLE'
             AND FIND_IN_SET('select', privileges)
-            AND data_type IN ('char', 'varchar', 'varbinary', 'tinytext', 'text', 'int', 'bigint')
+            AND data_type IN ('char', 'varchar', 'varbinary', 'tinytext', 'text', 'mediumtext',
+                'longtext', 'json', 'int', 'bigint')
     """

@@ -23,7 +23,7 @@ _UNDATED = (
     " say whether they are old or new with cenotaph store reopened-rows"
 )
 _UNEXPLAINED = (
-    "The reopened subject has more rows than its last write left, so a restore may have brought"
+    "The reopened subject has rows that its last write did not leave, so a restore may have brought"
     " erased ones back. Delete those that are old, and call the service's accept_rows"
 )
 
@@ -69,7 +69,7 @@ class _LowRows(Exception):
 
 
 class _Unexplained(Exception):
-    """These reopened subjects have more rows than their tallies."""
+    """These reopened subjects have rows that their tallies lack."""
 
     def __init__(self, claims: Sequence[tuple[str, int]]) -> None:
         self.claims = claims
@@ -104,7 +104,7 @@ class Service(Generic[Tx]):
         self._delete = delete
         self._count = count
         self._export = export
-        self._tally = Tally(database, count)
+        self._tally = Tally(database, count, export)
         sql = database if isinstance(database, SqlDatabase) else None
         self._forgotten = ForgottenRows(sql, kept) if sql else None
         self._unanswered = Unanswered(sql, gate) if sql else None
@@ -126,15 +126,16 @@ class Service(Generic[Tx]):
         """Like `write`, for several subjects and with one call to the gate. All pass, or none."""
         claims = sorted(generations.items())
         undated = self._pass_gate(claims)
-        dated = [claim for claim in claims if claim[0] not in undated]
+        fenced = self._is_fenced([claim for claim in claims if claim[0] in undated])
+        tallied = claims if fenced else []
         for swept in (False, True):
             try:
                 with self._database.transaction(Purpose.WRITE) as tx:
                     self._enter(tx, claims)
-                    if more := [one for one in dated if self._tally.is_exceeded(tx, *one)]:
+                    if more := [one for one in tallied if self._tally.is_exceeded(tx, *one)]:
                         raise _Unexplained(more)
                     yield tx
-                    self._leave(tx, claims, undated)
+                    self._leave(tx, claims, fenced)
                 return
             except _Unexplained as unexplained:
                 self._judge(writes=unexplained.claims, undated="found")
@@ -194,6 +195,14 @@ class Service(Generic[Tx]):
             raise Unavailable("The gate could not judge the write. Nothing was written")
         return {claim[0] for claim, one in zip(claims, verdicts, strict=True) if one.undated}
 
+    def _is_fenced(self, undated: Sequence[tuple[str, int]]) -> bool:
+        """In a weaker store, every reopened subject is undated, and is so for a read too."""
+        if not undated:
+            return True
+        subject, generation = undated[0]
+        _, (now,) = self._judge(reads=[subject])
+        return now.generation == generation and not now.undated
+
     def _enter(self, tx: Tx, claims: Sequence[tuple[str, int]]) -> None:
         reopened = []
         for subject, generation in claims:
@@ -208,11 +217,11 @@ class Service(Generic[Tx]):
         for subject, generation in reopened:
             self._database.set_guard(tx, subject, generation)
 
-    def _leave(self, tx: Tx, claims: Sequence[tuple[str, int]], undated: set[str]) -> None:
-        """An undated subject may have had writers that keep no tally."""
+    def _leave(self, tx: Tx, claims: Sequence[tuple[str, int]], fenced: bool) -> None:
+        """A weaker store may have writers that keep no tally."""
         for subject, generation in claims:
             if generation > 1:
-                settle = self._tally.drop if subject in undated else self._tally.take
+                settle = self._tally.take if fenced else self._tally.drop
                 with self._database.beside(tx) as own:
                     settle(own, subject, generation)
 
@@ -245,6 +254,7 @@ class Service(Generic[Tx]):
             return {"status": "done", "removed": 0}
         self._database.set_guard(tx, subject, generation)
         removed = self._delete(tx, subject, limit) if limit > 0 else 0
+        self._tally.swept(tx, subject, generation)
         return {"status": "done" if removed < limit else "more", "removed": removed}
 
     def answer_count(self, subjects: Sequence[str]) -> Mapping[str, Any]:

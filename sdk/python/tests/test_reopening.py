@@ -39,9 +39,10 @@ def test_rows_from_an_old_writer_are_neither_deleted_nor_hidden(
 
 def test_a_hub_that_does_not_date_rows_lets_none_be_deleted(new_database: NewDatabase) -> None:
     def hub(environ: Any, start_response: Any) -> list[bytes]:
-        environ["wsgi.input"].read(int(environ["CONTENT_LENGTH"]))
+        asked = json.loads(environ["wsgi.input"].read(int(environ["CONTENT_LENGTH"])))
         verdict = {"accepted": True, "reason": None, "expected_generation": 3}
-        body = json.dumps({"writes": [verdict], "reads": []}).encode()
+        reads = [{"generation": 3, "erased": False} for _ in asked["reads"]]
+        body = json.dumps({"writes": [verdict for _ in asked["writes"]], "reads": reads}).encode()
         start_response("200 OK", [("Content-Length", str(len(body)))])
         return [body]
 

@@ -1,5 +1,6 @@
 """Rows that came past the library, or that the service's own queries miss."""
 
+import json
 from collections.abc import Iterator
 from contextlib import suppress
 
@@ -59,16 +60,94 @@ def test_old_rows_that_are_restored_alone_are_not_shown(
     assert shop.shown(ann) == 1
 
 
-@pytest.mark.parametrize("shop", [cenotaph.SQLite], indirect=True)
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="outer-15")
-def test_nor_are_those_that_replace_as_many_new_ones(shop: Shop, cluster: RunningCluster) -> None:
-    ann = reopened(shop, cluster)
+@pytest.mark.parametrize("kind", [cenotaph.SQLite, cenotaph.PostgreSQL, cenotaph.MySQL])
+@pytest.mark.parametrize("new_rows", [1, 2])
+def test_nor_are_those_that_replace_as_many_new_ones_or_more(
+    kind: type[SqlDatabase], new_rows: int, new_database: NewDatabase
+) -> None:
+    shop = Shop(NO_GATE, kind, new_database(kind))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        for _ in range(new_rows):
+            shop.fill(tx, "ann")
+    assert shop.service.answer_erase("", "called new", "", 0, [("ann", 3)])
+    assert shop.service.answer_export("ann", "")
+
+    restore_notes(shop, "ann")
+    with pytest.raises(cenotaph.Unavailable, match="accept_rows"):
+        shop.service.answer_export("ann", "")
+
+    assert shop.service.answer_erase("called new", "erased", "", 100, [("ann", 4)])
+    with shop.database.transaction(Purpose.READ) as tx:
+        assert not shop.run(tx, "SELECT * FROM cenotaph_keys").fetchall()
+
+
+def restore_notes(shop: Shop, subject: str) -> None:
     with shop.database.transaction(Purpose.WRITE) as tx:
         shop.run(tx, "DELETE FROM notes")
-        shop.run(tx, "INSERT INTO notes VALUES ('erased', ?)", ann)
+        shop.run(tx, "INSERT INTO notes VALUES ('erased', ?)", subject)
+
+
+def test_nor_those_of_a_subject_who_was_reopened_before_the_store_joined(
+    new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, ann, port = unique("shop"), unique("ann"), ports()
+    cluster.erase(ann)
+    cluster.authority.reopen(ann)
+    shop = Shop(cluster.app.gate(name), cenotaph.SQLite, new_database(cenotaph.SQLite))
+
+    def written() -> bool:
+        with suppress(cenotaph.Unavailable):
+            shop.write(ann, 3)
+        return shop.stored(ann) > 0
+
+    with serving(shop.application(), port), joined(cluster, name, port):
+        soon(written)
+        restore_notes(shop, ann)
+        with pytest.raises(cenotaph.Unavailable, match="accept_rows"):
+            shop.shown(ann)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="outer-15")
+def test_nor_one_that_has_a_new_rows_key(new_database: NewDatabase) -> None:
+    shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
+
+    def export(tx: cenotaph.Cursor, subject: str, *_: object) -> list[tuple[str, bytes]]:
+        rows = shop.run(tx, "SELECT id, text FROM notes WHERE customer = ?", subject).fetchall()
+        return [(key, text.encode()) for key, text in rows]
+
+    service = cenotaph.Service(
+        NO_GATE, shop.database, delete=shop.delete, count=shop.count, export=export
+    )
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "ALTER TABLE notes ADD text TEXT")
+        shop.run(tx, "INSERT INTO cenotaph_guard VALUES ('ann', 3)")
+        shop.run(tx, "INSERT INTO notes VALUES ('profile', 'ann', 'new')")
+    service.accept_rows("ann")
+    new = service.answer_export("ann", "")
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "REPLACE INTO notes VALUES ('profile', 'ann', 'erased')")
     with suppress(cenotaph.Unavailable):
-        if shop.shown(ann) != 1:
-            pytest.fail("An erased row is shown")
+        if service.answer_export("ann", "") != new:
+            pytest.fail("An erased row is exported")
+
+
+def test_an_export_that_names_its_rows_anew_is_not_taken_for_a_restore(
+    new_database: NewDatabase,
+) -> None:
+    shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "INSERT INTO cenotaph_guard VALUES ('ann', 3)")
+        shop.fill(tx, "ann")
+    shop.service.accept_rows("ann")
+
+    def export(tx: cenotaph.Cursor, subject: str, *_: object) -> list[tuple[str, bytes]]:
+        rows = shop.run(tx, "SELECT 'note/' || id FROM notes WHERE customer = ?", subject)
+        return [(key, b"") for (key,) in rows.fetchall()]
+
+    later = cenotaph.Service(
+        NO_GATE, shop.database, delete=shop.delete, count=shop.count, export=export
+    )
+    assert later.answer_export("ann", "")
 
 
 def test_no_erasure_completes_beside_a_forgotten_table(
@@ -106,6 +185,83 @@ def test_only_columns_of_subjects_are_searched(
         NO_GATE, shop.database, delete=shop.delete, count=shop.count, kept=["calls"]
     )
     assert not any(counted(keeping, *subjects))
+
+
+@pytest.mark.parametrize("kind", [cenotaph.SQLite, cenotaph.PostgreSQL, cenotaph.MySQL])
+def test_a_foreign_key_shows_which_numbers_are_subjects(
+    kind: type[SqlDatabase], new_database: NewDatabase
+) -> None:
+    shop = Shop(NO_GATE, kind, new_database(kind))
+    link = "({0} INT, size INT, FOREIGN KEY ({0}) REFERENCES people (id))"
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "CREATE TABLE people (id INT PRIMARY KEY)")
+        shop.run(tx, "CREATE TABLE carts " + link.format("owner"))
+        shop.run(tx, "CREATE TABLE gifts " + link.format("giver"))
+        shop.run(tx, "INSERT INTO people VALUES (7), (8), (9)")
+        shop.run(tx, "INSERT INTO gifts VALUES (7, 8)")
+
+    def count(tx: cenotaph.Cursor, subject: str) -> int:
+        query = "SELECT count(*) FROM carts WHERE owner = ?"
+        return int(shop.run(tx, query, int(subject)).fetchone()[0])
+
+    for kept, rows in ((["people"], [1, 0]), ([], [2, 1])):
+        service = cenotaph.Service(
+            NO_GATE, shop.database, delete=shop.delete, count=count, kept=kept
+        )
+        assert counted(service, "7", "8") == rows
+
+
+@pytest.mark.parametrize("kind", [cenotaph.SQLite, cenotaph.PostgreSQL, cenotaph.MySQL])
+def test_ids_are_found_in_json(kind: type[SqlDatabase], new_database: NewDatabase) -> None:
+    shop = Shop(NO_GATE, kind, new_database(kind))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "CREATE TABLE events (body JSON, note TEXT)")
+        body, note = json.dumps({"size": 8, "customer": 7}, indent=1), '[{"to": "ann", "n": "9"}]'
+        shop.run(tx, "INSERT INTO events VALUES (?, ?)", body, note)
+
+    assert counted(shop.service, "7", "ann", "8", "9", "Ann", "a_n") == [1, 1, 0, 0, 0, 0]
+
+
+def test_other_schemas_are_searched_unless_they_have_guards(new_database: NewDatabase) -> None:
+    shop = Shop(NO_GATE, cenotaph.PostgreSQL, new_database(cenotaph.PostgreSQL))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        tx.execute(
+            "CREATE SCHEMA archive; CREATE TABLE archive.notes AS SELECT 'ann' AS customer;"
+            " CREATE SCHEMA other; CREATE TABLE other.notes AS SELECT 'bo' AS customer;"
+            " CREATE TABLE other.cenotaph_guard ()"
+        )
+
+    assert counted(shop.service, "ann", "bo") == [1, 0]
+    keeping = cenotaph.Service(
+        NO_GATE, shop.database, delete=shop.delete, count=shop.count, kept=["archive.notes"]
+    )
+    assert counted(keeping, "ann") == [0]
+
+
+def test_each_part_of_one_statement_names_a_column(new_database: NewDatabase) -> None:
+    shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, "CREATE TABLE visits AS SELECT CAST(7 AS INT) AS customer")
+
+    def count(tx: cenotaph.Cursor, subject: str) -> int:
+        query = """SELECT (SELECT count(*) FROM orders WHERE id = ?)
+            + (SELECT count(*) FROM notes WHERE customer = ?)"""
+        return int(shop.run(tx, query, subject, subject).fetchone()[0])
+
+    service = cenotaph.Service(NO_GATE, shop.database, delete=shop.delete, count=count)
+    assert counted(service, "7") == [1]
+
+
+@pytest.mark.parametrize("kind", [cenotaph.SQLite, cenotaph.MySQL])
+def test_an_id_is_found_beside_another_case_of_it(
+    kind: type[SqlDatabase], new_database: NewDatabase
+) -> None:
+    shop = Shop(NO_GATE, kind, new_database(kind))
+    collation = "COLLATE NOCASE" if kind is cenotaph.SQLite else ""
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.run(tx, f"CREATE TABLE tags (customer VARCHAR(128) {collation})")
+        shop.run(tx, "INSERT INTO tags VALUES ('Bob'), ('bob')")
+    assert counted(shop.service, "bob", "BOB") == [1, 0]
 
 
 def test_a_policy_on_another_table_fails_no_count(new_database: NewDatabase) -> None:

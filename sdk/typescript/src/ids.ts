@@ -1,6 +1,8 @@
+export const isId = (text: string) => /^[!-~]{1,128}$/.test(text);
+
 /** Returns a subject id or a row key, or throws a RangeError. */
 export function checked(text: unknown): string {
-  if (typeof text !== "string" || !/^[!-~]{1,128}$/.test(text)) {
+  if (typeof text !== "string" || !isId(text)) {
     throw new RangeError("An id is a string of 1 to 128 printable ASCII characters with no space");
   }
   return text;

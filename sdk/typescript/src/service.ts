@@ -12,7 +12,7 @@ const UNDATED =
   "The reopened subject has rows of unknown age. Once the store is fenced," +
   " say whether they are old or new with cenotaph store reopened-rows";
 const UNEXPLAINED =
-  "The reopened subject has more rows than its last write left, so a restore may have brought" +
+  "The reopened subject has rows that its last write did not leave, so a restore may have brought" +
   " erased ones back. Delete those that are old, and call the service's acceptRows";
 
 /** With these reasons the gate has not judged the write, or has yet to record its refusal. */
@@ -75,7 +75,7 @@ class LowRows extends Error {
   }
 }
 
-/** These reopened subjects have more rows than their tallies. */
+/** These reopened subjects have rows that their tallies lack. */
 class Unexplained extends Error {
   constructor(readonly claims: Claim[]) {
     super();
@@ -96,7 +96,11 @@ export class Service<Tx> {
     private readonly database: Database<Tx>,
     private readonly tables: Tables<Tx>,
   ) {
-    this.#tally = new Tally(database, (tx, subject) => tables.count(tx, subject));
+    this.#tally = new Tally(
+      database,
+      (tx, subject) => tables.count(tx, subject),
+      tables.export && ((tx, subject) => tables.export!(tx, subject, "", PAGE_ROWS)),
+    );
     this.#unanswered = database instanceof PostgreSQL ? new Unanswered(database, gate) : null;
   }
 
@@ -119,16 +123,14 @@ export class Service<Tx> {
   async writeAll<T>(claims: readonly Claim[], work: (tx: Tx) => Promise<T>): Promise<T> {
     const ordered = [...claims].sort(bySubject);
     const undated = await this.#passGate(ordered);
+    const fenced = await this.#isFenced(ordered.find(({ subject }) => undated.has(subject)));
     for (let swept = false; ; swept = true) {
       try {
         return await this.database.transaction("write", async (tx) => {
           await this.#enter(tx, ordered);
-          await this.#requireExplained(
-            tx,
-            ordered.filter(({ subject }) => !undated.has(subject)),
-          );
+          if (fenced) await this.#requireExplained(tx, ordered);
           const result = await work(tx);
-          await this.#leave(tx, ordered, undated);
+          await this.#leave(tx, ordered, fenced);
           return result;
         });
       } catch (error) {
@@ -244,6 +246,13 @@ export class Service<Tx> {
     return new Set(claims.filter((_, at) => writes[at]?.undated).map(({ subject }) => subject));
   }
 
+  /** In a weaker store, every reopened subject is undated, and is so for a read too. */
+  async #isFenced(undated: Claim | undefined): Promise<boolean> {
+    if (!undated) return true;
+    const now = (await this.#judge([], [undated.subject])).reads[0]!;
+    return now.generation === undated.generation && !now.undated;
+  }
+
   async #enter(tx: Tx, claims: readonly Claim[]): Promise<void> {
     const reopened = [];
     for (const claim of claims) {
@@ -270,11 +279,11 @@ export class Service<Tx> {
     if (exceeded.length > 0) throw new Unexplained(exceeded);
   }
 
-  /** An undated subject may have had writers that keep no tally. */
-  async #leave(tx: Tx, claims: readonly Claim[], undated: Set<string>): Promise<void> {
+  /** A weaker store may have writers that keep no tally. */
+  async #leave(tx: Tx, claims: readonly Claim[], fenced: boolean): Promise<void> {
     for (const claim of claims.filter(({ generation }) => generation > 1)) {
-      if (undated.has(claim.subject)) await this.#tally.drop(tx, claim);
-      else await this.#tally.take(tx, claim);
+      if (fenced) await this.#tally.take(tx, claim);
+      else await this.#tally.drop(tx, claim);
     }
   }
 
@@ -291,6 +300,7 @@ export class Service<Tx> {
     }
     await this.database.setGuard(tx, subject, generation);
     const removed = limit > 0 ? await this.tables.delete(tx, subject, limit) : 0;
+    await this.#tally.swept(tx, { subject, generation });
     return { status: removed < limit ? "done" : "more", removed };
   }
 
