@@ -6,10 +6,10 @@ It was what [an earlier fix](agents-8-nothing-found-after-external-loss.md) left
 
 **Fix, for PostgreSQL.** It has [a file of its own](open-18-postgres.md).
 
-**Fix, for services.** A count in the mark goes up every 5 s, and the authority remembers it. A hub that finds a lower one reports a loss. That costs a transaction and a commit for each service every 5 s. The test is `PulseTest`.
+**Fix, for buckets and services.** An erasure that one of them has confirmed never says `nothing_found`. Objects are restored one by one, and a service's last writes reach no hub, so neither can show that it never had a row.
 
-**Still open** for buckets, whose objects are restored one by one, so that no marker vouches for the rest, and for a service that loses less than its last 5 s.
+**What failed.** A count in a service's mark goes up every 5 s, and a hub that finds a lower one reports a loss. That missed a loss of less than 5 s. It stays, since [the directory](helm-1-restored-directory-still-settles.md) needs it.
 
-**Cost.** After any restart of Redis, no later erasure says `nothing_found`.
+**Cost.** After any restart of Redis, no later erasure says `nothing_found`. In a cluster with a bucket or a service none does, so only the preview warns of a mistyped id there.
 
-**Test.** `RollbackTest.aRollbackAcrossNoErasureIsALossAndANewAgentIsNone`. `SweepCountsTest.anExternalStoreThatGoesBackAcrossNoErasureReportsALoss` is expected to fail.
+**Tests.** `RollbackTest.aRollbackAcrossNoErasureIsALossAndANewAgentIsNone` and `TestimonyTest.aHostedStoresZeroDoesNotShowThatItNeverHadARow`.

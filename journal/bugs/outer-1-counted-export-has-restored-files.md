@@ -8,4 +8,4 @@ Found by the developer of the hubs, from a lead, by reading. It is open, for cou
 
 **Why no rule can do both.** An older program's new object and a restored one arrive by the same `PUT`, with the same new date. One must be exported and the other must not. Telling them apart needs a lasting digest of each erased object, which an erasure must not leave. Raising the store to `fenced` ends the case.
 
-**Test.** `ReopenedSubjectsTest.aCountedStoresExportLacksAReopenedSubjectsRestoredRows` is expected to fail.
+**Test.** `ReopenedSubjectsTest.aCountedStoresExportLacksAReopenedSubjectsRestoredRows` is expected to fail. It first requires the export of a row that was written after the reopening, and then puts the erased rows back.

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
@@ -107,23 +106,6 @@ class SweepCountsTest extends Scenario {
     restart();
     pass(1000);
     assertThat(observations()).anyMatch(Observation::getLossAccepted);
-  }
-
-  @Test
-  void anExternalStoreThatGoesBackAcrossNoErasureReportsALoss() {
-    store = new StoreSpec("shop", StoreKind.EXTERNAL, 1, null);
-    authority.incarnation = 0;
-    restart();
-    pass(1000);
-    Positions backup = progress;
-    pass(60_000);
-
-    progress = backup;
-    restart();
-    pass(1000);
-
-    KnownBug.expectedToFail(
-        "open-18", () -> assertThat(observations()).anyMatch(Observation::getLossAccepted));
   }
 
   private List<Observation> observations() {

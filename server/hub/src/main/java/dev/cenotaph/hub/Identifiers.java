@@ -9,6 +9,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import dev.cenotaph.hub.connector.Directory;
+import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.protocol.config.Hubs;
 import java.util.Collection;
@@ -79,6 +80,15 @@ final class Identifiers {
       return directory.open().store().count(List.of(subject)).get(0).rows() == 0;
     } catch (StoreFailure e) {
       throw failed("count", e);
+    }
+  }
+
+  /** The count of the directory's {@link Pulse}. */
+  static long beats(MarkedStore.Opener directory) throws StoreFailure {
+    try {
+      return MarkedStore.beatsIn(directory.open().as(GuardedStore.class).state().mark());
+    } catch (StoreFailure e) {
+      throw failed("mark", e);
     }
   }
 

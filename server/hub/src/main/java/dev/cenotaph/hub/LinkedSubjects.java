@@ -2,6 +2,7 @@ package dev.cenotaph.hub;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
@@ -12,7 +13,7 @@ import dev.cenotaph.protocol.v1.Finding;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.SubjectPreview;
 import dev.cenotaph.protocol.v1.Survey;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -32,19 +33,20 @@ record LinkedSubjects(Sweeper sweeper, Sweeper.Setting setting, Supplier<List<St
   public List<Finding> inspect(List<Target> targets) throws StoreFailure {
     List<Erased> all = setting.standing(targets.stream().map(Target::subject));
     Map<String, ReadableStore.Count> counts = sweeper.look(all);
-    Map<String, Finding> findings = new HashMap<>();
-    for (Erased one : all) {
+    Map<String, Erased> erased = Maps.uniqueIndex(all, Erased::subject);
+    List<Finding> findings = new ArrayList<>();
+    for (Target target : targets) {
+      Erased one = requireNonNull(erased.get(target.subject()));
       ReadableStore.Count count = requireNonNull(counts.get(one.subject()));
       // A reopened subject's links are new, and say nothing of its erasure.
       List<String> linked = one.reopenedAt() == 0 ? live(count, setting.fences()) : List.of();
-      findings.put(
-          one.subject(),
+      findings.add(
           Finding.newBuilder()
-              .setRows(sweeper.rowsLeft(one, count))
+              .setRows(sweeper.rowsWithin(target, one, count))
               .addAllStoredAs(linked)
               .build());
     }
-    return targets.stream().map(one -> requireNonNull(findings.get(one.subject()))).toList();
+    return findings;
   }
 
   static List<String> live(ReadableStore.Count count, FenceLog fences) {

@@ -141,7 +141,7 @@ final class MarkedStore {
   }
 
   /** A mark of release 0.4.0 is random throughout, so it does not begin with these zeros. */
-  private static long beatsIn(String mark) {
+  static long beatsIn(String mark) {
     return mark.matches("0{8}-\\p{XDigit}{4}(-\\p{XDigit}{4}){2}-\\p{XDigit}{12}")
         ? UUID.fromString(mark).getMostSignificantBits()
         : 0;

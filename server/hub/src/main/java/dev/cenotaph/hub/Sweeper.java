@@ -31,6 +31,8 @@ import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -218,8 +220,15 @@ final class Sweeper implements StoreWork, RememberedEngine {
   }
 
   /** The rows that keep the erasure partial, newer ones included. */
-  long rowsLeft(Erased one, ReadableStore.Count count) {
+  private long rowsLeft(Erased one, ReadableStore.Count count) {
     return isNewer(one, count) ? count.rows() : oldRows(one, count);
+  }
+
+  /** The same, but newer ones only if the target reaches their generation. */
+  long rowsWithin(Target target, Erased one, ReadableStore.Count count) {
+    return target.throughGeneration() < count.generation()
+        ? oldRows(one, count)
+        : rowsLeft(one, count);
   }
 
   /** Rows that a restore has brought back from before an earlier erasure wait for no turn. */
@@ -239,8 +248,7 @@ final class Sweeper implements StoreWork, RememberedEngine {
   @Override
   public long[] count(List<Target> targets) throws StoreFailure {
     Hosting hosting = setting.listed.get().getHosting();
-    Map<String, Long> rows = new HashMap<>();
-    Map<String, Long> newerGuards = new HashMap<>();
+    Map<String, ToLongFunction<Target>> rows = new HashMap<>();
     for (List<Erased> batch :
         setting.batches(setting.standing(targets.stream().map(Target::subject)))) {
       setting.counts.call(
@@ -255,22 +263,17 @@ final class Sweeper implements StoreWork, RememberedEngine {
                 throw new StoreFailure(
                     "the subject's guard is below its tombstone, so a late write could land");
               }
-              rows.put(one.subject(), rowsLeft(one, count));
-              if (count.generation() > one.tombstone()) {
-                newerGuards.put(one.subject(), count.generation());
-              }
+              rows.put(one.subject(), target -> rowsWithin(target, one, count));
             }
             return true;
           });
     }
-    requireSameData(rows.values().stream().anyMatch(found -> found > 0));
-    return targets.stream()
-        .mapToLong(
-            one ->
-                one.throughGeneration() < newerGuards.getOrDefault(one.subject(), 0L)
-                    ? 0
-                    : requireNonNull(rows.get(one.subject())))
-        .toArray();
+    long[] found =
+        targets.stream()
+            .mapToLong(one -> requireNonNull(rows.get(one.subject())).applyAsLong(one))
+            .toArray();
+    requireSameData(LongStream.of(found).anyMatch(left -> left > 0));
+    return found;
   }
 
   @Override

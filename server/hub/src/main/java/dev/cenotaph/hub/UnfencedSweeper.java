@@ -144,6 +144,7 @@ final class UnfencedSweeper implements StoreWork {
     StoreCalls.Builder unasked = StoreCalls.newBuilder();
     Map<Long, UnfencedStore.Request> requests = new LinkedHashMap<>();
     batch.forEach(one -> unasked.addAllNotChecked(reopenedErasures(one.subject())));
+    int reopened = unasked.getNotCheckedCount();
     for (Erased one : worthACall(batch)) {
       Map<String, JsonNode> identifiers =
           hosting.getNeedsCount() == 0
@@ -159,6 +160,9 @@ final class UnfencedSweeper implements StoreWork {
         requests.put(
             one.position(), new UnfencedStore.Request(one.subject(), one.tombstone(), identifiers));
       }
+    }
+    if (unasked.getNotCheckedCount() > reopened && authorityJudgesIdentifiers()) {
+      unasked.setDirectoryBeats(Identifiers.beats(directory));
     }
     if (!turns.announce(unasked).isEmpty()) {
       throw Identifiers.lost();
@@ -203,7 +207,7 @@ final class UnfencedSweeper implements StoreWork {
             .announce(StoreCalls.newBuilder().putSharedWith(one.position(), String.join(" ", live)))
             .isEmpty()) {
       throw new StoreFailure(
-          "another subject with the same identifier is under a legal hold, or the holds are unconfirmed. The store is asked once that has ended");
+          "another subject with the same identifier is under a legal hold, or the holds are unconfirmed. The store is asked once that has ended, and the brakes have let that subject go");
     }
   }
 

@@ -17,8 +17,10 @@ import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
+import dev.cenotaph.protocol.v1.RowPage;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,14 +40,12 @@ class ReopenedSubjectsTest {
   @BeforeEach
   void reopen(@TempDir Path folder) {
     fences = new FenceLog(new FolderDisk(folder), "test");
-    for (String subject : List.of("ann", "ann", "bo", "bo")) {
-      fences.append(
-          List.of(
-              Fence.newBuilder()
-                  .setSubject(subject)
-                  .setGeneration(fences.generation(subject) + 1)
-                  .build()));
-    }
+    List.of("ann", "ann", "bo", "bo").forEach(this::advance);
+  }
+
+  private void advance(String subject) {
+    long next = fences.generation(subject) + 1;
+    fences.append(List.of(Fence.newBuilder().setSubject(subject).setGeneration(next).build()));
   }
 
   private UndatedRows undated() {
@@ -123,11 +123,21 @@ class ReopenedSubjectsTest {
 
   @Test
   void aCountedStoresExportLacksAReopenedSubjectsRestoredRows() {
-    store.rows.put("bo", 1L);
     var reads =
         new StoreReads(StoreLevel.COUNTED, store::opened, fences, subject -> true, name -> loop);
+    store.rows.put("cy", 2L);
+    Map<String, Long> backup = Map.copyOf(store.rows);
+    assertThat(reads.list("cy", "").join().getRowsCount()).isEqualTo(2);
+    advance("cy");
+    store.rows.remove("cy");
+    advance("cy");
+    store.rows.put("cy", 1L);
+    assertThat(reads.list("cy", "").join().getRowsCount()).as("the new row").isOne();
 
-    int rows = reads.list("bo", "").join().getRowsCount();
-    KnownBug.expectedToFail("outer-1", () -> assertThat(rows).isZero());
+    store.rows.putAll(backup);
+
+    int restored =
+        reads.list("cy", "").thenApply(RowPage::getRowsCount).exceptionally(e -> 0).join();
+    KnownBug.expectedToFail("outer-1", () -> assertThat(restored).isZero());
   }
 }

@@ -30,13 +30,14 @@ class SweeperTest {
   private FenceLog fences;
   private long horizon;
   private int level = 5;
+  private Sweeper.Setting setting;
   private Sweeper sweeper;
   private Set<Long> refused = Set.of();
 
   @BeforeEach
   void take(@TempDir Path folder) throws IOException {
     fences = new FenceLog(new FolderDisk(folder), "test");
-    var setting =
+    setting =
         new Sweeper.Setting(
             fences,
             () -> horizon,
@@ -141,6 +142,20 @@ class SweeperTest {
     refused = Set.of();
     assertThat(sweeper.sweep(any, 10)).containsExactly(1);
     assertThat(sweeper.count(any)).containsExactly(0);
+  }
+
+  @Test
+  void theDirectoryTellsSuchRowsFromOldOnesToo() throws IOException {
+    fence("ann");
+    store.guards.put("ann", 3L);
+    store.rows.put("ann", 1L);
+    var directory = new LinkedSubjects(sweeper, setting, List::of);
+
+    assertThat(
+            directory.inspect(
+                List.of(new Target("ann", 2, 2), new Target("ann", Long.MAX_VALUE, 2))))
+        .map(finding -> finding.getRows())
+        .containsExactly(0L, 1L);
   }
 
   @Test

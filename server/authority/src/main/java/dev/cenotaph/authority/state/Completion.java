@@ -204,10 +204,14 @@ final class Completion {
     }
   }
 
-  /** Whether the erasure is complete, and it is certain that no store that confirmed held a row. */
+  /**
+   * Whether the erasure is complete, and it is certain that no store that confirmed held a row. A
+   * bucket or a service can lose rows with no trace, so it is never certain of them.
+   */
   boolean nothingFound(List<Duty> duties) {
     return duties.stream().noneMatch(Duty::pending)
         && duties.stream().anyMatch(Duty::confirmed)
+        && duties.stream().noneMatch(duty -> duty.confirmed() && duty.store().hasHosting())
         && duties.stream()
             .allMatch(duty -> new RowCounts(duty.copies).foundNothing(duty.confirmed));
   }

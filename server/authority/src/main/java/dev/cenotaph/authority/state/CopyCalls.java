@@ -98,7 +98,7 @@ final class CopyCalls {
       Member member =
           Objects.requireNonNull(stores.registry().member(CopyId.of(receipt.getFrom())));
       List<Member> shard = stores.registry().copiesOf(member.store()).counted(member.shard());
-      reply.addAllSpared(stores.hostedCalls().judge(member, receipt));
+      reply.addAllSpared(stores.hostedCalls().judge(member, receipt, atMs));
       Verification.Builder heard =
           Verification.newBuilder().setReceivedAtMs(atMs).setRevision(revision.now());
       int level = controls.levels().saved().getLevel();

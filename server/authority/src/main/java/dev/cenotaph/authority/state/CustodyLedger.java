@@ -155,7 +155,12 @@ final class CustodyLedger {
         }
         next.setLog(seen.getLogReached());
       }
-      case LOSS_ACCEPTED -> noteLoss(node, next);
+      case LOSS_ACCEPTED -> {
+        noteLoss(node, next);
+        if (member.store().hasHosting() && level.getAsInt() >= Levels.OF_0_5) {
+          next.setWentBackAtMs(seen.getAtMs());
+        }
+      }
       case STOPPED ->
           next.setCleanStop(seen.getStopped().toBuilder().setIncarnation(node.incarnation()));
       case PURGE_STATUS -> next.setPurgeStatus(seen.getPurgeStatus());

@@ -2,7 +2,11 @@ package dev.cenotaph.authority.state;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import dev.cenotaph.authority.requests.HoldBook;
 import dev.cenotaph.authority.state.Registry.Member;
+import dev.cenotaph.authority.state.v1.HeldRequest;
+import dev.cenotaph.authority.state.v1.Intent;
 import dev.cenotaph.authority.state.v1.Registration;
 import dev.cenotaph.authority.testimony.Testimonies;
 import dev.cenotaph.core.FenceLog;
@@ -12,6 +16,7 @@ import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.Hosting;
+import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.Receipt;
 import dev.cenotaph.protocol.v1.StoreCalls;
@@ -35,7 +40,7 @@ record HostedCalls(
   }
 
   /** Call it before the receipt is applied. It gives the erasures that the hub must spare. */
-  Set<Long> judge(Member copy, Receipt receipt) {
+  Set<Long> judge(Member copy, Receipt receipt, long atMs) {
     Set<Long> spared = new TreeSet<>();
     NodeState node = nodes.get(copy);
     boolean fresh = receipt.getSequence() > node.sequence();
@@ -50,7 +55,7 @@ record HostedCalls(
           .filter(at -> !reopened.letDelete(copy, at))
           .forEach(spared::add);
       calls.getNotCheckedList().stream()
-          .filter(at -> strict && mayHaveHadIdentifiers(copy, at))
+          .filter(at -> strict && mayHaveHadIdentifiers(copy, at, calls))
           .forEach(spared::add);
       for (long position : calls.getUnknownToDirectoryList()) {
         if (directoryHasFailed(copy, position)) {
@@ -59,7 +64,9 @@ record HostedCalls(
           HostingOrders.doubtNoIdentifiers(testimonies(), copy, position);
         }
       }
-      spared.addAll(Maps.filterValues(calls.getSharedWithMap(), this::anyHeld).keySet());
+      spared.addAll(
+          Maps.filterValues(calls.getSharedWithMap(), sharers -> anyShielded(sharers, atMs))
+              .keySet());
       if (seen.hasCalls() && fresh) {
         // A recovery doubts every confirmation, but a count that was made stays evidence.
         Positions evident = strict ? node.progress().minus(node.kept().lapsed()) : node.confirmed();
@@ -151,7 +158,7 @@ record HostedCalls(
   }
 
   /** Whether the directory's "no address" may only mean that it has lost the address. */
-  private boolean mayHaveHadIdentifiers(Member copy, long position) {
+  private boolean mayHaveHadIdentifiers(Member copy, long position, StoreCalls calls) {
     if (needsNoCall(copy, position) || nodes.get(copy).covers(position)) {
       return false;
     }
@@ -160,7 +167,21 @@ record HostedCalls(
         || known.getWaitingUntilMs() != 0
         || awaited(position)
             .filter(store -> store.store().getHosting().getDirectory())
-            .anyMatch(directory -> restoredSince(directory, records.intent(position).getAtMs()));
+            .anyMatch(
+                directory ->
+                    isBehind(directory, calls) || restoredSince(directory, askedAtMs(position)));
+  }
+
+  private long askedAtMs(long position) {
+    Intent intent = records.intent(position);
+    HoldBook book = controls.requests().book();
+    return book.request(intent.getRequest()).map(HeldRequest::getAtMs).orElse(intent.getAtMs());
+  }
+
+  /** A service's history is the last count that its hub put in its mark. */
+  private boolean isBehind(Member directory, StoreCalls calls) {
+    Long saved = Longs.tryParse(nodes.get(directory).kept().record().getHistory().toStringUtf8());
+    return saved != null && calls.hasDirectoryBeats() && calls.getDirectoryBeats() < saved;
   }
 
   /** A directory that failed while the erasure waited may have come back from a backup. */
@@ -170,17 +191,29 @@ record HostedCalls(
         && records.totals(copy.number(), position).getLastError().contains(Hubs.DIRECTORY_FAILED);
   }
 
-  private boolean anyHeld(String subjects) {
-    return Splitter.on(' ')
-        .splitToStream(subjects)
-        .anyMatch(subject -> LiveRows.held(controls.requests().book(), subject).isPresent());
+  private boolean anyShielded(String subjects, long atMs) {
+    return Splitter.on(' ').splitToStream(subjects).anyMatch(subject -> isShielded(subject, atMs));
+  }
+
+  /** A hold may have been lifted by mistake, so it counts for as long as the brakes would wait. */
+  private boolean isShielded(String subject, long atMs) {
+    HoldBook book = controls.requests().book();
+    if (LiveRows.held(book, subject).isPresent()) {
+      return true;
+    }
+    long graceMs = 1000L * controls.requests().brakes().policy().getInForce().getGraceS();
+    boolean waits = !book.waitingFor(subject).isEmpty();
+    return book.holdsOf(subject).stream()
+        .mapToObj(number -> book.hold(number).orElseThrow())
+        .anyMatch(ended -> waits || (graceMs > 0 && atMs < ended.getEndedAtMs() + graceMs));
   }
 
   private boolean restoredSince(Member copy, long atMs) {
-    return Stream.concat(
-            Stream.of(nodes.get(copy).kept().record().getRestoring()),
-            records.custody().restores(copy.number()).stream())
-        .anyMatch(restore -> restore.getNoticedAtMs() > atMs);
+    NodeCustody kept = nodes.get(copy).kept().record();
+    return kept.getWentBackAtMs() > atMs
+        || Stream.concat(
+                Stream.of(kept.getRestoring()), records.custody().restores(copy.number()).stream())
+            .anyMatch(restore -> restore.getNoticedAtMs() > atMs);
   }
 
   /** The hosted stores that have yet to confirm an erasure. */

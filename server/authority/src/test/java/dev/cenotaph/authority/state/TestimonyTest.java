@@ -2,6 +2,7 @@ package dev.cenotaph.authority.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
@@ -259,6 +260,62 @@ class TestimonyTest extends CopiesFixture {
     assertThat(announce(StoreCalls.newBuilder().addNotChecked(id))).containsExactly(id);
     assertThat(attest(id)).isEmpty();
     assertThat(erasure(id).getStoresOrThrow("vendor").getTestimony().getNotChecked()).isFalse();
+  }
+
+  @Test
+  void aHoldOnASharerCountsForAGracePeriodAfterItsEnd() {
+    join("attested", "email");
+    long id = erase();
+    StoreCalls.Builder shared = StoreCalls.newBuilder().putSharedWith(id, "cus");
+    control("olga", Control.newBuilder().setPlace(Hold.newBuilder().setSubject("cus")));
+    control(
+        "olga",
+        Control.newBuilder()
+            .setBrakes(BrakeOrder.newBuilder().setSet(PolicyChange.newBuilder().setGraceS(2))));
+    assertThat(control("olga", Control.newBuilder().setLift(1))).isEmpty();
+    assertThat(announce(shared)).containsExactly(id);
+
+    now += 2000;
+    assertThat(announce(shared)).isEmpty();
+  }
+
+  @Test
+  void aDirectoryThatWentBackIsDoubtedBeforeAndAfterItsHubSaysSo() {
+    join("attested", "email");
+    Hosting.Builder hosting = Hosting.newBuilder().setKind("service").setLevel("fenced");
+    apply(
+        Change.newBuilder()
+            .setRegister(Placement.ofHosted("accounts", hosting.setDirectory(true).build())));
+    StartRequest.Builder start =
+        StartRequest.newBuilder().setNode("accounts-0").setBootId(1).setBlind(true);
+    long number =
+        apply(Change.newBuilder().setStart(start.setLevel("fenced"))).getStarted().getIncarnation();
+    Receipt.Builder accounts =
+        Receipt.newBuilder()
+            .setFrom(Incarnation.newBuilder().setNode("accounts-0").setNumber(number));
+    send(accounts.setSequence(1).setHistory(ByteString.copyFromUtf8("7")));
+    long id = erase();
+    StoreCalls.Builder none = StoreCalls.newBuilder().addNotChecked(id).setDirectoryBeats(5);
+    assertThat(announce(none)).containsExactly(id);
+
+    send(
+        accounts
+            .setSequence(2)
+            .setHistory(ByteString.copyFromUtf8("5"))
+            .addObservations(Observation.newBuilder().setLossAccepted(true).setAtMs(now + 1)));
+    assertThat(announce(none)).containsExactly(id);
+    assertThat(announce(none.clearNotChecked().addNotChecked(erase()))).isEmpty();
+  }
+
+  @Test
+  void aHostedStoresZeroDoesNotShowThatItNeverHadARow() {
+    join("fenced");
+    long id = erase();
+    send(receipt(0).setVerified(all().toMessage()).setCountedFrom(1));
+    send(fromHub().setVerified(all().toMessage()).setCountedFrom(1));
+
+    assertThat(erasure(id).getStoresMap().values()).allMatch(store -> store.getCountExact());
+    assertThat(erasure(id).getNothingFound()).isFalse();
   }
 
   @Test
