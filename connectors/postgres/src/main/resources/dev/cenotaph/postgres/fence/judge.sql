@@ -61,13 +61,25 @@ BEGIN
     cenotaph.note_generation('cenotaph.unjudged', subject, generation);
 END $$;
 
+-- Whether the running query may be a cursor's, which goes on after later erasures. A driver that fetches in batches has
+-- one too. A function's loop is part of its statement, and a cursor WITH HOLD runs no query after its commit.
+-- It names the schema of all that it uses.
+CREATE OR REPLACE FUNCTION cenotaph_private.in_cursor() RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM pg_catalog.pg_cursor() WHERE name OPERATOR(pg_catalog.<>) '' AND CASE
+    WHEN creation_time OPERATOR(pg_catalog.=) pg_catalog.statement_timestamp()
+    THEN NOT (is_holdable OR pg_catalog.starts_with(name, '<unnamed portal'))
+    ELSE NOT is_holdable OR creation_time OPERATOR(pg_catalog.>=) pg_catalog.now() END;
+  RETURN FOUND AND cenotaph_private.caller_is_bound();
+END $$;
+
 -- Asked once for each statement: the subjects whose fences its snapshot cannot see. Null sends
 -- every row the slow way. The argument is a row of the padding, so a policy that sees no fence gets null.
 -- Setting the search path would slow every statement, so it names the schema of all that it uses.
 CREATE OR REPLACE FUNCTION cenotaph_private.unseen(padding bigint) RETURNS jsonb STABLE LANGUAGE plpgsql
 SECURITY DEFINER AS $$
 BEGIN
-  IF cenotaph.leased() AND cenotaph.sees_all() THEN
+  IF cenotaph.leased() AND cenotaph.sees_all() AND NOT cenotaph_private.in_cursor() THEN
     RETURN '{}'::pg_catalog.jsonb;
   END IF;
   RETURN cenotaph_private.fenced_since_snapshot();
@@ -81,7 +93,7 @@ BEGIN
     RAISE 'cenotaph: the rules have changed since this transaction began' USING ERRCODE = 'serialization_failure';
   END IF;
   -- A member of this role can call unseen() by name.
-  IF cenotaph.leased() AND NOT pg_has_role(session_user, 'pg_read_all_data', 'MEMBER') THEN
+  IF cenotaph.leased() AND NOT pg_has_role(session_user, 'pg_read_all_data', 'MEMBER') AND NOT cenotaph_private.in_cursor() THEN
     RETURN cenotaph_private.newest('fenced after', to_jsonb((SELECT max(position) FROM cenotaph.fence)));
   END IF;
   RETURN NULL;

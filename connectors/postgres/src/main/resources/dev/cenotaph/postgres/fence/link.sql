@@ -79,6 +79,8 @@ BEGIN
   WHEN 'skipped key' THEN
     RETURN EXISTS (SELECT FROM cenotaph.skipped_key
       WHERE attached = (about ->> 0)::integer AND column_name = (about ->> 1)::name AND keys @> (about ->> 2)::numeric);
+  WHEN 'open view' THEN
+    RETURN cenotaph_private.open_view_of(about::integer);
   WHEN 'fenced after' THEN
     -- The subjects are keys. The answer is null if they are too many to be worth listing.
     RETURN (SELECT CASE WHEN count(*) <= 100000 THEN coalesce(jsonb_object_agg(subject, true), '{}') END
@@ -103,7 +105,7 @@ CREATE OR REPLACE FUNCTION cenotaph_private.ask_anew(question text, about jsonb)
 BEGIN
   RETURN cenotaph_link.ask(format('SELECT cenotaph.answer(%L, %L)', question, about));
 EXCEPTION WHEN OTHERS THEN
-  RAISE 'cenotaph: this snapshot is older than the fences, and they cannot be read: %', SQLERRM
+  RAISE 'cenotaph: this snapshot may be older than the fences, and they cannot be read: %', SQLERRM
     USING ERRCODE = 'serialization_failure';
 END $$;
 

@@ -7,12 +7,12 @@
 -- rows have come in unjudged, or a kept row has been due for longer than the agent takes to clear it. A statement that
 -- has a snapshot of its own is spared those that cannot have been acknowledged yet.
 --
--- "unseen" is what unseen() gives. A cursor keeps the snapshot of the statement that declared it.
+-- "unseen" is what unseen() gives. A cursor keeps its snapshot over many statements, so it counts as an older one.
 -- A sweep's own triggers must be able to read what it is clearing.
 CREATE OR REPLACE FUNCTION cenotaph_private.doubts() RETURNS jsonb STABLE
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  own_snapshot boolean := current_setting('transaction_isolation') LIKE 'read %committed';
+  own_snapshot boolean := current_setting('transaction_isolation') LIKE 'read %committed' AND NOT cenotaph_private.in_cursor();
   uncleared int8multirange;
   unseen jsonb := '{}';
 BEGIN
@@ -23,10 +23,6 @@ BEGIN
   INTO uncleared FROM cenotaph.state;
   IF NOT own_snapshot THEN
     unseen := cenotaph_private.unseen(0);
-  ELSIF cenotaph.sees_all() IS NOT TRUE THEN
-    IF EXISTS (SELECT FROM pg_cursors WHERE name <> '' AND creation_time < statement_timestamp()) THEN
-      unseen := cenotaph_private.unseen(0);
-    END IF;
   END IF;
   IF (own_snapshot AND isempty(uncleared) AND unseen = '{}') OR cenotaph.sweeping() THEN
     RETURN NULL;

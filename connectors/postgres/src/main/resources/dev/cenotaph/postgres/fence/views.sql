@@ -50,11 +50,9 @@ BEGIN
   PERFORM set_config('cenotaph.changing', '', true);
 END $$;
 
--- A change to a role can open a view too, and fires no event trigger. No policy runs for a read through that view, but
--- the planner works out the constant expressions in a table's statistics, whoever reads it. So this runs for each plan,
--- and fails one that has come through such a view. Until it has found one, it locks none of Cenotaph's tables.
-CREATE OR REPLACE FUNCTION cenotaph_private.refuse_open_views() RETURNS boolean IMMUTABLE LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off AS $$
+-- An open view on which a process has a lock, if there is one. Until it has found one, it locks none of Cenotaph's tables.
+CREATE OR REPLACE FUNCTION cenotaph_private.open_view_of(process integer) RETURNS oid LANGUAGE plpgsql
+SET jit = off SET enable_seqscan = off AS $$
 DECLARE
   suspect oid;
 BEGIN
@@ -68,11 +66,41 @@ BEGIN
       AND has_any_column_privilege(u.oid, suspect, 'SELECT')) OR EXISTS (
       SELECT FROM pg_depend JOIN pg_rewrite r ON r.oid = objid AND ev_class <> suspect
       WHERE refclassid = 'pg_class'::regclass AND refobjid = suspect AND classid = 'pg_rewrite'::regclass));
-    CONTINUE WHEN NOT (cenotaph_private.caller_is_bound() AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = suspect));
+    CONTINUE WHEN NOT EXISTS (SELECT FROM pg_locks WHERE pid = process AND relation = suspect);
     IF EXISTS (SELECT FROM cenotaph_private.open_view WHERE relation = suspect AND privilege = 'SELECT') THEN
-      PERFORM cenotaph_private.refuse_view(suspect);
+      RETURN suspect;
     END IF;
   END LOOP;
+  RETURN NULL;
+END $$;
+
+-- Whether this transaction has a lock on a view of the team's, or on a relation that its snapshot lacks.
+CREATE OR REPLACE FUNCTION cenotaph_private.may_have_read_view() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384 AND (
+    SELECT relkind = 'v' AND relnamespace NOT IN ('cenotaph'::regnamespace, 'cenotaph_private'::regnamespace)
+      AND relnamespace IS DISTINCT FROM to_regnamespace('cenotaph_rules') FROM pg_class WHERE oid = relation) IS NOT FALSE);
+END $$;
+
+-- A change to a role can open a view too, and fires no event trigger. No policy runs for a read through that view, but
+-- the planner works out the constant expressions in a table's statistics, whoever reads it. So this runs for each plan,
+-- and fails one that has come through such a view. The planner goes by the newest roles, which a transaction that keeps
+-- its snapshot can read only through the link.
+CREATE OR REPLACE FUNCTION cenotaph_private.refuse_open_views() RETURNS boolean IMMUTABLE LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  open oid;
+BEGIN
+  IF NOT cenotaph_private.caller_is_bound() THEN
+    RETURN true;
+  END IF;
+  open := cenotaph_private.open_view_of(pg_backend_pid());
+  IF open IS NULL AND current_setting('transaction_isolation') NOT LIKE 'read %committed' AND cenotaph_private.may_have_read_view() THEN
+    open := CASE WHEN NOT cenotaph_private.attaching() THEN cenotaph_private.ask_anew('open view', to_jsonb(pg_backend_pid())) END;
+  END IF;
+  IF open IS NOT NULL THEN
+    PERFORM cenotaph_private.refuse_view(open);
+  END IF;
   RETURN true;
 END $$;
 

@@ -13,29 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The right behaviour, where the known issues say that none of the fence's code runs in time. */
 class BeyondTheFenceTest extends AttachedBank {
-  @Test
-  void anOlderSnapshotGetsNoErasedRowThroughAViewThatARoleHasOpened() throws Exception {
-    server.sql(
-        """
-        CREATE ROLE viewer; GRANT SELECT ON notes TO viewer; REVOKE ALL ON notes FROM app;
-        CREATE VIEW bodies AS SELECT body FROM notes; ALTER VIEW bodies OWNER TO viewer;
-        GRANT SELECT ON bodies TO app""");
-    fence("ann", 2);
-    sql(app, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-    server.sql("ALTER ROLE viewer BYPASSRLS");
-
-    List<String> seen = sql(app, "TABLE bodies");
-
-    expectedToFail("open-5", () -> assertThat(seen).doesNotContain("note on ann"));
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
         "DECLARE held CURSOR WITH HOLD FOR SELECT body FROM notes",
         "BEGIN; DECLARE held CURSOR FOR SELECT body FROM notes ORDER BY body DESC; MOVE held"
       })
-  void aCursorGivesNoErasedRow(String declaration) throws Exception {
+  void aCursorThatHasCopiedItsRowsGivesNoErasedOne(String declaration) throws Exception {
     sql(app, declaration);
     erase("ann");
 

@@ -82,6 +82,27 @@ class ViewsTest extends AttachedBank {
     assertThat(sql(app, "EXECUTE read")).containsExactly("note on bo");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void alsoInATransactionThatBeganEarlier(boolean beforeTheViewToo) throws Exception {
+    String view = OPEN.replace(";", "; ALTER VIEW jotter OWNER TO writer;");
+    String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+    server.sql("DROP ROLE IF EXISTS writer; CREATE ROLE writer; GRANT SELECT ON notes TO writer");
+    fence("ann", 2);
+    if (beforeTheViewToo) {
+      sql(app, begin);
+      server.sql(view);
+    } else {
+      server.sql(view);
+      sql(app, begin);
+    }
+    assertThat(sql(app, "TABLE jotter")).containsExactly("note on bo");
+
+    server.sql("ALTER ROLE writer BYPASSRLS");
+
+    assertFails("42501", app, "SELECT body FROM jotter");
+  }
+
   @Test
   void soIsOneThatAMembershipHasOpenedInARestoredDatabase() throws Exception {
     server.sql("CREATE ROLE auditors BYPASSRLS;" + OPEN.replace("TO app", "TO auditors"));

@@ -145,6 +145,14 @@ class SharedRowGuardTest extends AttachedBank {
   }
 
   @Test
+  void norIsOneThatWasBeingRead() throws Exception {
+    sql(app, "BEGIN; DECLARE early SCROLL CURSOR FOR SELECT * FROM gifts; MOVE ALL FROM early");
+    completeAnnsErasure();
+
+    assertFails("40001", app, "FETCH BACKWARD ALL FROM early");
+  }
+
+  @Test
   void norOnceAnotherAgentHasTakenOver() throws Exception {
     fence("ann", 2);
     claim();
