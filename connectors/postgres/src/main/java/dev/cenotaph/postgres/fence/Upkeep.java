@@ -77,27 +77,44 @@ final class Upkeep {
         "zzz_cen_columns",
         "AFTER UPDATE OF %s ON %s FOR EACH ROW WHEN (false) EXECUTE FUNCTION cenotaph_private.nothing()"
             .formatted(Quote.list(linking, Column::sql), Scripts.MEMBER));
-    List<Column> keys = numberedKeys(schema, table);
+    List<KeyCheck> keys = keyChecks(schema, table);
     if (!keys.isEmpty()) {
       // It sorts before zzz_cen_moved, so it can tell a row that comes from another partition.
       triggers.put(
           "zzz_cen_key",
           "AFTER INSERT ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION cenotaph_private.nothing()"
-              .formatted(Scripts.MEMBER, Quote.any(keys, key -> refuseSkipped(table, key))));
+              .formatted(Scripts.MEMBER, Quote.any(keys, KeyCheck::call)));
       triggers.put(
           "zzz_cen_key_changed",
           "AFTER UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION cenotaph_private.nothing()"
-              .formatted(Scripts.MEMBER, Quote.any(keys, key -> refuseIfChanged(table, key))));
+              .formatted(Scripts.MEMBER, Quote.any(keys, KeyCheck::ifChanged)));
     }
     if (Retention.of(schema).mayKeep(table)) {
       triggers.put(
           "zzz_cen_cascade",
           """
-          BEFORE DELETE ON %s FOR EACH ROW
+          BEFORE UPDATE OR DELETE ON %s FOR EACH ROW
           WHEN (pg_trigger_depth() > 0 AND NOT cenotaph.sweeping()) EXECUTE FUNCTION %s()"""
               .formatted(Scripts.MEMBER, table.object("stop_cascade")));
     }
     return triggers;
+  }
+
+  /** A call that fails if the new row may not have its values in these columns. */
+  private record KeyCheck(List<Column> key, String call) {
+    String ifChanged() {
+      return "(NOT %s AND %s)".formatted(Scripts.same(key), call);
+    }
+  }
+
+  private static List<KeyCheck> keyChecks(Schema schema, PersonalTable table) {
+    return Stream.concat(
+            numberedKeys(schema, table).stream().map(key -> refuseSkipped(table, key)),
+            schema.linksTo(table).stream()
+                .filter(link -> link instanceof Link.Parent && link.choice().reuse() == Reuse.NEVER)
+                .map(Upkeep::refuseSwept))
+        .distinct()
+        .toList();
   }
 
   /** The subjects' ids and joined keys that a sequence could give out. */
@@ -115,14 +132,24 @@ final class Upkeep {
         .toList();
   }
 
-  private static String refuseIfChanged(PersonalTable table, Column key) {
-    return "(%s IS DISTINCT FROM %s AND %s)"
-        .formatted(key.in("NEW"), key.in("OLD"), refuseSkipped(table, key));
+  private static KeyCheck refuseSkipped(PersonalTable table, Column key) {
+    return new KeyCheck(
+        List.of(key),
+        "cenotaph_private.refuse_skipped(%s, %s, %s, %s)"
+            .formatted(table.id, Quote.text(key.name()), key.in("NEW"), Owners.of(table, "NEW")));
   }
 
-  private static String refuseSkipped(PersonalTable table, Column key) {
-    return "cenotaph_private.refuse_skipped(%s, %s, %s, %s)"
-        .formatted(table.id, Quote.text(key.name()), key.in("NEW"), Owners.of(table, "NEW"));
+  private static KeyCheck refuseSwept(Link.Join link) {
+    List<Column> key = link.targetColumns();
+    return new KeyCheck(
+        key,
+        "cenotaph_private.refuse_swept(%s, ARRAY[%s]::name[], %s, %s, %s)"
+            .formatted(
+                link.target().id,
+                Quote.list(key, column -> Quote.text(column.name())),
+                key.stream().anyMatch(column -> column.type().equals("uuid")),
+                link.targetKey("NEW"),
+                Owners.of(link.target(), "NEW")));
   }
 
   /** A rule's statements cannot be told from the sweep's own, so then it watches those too. */

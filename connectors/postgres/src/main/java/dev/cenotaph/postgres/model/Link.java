@@ -139,19 +139,28 @@ public sealed interface Link {
 
     /** The row's key, as the record of swept keys has it. */
     default String digest(String row) {
-      return digest(pair -> pair.own.in(row));
-    }
-
-    private String digest(Function<Pair, String> side) {
-      List<Pair> inOrder =
-          pairs().stream().sorted(Comparator.comparing(pair -> pair.other.name())).toList();
-      return "cenotaph_private.digest(ROW(%s))"
-          .formatted(Quote.list(inOrder, pair -> pair.type.canonical(side.apply(pair))));
+      return digestOf(key(pair -> pair.own.in(row)));
     }
 
     /** The same for the key of a row of the target. */
     default String targetDigest(String targetRow) {
-      return digest(pair -> pair.other.in(targetRow));
+      return digestOf(targetKey(targetRow));
+    }
+
+    /** That key before it is digested. */
+    default String targetKey(String targetRow) {
+      return key(pair -> pair.other.in(targetRow));
+    }
+
+    private static String digestOf(String key) {
+      return "cenotaph_private.digest(" + key + ")";
+    }
+
+    private String key(Function<Pair, String> side) {
+      List<Pair> inOrder =
+          pairs().stream().sorted(Comparator.comparing(pair -> pair.other.name())).toList();
+      return "ROW(%s)"
+          .formatted(Quote.list(inOrder, pair -> pair.type.canonical(side.apply(pair))));
     }
 
     /** The columns that its {@code where} tests. */

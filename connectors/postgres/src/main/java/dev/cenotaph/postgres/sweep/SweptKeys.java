@@ -22,8 +22,8 @@ import java.util.Set;
  * <ul>
  *   <li>{@code key}: one that a join goes by, and that will lead to no owner.
  *   <li>{@code cleared}: the primary key of a row that stays, with columns that must stay empty.
- *   <li>{@code unlinked}: the primary key of a row that only its stamp tied to its owner. A late
- *       copy of it would be nobody's.
+ *   <li>{@code unlinked}: the primary key of a row that only its stamp tied to its owner, or that
+ *       could have been nobody's before it moved. A late copy of it would be nobody's.
  * </ul>
  */
 final class SweptKeys {
@@ -61,7 +61,7 @@ final class SweptKeys {
 
   /** Whether a row of the table that still has its link can be deleted with no record. */
   static boolean none(Schema schema, PersonalTable table) {
-    return joined(schema, table).isEmpty();
+    return !table.moves() && joined(schema, table).isEmpty();
   }
 
   private static Set<String> joined(Schema schema, PersonalTable table) {
@@ -106,7 +106,7 @@ final class SweptKeys {
               "NOT (%s OR %s)"
                   .formatted(
                       Fates.stays(table, "t", GOING),
-                      Quote.any(table.owningLinks(), link -> link.present("t")))));
+                      table.moves() ? "false" : Quote.any(table.owningLinks(), link -> link.present("t")))));
     }
     return keys;
   }

@@ -67,6 +67,45 @@ BEGIN
     coalesce(cenotaph_private.carried(cenotaph_private.subject_of(owner)), cenotaph_private.generation_of(owner)));
 END $$;
 
+-- Whether no join expects this key of a table to be reused. A table's swept keys do not say which columns they were in.
+-- So every join to it must go by these, unless the key has a UUID, which no other key has by chance.
+CREATE OR REPLACE FUNCTION cenotaph_private.is_never_reused(table_id integer, key_columns name[], has_uuid boolean)
+RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT bool_and(link ->> 'kind' = 'PARENT'
+        AND CASE WHEN joined <@ key_columns AND joined @> key_columns THEN link ->> 'reuse' = 'never' ELSE has_uuid END)
+      FROM cenotaph.attached keyed, cenotaph.attached a, jsonb_array_elements(a.rule -> 'links') link,
+        LATERAL (SELECT array_agg(value::name) FROM jsonb_each_text(nullif(link #> '{via,on}', 'null'))) pairs (joined)
+      WHERE keyed.id = table_id AND joined IS NOT NULL
+        AND keyed.relation = CASE link ->> 'kind' WHEN 'PARENT' THEN to_regclass(link #>> '{via,table}') ELSE a.relation END);
+END $$;
+
+-- Refuses a row that would take such a key from the erased subject who had it. It is the condition of a trigger that
+-- never runs, so the row has been judged already.
+CREATE OR REPLACE FUNCTION cenotaph_private.refuse_swept(table_id integer, key_columns name[], has_uuid boolean, key anyelement, owners text[])
+RETURNS boolean STRICT LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  former text;
+BEGIN
+  IF cenotaph_private.any_swept(table_id, 'key') AND key IS NOT NULL THEN
+    former := cenotaph_private.answer('swept key', jsonb_build_array(table_id, 'key', encode(cenotaph_private.digest(key), 'hex')));
+  END IF;
+  IF former IS NULL THEN
+    RETURN false;
+  ELSIF cenotaph_private.subject_of(former) IN (SELECT cenotaph_private.subject_of(o) FROM unnest(owners) o WHERE o <> '?')
+      OR (owners = '{?}' AND cenotaph_private.carried(cenotaph_private.subject_of(former)) IS NOT NULL)
+      -- The anonymized row itself may change partitions, or be restored.
+      OR (owners = '{}' AND (current_setting('cenotaph.moving_' || table_id, true) <> '' OR NOT cenotaph_private.caller_is_bound()))
+      OR cenotaph_private.is_never_reused(table_id, key_columns, has_uuid) IS NOT TRUE THEN
+    RETURN false;
+  END IF;
+  -- A row that names nobody else is most likely a late copy of the swept one.
+  PERFORM cenotaph_private.refuse_late(former) WHERE owners <@ '{?}';
+  PERFORM cenotaph_private.audit_owner(nullif(owners[1], '?'), 'key_in_use', table_id);
+  RAISE 'cenotaph: this % was that of an erased subject''s row', array_to_string(key_columns, ' and ')
+    USING ERRCODE = 'CE004', HINT = 'Fetch a new key, and retry. If keys are used twice on purpose, say so in each join''s "reused".';
+END $$;
+
 -- Whether a foreign key of these columns is checked at the end of each statement.
 CREATE OR REPLACE FUNCTION cenotaph_private.is_checked_at_once(part oid, columns name[]) RETURNS boolean STABLE
 LANGUAGE plpgsql AS $$

@@ -97,6 +97,29 @@ class KeptRowGuardTest extends AttachedBank {
     assertThat(server.sql("SELECT id FROM checks")).contains("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE SET NULL", "DELETE SET DEFAULT", "UPDATE SET NULL"})
+  void noKeysActionTakesAValueFromOne(String action) throws Exception {
+    add(
+        """
+        CREATE TABLE drugs (id int PRIMARY KEY, code int UNIQUE); COMMENT ON TABLE drugs IS 'cenotaph: impersonal';
+        CREATE TABLE doses (who text, drug int REFERENCES drugs ON %s, day date, code int REFERENCES drugs (code) ON UPDATE CASCADE);
+        INSERT INTO drugs VALUES (1, NULL), (2, NULL), (3, 3);
+        INSERT INTO doses VALUES ('cy', 1, now(), 3), ('cy', 2, '2000-01-01', NULL), ('di', 2, now(), NULL)"""
+            .formatted(action),
+        """
+        {"name": "public.doses", "subject": "who", "keep": {"for": "5 years", "from": "day", "why": "law"}}""");
+    fence("cy", 2);
+    String change = action.startsWith("DELETE") ? "DELETE FROM drugs" : "UPDATE drugs SET id = -id";
+
+    assertFails(REFUSED, app, change + " WHERE id = 1");
+    sql(app, change + " WHERE id = 2");
+    sql(app, "UPDATE drugs SET code = 4 WHERE id = 3");
+
+    assertThat(server.sql("SELECT concat(who, drug, code) FROM doses"))
+        .containsExactlyInAnyOrder("cy14", "cy", "di");
+  }
+
   @Test
   void noCascadeDeletesAKeptRowThatItsCauserCannotSee() throws Exception {
     add(

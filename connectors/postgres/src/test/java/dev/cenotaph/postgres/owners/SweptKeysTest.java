@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cenotaph.postgres.AttachedBank;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A late write under a key whose row has been swept is refused in its subject's name. */
@@ -51,6 +52,74 @@ class SweptKeysTest extends AttachedBank {
         .noneMatch(row -> row.contains("name"));
     sql(app, "UPDATE profiles SET invited_by = 'a stranger'");
     sql(app, save + "INSERT INTO accounts VALUES ('cy', 'name of ann')");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          uuid; md5('%s')::uuid; {"x": "x"}
+          text; '%s'; {"x": "x"}
+          int; %s; {"x": "x", "y": "y"}
+          """)
+  void aKeyOfAnyTypeThatIsNeverReusedGoesToNobodyElse(String type, String value, String on)
+      throws Exception {
+    add(
+        """
+        CREATE TABLE trips (x %1$s UNIQUE, y int DEFAULT 0, who text, UNIQUE (x, y));
+        CREATE TABLE legs (x %1$s, y int DEFAULT 0); INSERT INTO trips VALUES (%2$s, 0, 'ann'), (NULL, 0, 'ann')"""
+            .formatted(type, value.formatted(1)),
+        """
+        {"name": "public.trips", "subject": "who"},
+        {"name": "public.legs", "via": {"table": "public.trips", "on": %s, "reused": "never"}}"""
+            .formatted(on));
+    erase("ann");
+    String swept = value.formatted(1);
+
+    assertFails("CE001", app, "INSERT INTO trips VALUES (" + swept + ", 0, NULL)");
+    assertFails("CE004", app, "INSERT INTO trips VALUES (" + swept + ", 0, 'bo')");
+    sql(app, "INSERT INTO trips VALUES (" + value.formatted(2) + ", 0, 'bo')");
+    assertFails("CE004", app, "UPDATE trips SET x = " + swept);
+    sql(app, "INSERT INTO trips VALUES (NULL, 0, 'bo')");
+
+    fence("ann", 3);
+    sql(app, "INSERT INTO trips VALUES (" + swept + ", 0, 'ann', 3)");
+  }
+
+  @Test
+  void norDoesAUuidThoughOthersJoinByAnotherKey() throws Exception {
+    add(
+        """
+        CREATE TABLE trips (id uuid PRIMARY KEY, code text UNIQUE, who text);
+        CREATE TABLE legs (trip uuid); CREATE TABLE mails (code text);
+        INSERT INTO trips VALUES (md5('1')::uuid, 'a', 'ann')""",
+        """
+        {"name": "public.trips", "subject": "who"},
+        {"name": "public.legs", "via": {"table": "public.trips", "on": {"trip": "id"}}},
+        {"name": "public.mails", "via": {"table": "public.trips", "on": {"code": "code"}}}""");
+    erase("ann");
+
+    assertFails("CE004", app, "INSERT INTO trips VALUES (md5('1')::uuid, 'b', 'bo')");
+    sql(app, "INSERT INTO trips VALUES (md5('2')::uuid, 'a', 'bo')");
+  }
+
+  @Test
+  void aClaimedRowDoesNotComeBackAsAGuests() throws Exception {
+    add(
+        """
+        CREATE TABLE orders (id int PRIMARY KEY, who text, street text);
+        INSERT INTO orders SELECT n, NULL, 'Elm' FROM generate_series(1, 9) n""",
+        "{\"name\": \"public.orders\", \"subject\": \"who\", \"moves\": true}");
+    sql(app, "UPDATE orders SET who = 'ann'");
+    fence("ann", 2);
+    while (sweep("ann", 4) > 0) {}
+
+    for (int id = 1; id <= 9; id++) {
+      assertFails("CE001", app, "INSERT INTO orders VALUES (" + id + ", NULL, 'Elm')");
+    }
+    sql(app, "INSERT INTO orders VALUES (10, NULL, 'a guest''s')");
   }
 
   @Test

@@ -32,12 +32,21 @@ BEGIN
 END ${quote};
 
 -- A foreign key's cascade passes beneath row-level security, and so reaches kept rows that its causer cannot see.
+-- So does its SET NULL or SET DEFAULT. A row that follows a changed key loses nothing.
 CREATE OR REPLACE FUNCTION ${stop_cascade}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS ${quote}
+DECLARE
+  context text;
 BEGIN
+  IF TG_OP = 'UPDATE' THEN
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    IF split_part(context, chr(10), 2) !~ 'UPDATE .* = (NULL|DEFAULT) WHERE [$]1.* OPERATOR[(]' THEN
+      RETURN NEW;
+    END IF;
+  END IF;
   IF NOT ${old_shows} THEN
     IF cenotaph_private.caller_is_bound() AND ${kept} THEN
-      RAISE 'cenotaph: this would delete an erased subject''s row of %, which is hidden and must be kept', TG_RELID::regclass
+      RAISE 'cenotaph: this would % an erased subject''s row of %, which is hidden and must be kept', lower(TG_OP), TG_RELID::regclass
         USING ERRCODE = 'dependent_objects_still_exist', HINT = 'Leave the row that it refers to until its time is up.';
     END IF;
   ELSIF cenotaph_private.snapshot_is_old() AND cenotaph_private.caller_is_bound() THEN
@@ -45,7 +54,7 @@ BEGIN
       PERFORM cenotaph_private.refuse_losing_kept(TG_RELID::regclass::text);
     END IF;
   END IF;
-  RETURN OLD;
+  RETURN CASE TG_OP WHEN 'UPDATE' THEN NEW ELSE OLD END;
 END ${quote};
 
 -- Puts one owner in the place of another, in every stamp.
