@@ -21,6 +21,7 @@ public final class SharedScripts {
           "link",
           "judge",
           "tables",
+          "choices",
           "copies",
           "owners",
           "stamping",

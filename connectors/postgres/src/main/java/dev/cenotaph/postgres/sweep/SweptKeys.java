@@ -106,7 +106,9 @@ final class SweptKeys {
               "NOT (%s OR %s)"
                   .formatted(
                       Fates.stays(table, "t", GOING),
-                      table.moves() ? "false" : Quote.any(table.owningLinks(), link -> link.present("t")))));
+                      table.moves()
+                          ? "false"
+                          : Quote.any(table.owningLinks(), link -> link.present("t")))));
     }
     return keys;
   }

@@ -118,6 +118,8 @@ DECLARE
   code text[];
   known text[] COLLATE "C";
   doubtful text[];
+  worded text[];
+  fresh text[] COLLATE "C";
 BEGIN
   SELECT array_agg(attname), string_agg(format(CASE atttypid WHEN 'tsvector'::regtype THEN 'strip(t.%I)' ELSE 't.%I' END, attname)
     || '::text COLLATE "C"', ', ') INTO names, fields FROM pg_attribute
@@ -141,17 +143,25 @@ BEGIN
         (SELECT string_agg(c.new, ' ') FROM unnest(olds, news) c (old, new) WHERE c.old = c.new AND c.new <> 'true'));
     END IF;
     CONTINUE WHEN change.is_generated AND cenotaph_private.leaves_default(change.name, array_to_string(code, ';'));
-    IF NOT (cenotaph_private.words(replace(replace(replace(change.new,
-          pg_catalog.now()::text, ''), to_json(pg_catalog.now()) #>> '{}', ''), current_date::text, ''))
-        <@ (known || cenotaph_private.words(change.old) || cenotaph_private.own_words(ARRAY[change.by_default]))
-        OR cenotaph_private.lessens_total(change.name, cenotaph_private.amount(change.type, change.old),
-          cenotaph_private.amount(change.type, change.new), array_to_string(code, ';'))) THEN
+    fresh := cenotaph_private.minus(cenotaph_private.words(replace(replace(replace(change.new,
+        pg_catalog.now()::text, ''), to_json(pg_catalog.now()) #>> '{}', ''), current_date::text, '')),
+      cenotaph_private.words(change.old) || cenotaph_private.own_words(ARRAY[change.by_default]));
+    CONTINUE WHEN fresh = '{}' OR cenotaph_private.lessens_total(change.name, cenotaph_private.amount(change.type, change.old),
+      cenotaph_private.amount(change.type, change.new), array_to_string(code, ';'));
+    IF fresh <@ known THEN
+      worded := worded || change.place;
+    ELSE
       doubtful := doubtful || change.place;
     END IF;
   END LOOP;
-  IF doubtful IS NOT NULL AND NOT may_be_history THEN
-    RAISE 'a trigger would write what may be an erased value into %. Change the trigger, or have a rule clear the column. If it gets nothing personal, put that name in "accept", and attach again',
+  IF doubtful IS NOT NULL AND may_be_history THEN
+    RETURN false;
+  ELSIF worded IS NOT NULL AND cenotaph_private.chooses_by_erased(code, CASE WHEN NOT is_new THEN part END) THEN
+    doubtful := doubtful || worded;
+  END IF;
+  IF doubtful IS NOT NULL THEN
+    RAISE 'a trigger would write what may be an erased value, or may be picked by one, into %. Change the trigger, or have a rule clear the column. If it gets nothing personal, put that name in "accept", and attach again',
       array_to_string(doubtful, ' and ');
   END IF;
-  RETURN doubtful IS NULL;
+  RETURN true;
 END $$;

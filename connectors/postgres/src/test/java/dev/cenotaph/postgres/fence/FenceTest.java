@@ -158,15 +158,14 @@ class FenceTest extends AttachedBank {
     assertThat(count("ann")).isEqualTo(62);
   }
 
-  /** A boundary, not a wish: a cursor is one statement, and it began before the erasure. */
   @Test
-  void aCursorThatIsBeingReadGoesOnButANewOneMeetsTheFence() throws Exception {
+  void aCursorThatIsBeingReadMeetsTheFenceAsANewOneDoes() throws Exception {
     sql(app, "BEGIN; DECLARE early CURSOR FOR SELECT id FROM payments WHERE customer = 'ann'");
     sql(app, "FETCH 1 FROM early");
     fence("ann", 2);
     sql(app, "DECLARE late CURSOR FOR SELECT id FROM payments WHERE customer = 'ann'");
 
-    assertThat(sql(app, "FETCH 5 FROM early")).hasSize(5);
+    assertThat(sql(app, "FETCH 5 FROM early")).isEmpty();
     assertThat(sql(app, "FETCH 5 FROM late")).isEmpty();
   }
 

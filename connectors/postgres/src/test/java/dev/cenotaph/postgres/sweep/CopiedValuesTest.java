@@ -1,8 +1,10 @@
 package dev.cenotaph.postgres.sweep;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cenotaph.postgres.AttachedBank;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +85,55 @@ class CopiedValuesTest extends AttachedBank {
     assertRefused("public.tickets." + change.substring(0, change.indexOf(' ')));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "IF OLD.secret THEN UPDATE tickets SET news = 'vip' WHERE id = 1; END IF",
+        "UPDATE tickets SET news = CASE WHEN OLD.name ~ 'Debt' THEN 'poor' ELSE 'rich' END WHERE id = 1",
+        "UPDATE tickets SET news = (ARRAY['small', 'large'])[OLD.size / 300] WHERE id = 1",
+        "UPDATE tickets SET news = 'vip' WHERE id = 1 AND to_jsonb(OLD) ->> 'state' = 'closed'",
+        "DECLARE f files; BEGIN f := OLD; UPDATE tickets SET news = 'vip' WHERE id = 1 AND f.secret; END"
+      })
+  void soDoesAWordThatIsPickedByOne(String statement) throws Exception {
+    afterDelete(statement);
+    assertRefused("public.tickets.news");
+  }
+
+  @Test
+  void alsoByOneInAnotherTable() throws Exception {
+    trigger(
+        "BEFORE UPDATE ON tickets",
+        "IF EXISTS (SELECT FROM files WHERE secret) THEN NEW.news := 'vip'; END IF; RETURN NEW");
+    assertRefused("public.tickets.news");
+  }
+
+  @Test
+  void alsoByTheTriggersOwnCondition() throws Exception {
+    trigger(
+        "AFTER DELETE ON files",
+        "WHEN (OLD.secret)",
+        "UPDATE tickets SET news = 'vip' WHERE id = OLD.ticket; RETURN NULL");
+    assertRefused("public.tickets.news");
+  }
+
+  @Test
+  void aNoticeThatIsPickedByOneIsNotDroppedAsAHistory() throws Exception {
+    trigger(
+        "AFTER UPDATE ON tickets",
+        "IF OLD.title ~ 'divorce' THEN INSERT INTO offers (who, body) VALUES ('bo', 'Single'); END IF; RETURN NULL");
+    assertRefused("public.offers.body");
+  }
+
+  @Test
+  void soDoesAStepThatIsTakenOnlyForSomeValues() throws Exception {
+    afterDelete("UPDATE tickets SET total = total + 1 WHERE id = OLD.ticket AND OLD.secret");
+    fence("ann", 2);
+
+    Throwable refusal = catchThrowable(() -> sweep("ann", 1000));
+
+    expectedToFail("table-2", () -> assertThat(refusal).isNotNull());
+  }
+
   @Test
   void soDoesOneInALiveSubjectsNewRow() throws Exception {
     afterDelete("INSERT INTO offers (who, body) VALUES ('bo', OLD.name)");
@@ -160,6 +211,18 @@ class CopiedValuesTest extends AttachedBank {
   }
 
   @Test
+  void soIsAWordBesideATotalAndAHistory() throws Exception {
+    afterDelete(
+        """
+        INSERT INTO offers (who, body) VALUES ('ann', to_jsonb(OLD));
+        IF TG_OP = 'DELETE' OR OLD.name IS DISTINCT FROM NEW.name THEN
+          UPDATE tickets SET total = total - OLD.size, news = 'File removed' WHERE id = OLD.ticket AND news <> 'closed';
+        END IF""");
+    erase("ann");
+    assertThat(sql(app, "SELECT news FROM tickets WHERE id = 1")).containsExactly("File removed");
+  }
+
+  @Test
   void soIsABalanceThatRisesAndFallsOverSeveralBatches() throws Exception {
     trigger(
         "AFTER INSERT OR DELETE ON files",
@@ -230,10 +293,14 @@ class CopiedValuesTest extends AttachedBank {
   }
 
   private void trigger(String event, String body) throws Exception {
+    trigger(event, "", body);
+  }
+
+  private void trigger(String event, String condition, String body) throws Exception {
     server.sql(
         """
         CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; END $$;
-        CREATE TRIGGER note %s FOR EACH ROW EXECUTE FUNCTION note()"""
-            .formatted(body, event));
+        CREATE TRIGGER note %s FOR EACH ROW %s EXECUTE FUNCTION note()"""
+            .formatted(body, event, condition));
   }
 }
