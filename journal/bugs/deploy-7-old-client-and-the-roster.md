@@ -22,6 +22,18 @@ None was built, since each costs today's apps more than the bug costs an app of 
 | Keep the store's first nodes in the file | The file would name drained nodes, and lack the ones that serve. |
 | Hide the roster in a field that old clients ignore | The client of 0.4.0 would suffer the first harm, and the code would exist only for an old program. |
 
+## What was tried
+
+The released clients' own code read a file in which one node was added and one drained.
+
+| The file | 0.3.0 | 0.4.0 |
+|---|---|---|
+| With `roster` | Refuses the field | Finds the three present nodes |
+| Without it | `No node is named ledger-0` | The same |
+
+Without the field, the client of 0.4.0 knows only the nodes that a shard was laid out on, until the authority answers. So it needs the field to find a moved shard during an outage, as its manual promises, and 0.3.0 refuses any file that has it.
+Neither program can be changed, so no single file serves both.
+
 ## Test
 
 `GrowthTest.theAppsFileHasNoFieldThatTheOldestClientRefuses` is expected to fail.

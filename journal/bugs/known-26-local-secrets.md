@@ -28,4 +28,7 @@ One hash for each Raft stream or vote. The hook is internal to gRPC, so a new Ra
 ## Why the rest stays open
 
 A caller that sends a bearer token over plain HTTP cannot know who listens. Checking the port's owner first would be a race, and would not reach `curl` or released libraries.
-No process of the cluster can hold the ports once all are stopped. That leaves TLS under `up`. It would work, but it changes every address and needs the CA in every caller, so it breaks each program that follows the manual. That fix remains to be tried.
+No process of the cluster can hold the ports once all are stopped. That leaves TLS under `up`. It would work, but it changes every address and needs the CA in every caller, so it breaks each program that follows the manual.
+
+So no fix keeps those programs working. One that follows the released manual sends its token in plain HTTP to a fixed loopback port, which any account may bind while the node is stopped. None of today's code runs in that exchange.
+Today's own callers could look up who owns the other end of a connection that is already open, which has no race. That was not built, since `curl` and the released libraries would still give away the same tokens.

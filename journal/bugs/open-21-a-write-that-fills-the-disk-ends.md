@@ -22,7 +22,7 @@ Up to 256 MiB of each disk stays unused.
 The first fix had a full primary of three answer 429 and keep its shard ([guard-1](guard-1-a-nearly-full-primary-keeps-its-shard.md)).
 
 A merge of RocksDB or another program can still use up the reserve, and the next checkpoint then ends the node. After a failed flush or sync the engine's state is unknown,
-so going on would mean to close it unsaved and open it again, which is a restart inside the process. That was not built. A ballast file would not help, since the other program would take that room too.
+so going on would mean to close it unsaved and open it again, which is a restart inside the process. That was not built. Retrying only the checkpoint was rejected on paper. Purges, splits and replicas go on as soon as it returns, and the sweep journal ends the node on the same full disk. A ballast file would not help, since the other program would take that room too.
 
 ## Tests
 
