@@ -21,7 +21,7 @@ Agents and hubs are not waited for, since teams start them later.
 
 ## Cost
 
-A cluster whose stores first start more than a day after its first `init` needs that one command. So does one whose clocks are over a day wrong then. So does one that is to start without some of its hosts. No format changes.
+A cluster whose stores first start more than a day after its first `init` needs that one command. So does one whose clocks are over a day wrong then. So does one that is to start without some of its store nodes. A first `up --wait` now waits for the other hosts too ([sync-2](sync-2-a-first-start-waits-in-silence.md)). No format changes.
 
 ## What failed, and what is left
 

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * store that replaces its data starts a new one.
  */
 public final class Participant implements FenceSource {
+  private static final String SYNC_STALLED =
+      "It confirms no write, because most authority members cannot sync their disks. Mend or"
+          + " replace those disks";
+
   static final String GATE_LOOP = "gate";
 
   /** A recent view of the node, for people and metrics. */
@@ -167,11 +171,11 @@ public final class Participant implements FenceSource {
   }
 
   /**
-   * Lets operators see why the store does not serve, or with null that it does. It changes nothing
-   * else.
+   * Lets operators see why the store does not serve, or with null that it has no trouble of its
+   * own. It changes nothing else.
    */
   public void reportTrouble(@Nullable String why) {
-    parts.witness.tell(why == null ? "" : why);
+    parts.witness.tell(why != null ? why : parts.barrier.syncStalled() ? SYNC_STALLED : "");
   }
 
   /**

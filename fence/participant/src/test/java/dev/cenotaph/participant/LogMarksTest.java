@@ -58,6 +58,30 @@ class LogMarksTest extends Scenario {
   }
 
   @Test
+  void theAuthorityIsToldWhileItsDisksHoldUpWrites() {
+    authority.syncedOnlyTo.putAll(Map.of(0, 0L, 1, 0L));
+    node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);
+    var unused = node.logMarks().commitsHeard();
+    assertThat(troubleAfter(6_000)).isEmpty();
+
+    assertThat(troubleAfter(5_000)).contains("cannot sync their disks");
+    pass(60_000);
+    CompletableFuture<Void> latest = node.logMarks().commitsHeard();
+    assertThat(troubleAfter(100)).contains("cannot sync their disks");
+
+    authority.syncedOnlyTo.remove(0);
+    assertThat(troubleAfter(200)).isEmpty();
+    assertThat(latest).isDone();
+  }
+
+  private String troubleAfter(long millis) {
+    pass(millis);
+    node.reportTrouble(null);
+    pass(3_000);
+    return authority.trouble;
+  }
+
+  @Test
   void aQuickSyncIsNoticedAtOnce() {
     authority.syncedOnlyTo.putAll(Map.of(0, 0L, 1, 0L, 2, 0L));
     node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);

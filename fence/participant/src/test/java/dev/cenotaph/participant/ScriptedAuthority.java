@@ -68,6 +68,7 @@ final class ScriptedAuthority implements AuthorityLink {
   final Endorser[] endorsers = {new Endorser(), new Endorser(), new Endorser()};
   int barriersToMembers;
   LogMark committed;
+  String trouble;
   int receiptBatches;
   Positions confirmed = Positions.NONE;
   Positions exempt = Positions.NONE;
@@ -234,6 +235,7 @@ final class ScriptedAuthority implements AuthorityLink {
 
   @Override
   public CompletionStage<AttestReply> attest(int member, Attestation request) {
+    trouble = request.getTrouble();
     return new CompletableFuture<>();
   }
 

@@ -8,7 +8,12 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.protocol.config.NodeSpec;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +37,7 @@ public final class LocalCluster {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_GRACE = Duration.ofSeconds(15);
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final int CONNECT_TIMEOUT_MS = 2000;
 
   private static final Predicate<String> STORES_CLOSED =
       Pattern.compile("cenotaph_stores_closed\\b.* 1(\\.0)?").asMatchPredicate();
@@ -73,6 +79,24 @@ public final class LocalCluster {
    */
   public static LocalCluster attached(Layout layout, Function<String, List<String>> jvmOptions) {
     return new LocalCluster(layout, node -> Jvm.command(layout, node, jvmOptions.apply(node)));
+  }
+
+  /** The nodes on the cluster's other hosts that do not answer. Agents are left out. */
+  public List<String> silentElsewhere() {
+    return layout.cluster().nodes().parallelStream()
+        .filter(node -> !nodes.containsKey(node.name()) && !layout.isAgent(node.name()))
+        .filter(node -> !takesConnections(URI.create(node.http())))
+        .map(NodeSpec::name)
+        .toList();
+  }
+
+  private static boolean takesConnections(URI node) {
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(node.getHost(), node.getPort()), CONNECT_TIMEOUT_MS);
+      return true;
+    } catch (IOException silent) {
+      return false;
+    }
   }
 
   public Layout layout() {

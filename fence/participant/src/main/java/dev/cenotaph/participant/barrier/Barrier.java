@@ -67,6 +67,9 @@ public final class Barrier {
   /** After this, a member that is slower to answer may have the quicker disk. */
   private static final Duration SLOW_SYNC = Duration.ofMillis(40);
 
+  /** By then the writes that wait for the members' disks are failing. */
+  private static final Duration STALLED_SYNC = Duration.ofSeconds(10);
+
   private final Loop loop;
   private final AuthorityLink link;
   private final FenceLog fences;
@@ -102,6 +105,7 @@ public final class Barrier {
   private long rolledBackIn;
 
   private boolean followsMajority;
+  private volatile boolean syncStalled;
 
   public Barrier(
       Loop loop,
@@ -175,6 +179,11 @@ public final class Barrier {
     return since == NOT_WAITING ? Duration.ZERO : Duration.ofNanos(loop.nanos() - since);
   }
 
+  /** Whether the members answer, and their disks keep writes unconfirmed. Any thread may call. */
+  public boolean syncStalled() {
+    return syncStalled;
+  }
+
   /** Whether the authority has said that it is on old disks, and has passed no round since. */
   boolean rolledBack() {
     return rolledBackIn > passed;
@@ -219,9 +228,13 @@ public final class Barrier {
   }
 
   private void spareCommitsAnOutage() {
-    if (lease.bearsOutage(commits.awaitingSync(passed, loop.nanos()).orElse(Duration.ZERO))) {
+    if (lease.bearsOutage(waitedForSync())) {
       commits.releaseAll();
     }
+  }
+
+  private Duration waitedForSync() {
+    return commits.awaitingSync(passed, loop.nanos()).orElse(Duration.ZERO);
   }
 
   /** A member answers without waiting for its disk, so a later round must ask about the sync. */
@@ -253,6 +266,9 @@ public final class Barrier {
   public void tick() {
     loop.checkOnLoop();
     spareCommitsAnOutage();
+    // Silent members are an outage, which has reports of its own.
+    syncStalled =
+        waitedForSync().compareTo(STALLED_SYNC) >= 0 && waitingFor().compareTo(STALLED_SYNC) < 0;
     if (router.needsRoundToAll(passed < sent)) {
       requestOfAll();
     } else if (commits.needsRound()) {
@@ -315,7 +331,7 @@ public final class Barrier {
     }
     riders.board(request);
     commits.board(request, passed == 0);
-    if (commits.awaitingSync(passed, loop.nanos()).orElse(Duration.ZERO).compareTo(SLOW_SYNC) > 0) {
+    if (waitedForSync().compareTo(SLOW_SYNC) > 0) {
       router.sendNextToAll();
     }
     lease.sending(request);

@@ -6,11 +6,11 @@ import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.LogMark;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public final class CommitNews {
   }
 
   private final Map<Integer, Synced> byMember = new HashMap<>();
-  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Set<LogMark> before = ConcurrentHashMap.newKeySet();
   private volatile @Nullable LogMark newest;
   private volatile boolean owed;
@@ -96,8 +96,13 @@ public final class CommitNews {
 
   /** Runs a step once the commits so far, which this round is the first to carry, are heard. */
   void after(long round, long nowNanos, Runnable then) {
-    while (!waiting.isEmpty() && nowNanos - waiting.element().sinceNanos >= FORGET_NANOS) {
-      waiting.remove();
+    // The oldest stays, since it shows how long the wait has lasted.
+    if (!waiting.isEmpty() && nowNanos - waiting.element().sinceNanos >= FORGET_NANOS) {
+      Waiting oldest = waiting.remove();
+      while (!waiting.isEmpty() && nowNanos - waiting.element().sinceNanos >= FORGET_NANOS) {
+        waiting.remove();
+      }
+      waiting.addFirst(oldest);
     }
     LogMark committed = newest;
     waiting.add(new Waiting(round, committed == null ? 0 : committed.getOffset(), nowNanos, then));

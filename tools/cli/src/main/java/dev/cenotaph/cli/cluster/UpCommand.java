@@ -11,9 +11,12 @@ import dev.cenotaph.launcher.Ports;
 import dev.cenotaph.launcher.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +34,8 @@ import picocli.CommandLine.Option;
       "  cenotaph up --dir big --base-port 8000 --topology topology.json"
     })
 public final class UpCommand extends ClusterCommand {
+  private static final int EXPLAIN_AFTER_S = 20;
+
   private record Result(String clusterFile, int nodes, String authority) {}
 
   private record Started(String node, boolean serving) {}
@@ -112,13 +117,28 @@ public final class UpCommand extends ClusterCommand {
     LocalCluster host = localCluster();
     host.startAll();
     if (waitUntilReady) {
+      var later = CompletableFuture.delayedExecutor(EXPLAIN_AFTER_S, TimeUnit.SECONDS);
+      var explained = CompletableFuture.runAsync(() -> explainWait(host), later);
       mention(host.awaitAllReady());
+      explained.cancel(false);
     }
     for (LocalNode node : host.nodes().stream().filter(LocalNode::isRunning).toList()) {
       boolean serving = node.isReady();
       print(
           new Started(node.name(), serving),
           node.name() + (serving ? " is serving." : " is running, and not serving yet."));
+    }
+  }
+
+  private void explainWait(LocalCluster host) {
+    List<String> silent = host.silentElsewhere();
+    if (!silent.isEmpty()) {
+      progress()
+          .println(
+              "Still waiting. These nodes on other hosts do not answer: "
+                  + String.join(", ", silent)
+                  + ". A new cluster serves only once all its hosts have run \"cenotaph up\".");
+      progress().flush();
     }
   }
 
