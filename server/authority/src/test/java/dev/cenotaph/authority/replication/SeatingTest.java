@@ -188,7 +188,14 @@ class SeatingTest {
         IntStream.range(0, 2)
             .anyMatch(
                 attempt -> cluster.fence(1).catchUp().handle((done, why) -> why == null).join());
+    assertThat(served || cluster.replication(1).waiting())
+        .as("only the start-up gate keeps it out")
+        .isTrue();
     KnownBug.expectedToFail("known-24", () -> assertThat(served).isTrue());
+
+    // The dead member's answer is all that the gate lacks.
+    cluster.start(2);
+    Cluster.insist(() -> cluster.fence(1).catchUp());
   }
 
   @Test
