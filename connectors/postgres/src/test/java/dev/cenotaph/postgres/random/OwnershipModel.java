@@ -76,13 +76,20 @@ final class OwnershipModel {
     return copy;
   }
 
-  /** The owners that a row of the earlier model has gained. */
-  Set<Owner> receiversSince(OwnershipModel earlier) {
+  /**
+   * The owners that rows have gained by these links. A new row has gained those of its referrers,
+   * which come after it.
+   */
+  Set<Owner> receiversSince(OwnershipModel earlier, Predicate<Link> by) {
     Set<Owner> receivers = new HashSet<>();
-    for (Row was : earlier.rows) {
-      for (Row now : rows(row -> row.id() == was.id())) {
-        now.table.links.forEach(
-            link -> receivers.addAll(difference(now.owners(link), was.owners(link))));
+    for (Row now : rows) {
+      List<Row> was = earlier.rows(row -> row.id() == now.id());
+      for (Link link : now.table.links.stream().filter(by).toList()) {
+        if (!was.isEmpty()) {
+          receivers.addAll(difference(now.owners(link), was.get(0).owners(link)));
+        } else if (link.kind() == Kind.REFERRER) {
+          receivers.addAll(now.owners(link));
+        }
       }
     }
     return receivers;

@@ -85,7 +85,7 @@ abstract class RandomHistory extends AttachedBank {
     return new Comparison(model, app, admin, store);
   }
 
-  void write() throws Exception {
+  final void write() throws Exception {
     renew();
     Write write = writes.next(model);
     OwnershipModel outcome = write.outcome();

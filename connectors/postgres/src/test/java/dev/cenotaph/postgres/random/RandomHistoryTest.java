@@ -1,6 +1,5 @@
 package dev.cenotaph.postgres.random;
 
-import static com.google.common.collect.Sets.difference;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -19,9 +19,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Writes, erasures, reopenings, new rules, restores and archived partitions, in random order. */
 class RandomHistoryTest extends RandomHistory {
-  /** Moves from before a dump count too, since the agent may not have dated them by then. */
-  private final Set<Owner> receivers = new HashSet<>();
-
   private static final int STEPS = 150;
 
   static LongStream seeds() {
@@ -84,13 +81,6 @@ class RandomHistoryTest extends RandomHistory {
     checkEverything();
   }
 
-  @Override
-  void write() throws Exception {
-    OwnershipModel before = model.begin(false);
-    super.write();
-    receivers.addAll(model.receiversSince(before));
-  }
-
   private void step() throws Exception {
     switch (random.nextInt(75)) {
       case 0, 1, 2 -> erase();
@@ -114,10 +104,17 @@ class RandomHistoryTest extends RandomHistory {
 
   private void restoreAnOlderDump() throws Exception {
     log.add("-- dump");
+    // An agent does this each second. A move that has no date counts as missing from the dump.
+    server.sql("SELECT cenotaph_private.date_moves(0, NULL)");
     server.dump();
     OwnershipModel dumped = model.begin(false);
+    Set<Owner> receivers = new HashSet<>();
+    Set<Owner> named = new HashSet<>();
     for (int i = 0; i < 10; i++) {
+      OwnershipModel before = model.begin(false);
       write();
+      receivers.addAll(model.receiversSince(before, link -> true));
+      named.addAll(model.receiversSince(before, link -> link.kind() == Shape.Kind.SUBJECT));
     }
     erase();
     sweep();
@@ -127,14 +124,15 @@ class RandomHistoryTest extends RandomHistory {
     server.restoreDump();
     claim();
     // The model gives the rows that have moved since the dump back to their former owners.
-    for (String fault : faultDetails()) {
-      if (fault.contains("accept_lost_moves")) {
-        assertThat(difference(model.dead(receivers), dumped.dead(receivers)))
-            .as("erased receivers, for: %s", fault)
-            .isNotEmpty();
-        server.sql(fault.replaceAll(".*(SELECT .*\\)).*", "$1"));
-      }
+    Optional<String> closure =
+        faultDetails().stream().filter(fault -> fault.contains("accept_lost_moves")).findAny();
+    if (closure.isPresent()) {
+      assertThat(model.dead(receivers)).as("erased receivers, for: %s", closure).isNotEmpty();
+      server.sql(closure.get().replaceAll(".*(SELECT .*\\)).*", "$1"));
+    } else {
+      assertThat(model.dead(named)).as("erased receivers, in a database that opens").isEmpty();
     }
+    outcomes.add(closure.isPresent() ? "closed by a restore" : "restore");
     reconnect();
     Map<Integer, Long> generations = new TreeMap<>(model.generations);
     model = dumped;
