@@ -17,6 +17,7 @@ import dev.cenotaph.protocol.v1.Aftermath;
 import dev.cenotaph.protocol.v1.Cut;
 import dev.cenotaph.protocol.v1.EraseRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
+import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.PlaceReport;
 import dev.cenotaph.protocol.v1.PlaceRuling;
 import dev.cenotaph.protocol.v1.ShardTable;
@@ -187,6 +188,26 @@ class SplitStateTest extends CopiesFixture {
 
     assertThat(waitsFor(childs)).isEmpty();
     assertThat(erasure(childs).getFirstCompletedAtMs()).isEqualTo(completedAtMs);
+  }
+
+  /** No copy is exempt from such an erasure, so only the record of the parting keeps its date. */
+  @Test
+  void evenThatOfAnErasureWhichHasLapsedSince() {
+    splitWholly(1);
+    long childs = eraseFor(1, 2);
+    confirmAll(1);
+    long completedAtMs = erasure(childs).getFirstCompletedAtMs();
+    now += 1000;
+    Observation.Builder seen = Observation.newBuilder().setAtMs(now);
+    seen.getFoundBuilder().addFindsBuilder().setPosition(childs).setRows(1);
+    apply(Change.newBuilder().setReceipt(receipt(0).setFrom(copy(0, 1)).addObservations(seen)));
+    assertThat(waitsFor(childs)).isNotEmpty();
+
+    now += 1000;
+    start(onDisk(0, 100).setShards(1));
+    confirmAll(0);
+
+    assertThat(erasure(childs).getFirstCompletedAtMs()).isPositive().isEqualTo(completedAtMs);
   }
 
   @Test
