@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.agent;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -181,6 +182,8 @@ class FailoverTest extends AttachedBank {
         Connection toSecond = second.connect("app")) {
       reach(first);
       long lost = number(toFirst, NEW_USER);
+      // A sequence that is behind what the agent saw would show the loss by itself.
+      second.sql("SELECT setval('users_id_seq', %s, false)".formatted(lost));
       folder = another;
 
       reach(second);
@@ -250,6 +253,20 @@ class FailoverTest extends AttachedBank {
   }
 
   @Test
+  void soIsTheRestoreOfOneTable() throws Exception {
+    server.dump();
+    sql(app, "INSERT INTO notes VALUES ('cy', 'lost')");
+    server.restoreTable("notes");
+    new Attachment(config).attach();
+
+    open();
+
+    assertThat(erase("cy")).isZero();
+    boolean reported = store.engine().mayHaveLostRows();
+    expectedToFail("open-18", () -> assertThat(reported).isTrue());
+  }
+
+  @Test
   void aCommandWaitsForASynchronousStandbyAsAppsDo() throws Exception {
     try (Session command = Session.open(config, line -> {})) {
       List<String> setting = command.transaction(sql -> sql.texts("SHOW synchronous_commit"));
@@ -287,6 +304,22 @@ class FailoverTest extends AttachedBank {
     assertFails("CE001", app, "INSERT INTO items VALUES (" + swept + ")");
     fence("2", 3);
     sql(app, "SELECT cenotaph.carry('2', 3); INSERT INTO carts VALUES (" + swept + ", 2)");
+  }
+
+  @Test
+  void norToARowThatComesBeforeItsParent() throws Exception {
+    addShop();
+    add(
+        "CREATE TABLE boxes (id int PRIMARY KEY, cart int); CREATE TABLE labels (box int)",
+        """
+        {"name": "public.boxes", "via": {"table": "public.carts", "on": {"cart": "id"}}},
+        {"name": "public.labels", "via": {"table": "public.boxes", "on": {"box": "id"}}}""");
+    sql(app, "INSERT INTO carts VALUES (500, 2); INSERT INTO boxes VALUES (7, 500)");
+    erase("2");
+
+    assertFails(
+        "CE001", app, "INSERT INTO boxes VALUES (7, 600); INSERT INTO carts VALUES (600, 1)");
+    sql(app, "INSERT INTO boxes VALUES (8, 600); INSERT INTO carts VALUES (600, 1)");
   }
 
   @Test
