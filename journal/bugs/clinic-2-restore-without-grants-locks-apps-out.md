@@ -23,4 +23,6 @@ One more query after each change to the catalogue.
 
 ## Test
 
-`RestoreOptionsTest`
+`RestoreOptionsTest`.
+
+Each of its two cases was seen to fail without its part of the fix.

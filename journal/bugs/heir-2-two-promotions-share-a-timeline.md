@@ -22,4 +22,7 @@ See there.
 
 ## Test
 
-`FailoverTest.ofTwoServersWithTheSameTimelineTheAgentKeepsToTheOneThatWasServed` and `aSecondPromotionToTheSameTimelineSkipsTheKeysOfTheFirst`
+`FailoverTest.ofTwoServersWithTheSameTimelineTheAgentKeepsToTheOneThatWasServed` and `aSecondPromotionToTheSameTimelineSkipsTheKeysOfTheFirst`.
+
+The first was seen to fail when the term broke no tie. The second passed when the timeline's number decided, because the second server's sequence was also behind what the agent had seen.
+It now advances that sequence first, and was seen to fail.

@@ -44,7 +44,7 @@ lease then ran again for a moment. It now sleeps by a throttled `ANALYZE` of two
 
 Requiring a live session of the agent was rejected. It would close the database at each restart of an only agent, and would miss a paused one.
 
-`LeaseClockTest.alsoIfTheAgentIsDeadAndNobodyLooksUntilTheClockHasCaughtUp` steps a real server's clock with `libfaketime`. It replaces a test that moved the recorded times there and back with no time between, which left nothing to detect.
+`LeaseClockTest.alsoIfTheAgentIsDeadAndNobodyLooksUntilTheClockHasCaughtUp` steps a real server's clock with `libfaketime`. It replaces a test that moved the recorded times there and back with no time between, which left nothing to detect. It was seen to fail with `pg_sleep` in place of the `ANALYZE`.
 
 ## Test
 

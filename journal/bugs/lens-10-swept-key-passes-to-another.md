@@ -22,4 +22,6 @@ Each update of such a table compares its keys once more.
 
 ## Test
 
-`FailoverTest.aSweptKeyGoesToNobodyElseAfterAToolHasSetItsSequenceBack`. Only the tester's script has the row that comes before its parent.
+`FailoverTest.aSweptKeyGoesToNobodyElseAfterAToolHasSetItsSequenceBack` and `norToARowThatComesBeforeItsParent`.
+
+The first was seen to fail without the check of an update, and without that of a row of nobody's. It passed without the check of a row that comes before its parent, so the second was added, which fails then.

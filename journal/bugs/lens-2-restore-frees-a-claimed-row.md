@@ -22,4 +22,6 @@ An app with guests needs an administrator after more restores.
 
 ## Test
 
-`LostMovesTest.soDoesAClaimOfNobodysRowInATableThatDoesNotMove`
+`LostMovesTest.soDoesAClaimOfNobodysRowInATableThatDoesNotMove`.
+
+It was seen to fail when only tables with `moves` recorded a claim.

@@ -22,4 +22,6 @@ Each install takes one more transaction. The acknowledgement of a receiver's era
 
 ## Test
 
-`LostMovesTest.norDoesOneBetweenTheAcknowledgementAndTheSweep` and `aMoveThatCommitsAfterTheFenceCounts`
+`LostMovesTest.norDoesOneBetweenTheAcknowledgementAndTheSweep` and `aMoveThatCommitsAfterTheFenceCounts`.
+
+The first was seen to fail when an install noted no moves, and the second when a sweep noted none.

@@ -22,4 +22,6 @@ None.
 
 ## Test
 
-`LostMovesTest.aPublicationOfAllTablesStopsNoErasure`
+`LostMovesTest.aPublicationOfAllTablesStopsNoErasure`.
+
+It was seen to fail without the replica identity of `cenotaph.new_move`. No test covers that of `cenotaph.skipped_key`.

@@ -23,3 +23,5 @@ One more option.
 ## Test
 
 `ClosedStoresTest.aLostReopeningCanBeRepeatedBeforeAnyStoreSweeps`.
+
+It was seen to fail when closed stores waived every wait.

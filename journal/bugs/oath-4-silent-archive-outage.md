@@ -23,3 +23,5 @@ None.
 ## Test
 
 `ClusterHealthTest.stalledArchivesAreAnOutage`, and on a cluster `TotalLossTest`.
+
+The first was seen to fail without the new trouble. The second, which also covers the way from a stalled archive to that trouble, was not run without the fix.

@@ -22,4 +22,13 @@ After any crash, restore or promotion, no later erasure says `nothing_found`. A 
 
 ## Test
 
-`FailoverTest.goingBackAcrossNoErasureIsALoss` and `PostgresFailoverTest`
+`FailoverTest.goingBackAcrossNoErasureIsALoss` and `PostgresFailoverTest`.
+
+The first was seen to fail when the engine reported no loss. `FailoverTest.soIsTheRestoreOfOneTable` is expected to fail.
+
+## What is left to try
+
+None of this was built. A table that `pg_restore --clean` replaces has a new oid, which the history could remember. But an agent reports a loss only as it takes charge, and an attach can mend the table while it runs.
+So each sweep would have to compare the oids first. A table that is truncated and loaded again looks like an app's own deletes, and nothing can notice that.
+
+A machine that is put back with its memory keeps its run. A count that the agent raises every few seconds, as for services, would notice it.

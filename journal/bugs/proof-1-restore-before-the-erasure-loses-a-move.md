@@ -33,3 +33,5 @@ erasures waits too, and with hundreds nearly all do. While rows move, each secon
 
 `LostMovesTest.aLaterErasureOfTheReceiverWaitsForAnAdministrator`, `theAgentsDiskRemembersThatMoveToo` and `oneAcceptanceCoversTheMovesToErasedAndToLiveSubjects`.
 One check of the first is expected to fail, and so is `aMoveThatNoAgentSawHoldsUpItsReceiversErasureToo`.
+
+The first was seen to fail without the fix, which the mutant `postgres-lost-move-holds-nothing` repeats.

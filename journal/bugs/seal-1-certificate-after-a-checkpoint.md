@@ -23,3 +23,5 @@ While every archive fails, an older erasure that started by itself, as after a g
 ## Test
 
 `CertificateTest.noneCallsAnErasureAcknowledgedThatNoArchiveHas` now makes a checkpoint first.
+
+It was seen to fail when a checkpoint counted as an answer.

@@ -23,3 +23,5 @@ None.
 ## Test
 
 `LostFactsTest.theArchivesMayHaveBeenTheOnlyWitnesses`.
+
+It was seen to fail when every folder counted.

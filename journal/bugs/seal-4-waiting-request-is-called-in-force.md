@@ -23,3 +23,5 @@ None.
 ## Test
 
 `WitnessesTest.norIsARequestThatWaitsCalledSaved`.
+
+It was seen to fail with the message for an ordinary change, and with the words "in force".

@@ -20,4 +20,4 @@ Such a start reads each fence that some copy of the store has yet to cover.
 
 `SplitStateTest.andLeavesItCompleteSinceThatCopySweepsBeforeItServes`. It was seen to fail without the fix.
 
-This fix also keeps the date of a first completion, so the mutant `split-forgets-a-parting` survived. It now removes both safeguards. No test isolates the older one, which may matter only for an erasure that has lapsed.
+This fix also keeps the date of a first completion, so the mutant `split-forgets-a-parting` survived. The older safeguard still matters for an erasure that has lapsed, and that mutant now has such a test. `split-old-data-reopens-erasures` removes this fix.
