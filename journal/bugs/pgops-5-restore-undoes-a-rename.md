@@ -32,7 +32,7 @@ the authority gets that date. A database from before it stays closed until an ad
 Each move costs one more insert. The database keeps a row for each pair of owners until either is erased. A backup is also held if the moved row was made after it, or if it was taken in the second before the move was dated.
 
 A move that is lost before the erasure reaches the database is [proof-1](proof-1-restore-before-the-erasure-loses-a-move.md). A database
-that is attached afresh answers for no earlier move.
+that is attached afresh is [ward-1](ward-1-a-new-attach-forgets-lost-moves.md).
 
 Deleting by a record of the moved rows was rejected, since a row need have no key, and a restore can give its key to another.
 

@@ -19,11 +19,10 @@ import java.util.TreeMap;
  * nobody. Any thread may call.
  */
 final class RecentMoves {
-  /** A database that was attached afresh has a later moves_through_ms. */
   private static final String NOTE_LOST =
       """
       INSERT INTO cenotaph.move_group AS had SELECT id, at_ms, at_ms
-      FROM unnest(?::integer[], ?::bigint[]) known (id, at_ms), cenotaph.history WHERE at_ms > moves_through_ms
+      FROM unnest(?::integer[], ?::bigint[]) known (id, at_ms)
       ON CONFLICT (id) DO UPDATE SET at_ms = excluded.at_ms, lost_ms = excluded.lost_ms WHERE had.at_ms < excluded.at_ms""";
 
   private static final String MAY_BE_THEIRS =

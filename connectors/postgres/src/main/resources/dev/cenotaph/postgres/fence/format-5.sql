@@ -25,10 +25,9 @@ CREATE TABLE cenotaph.history (
   branch text,
   reinstated boolean NOT NULL DEFAULT false,
   run uuid,
-  moves_through_ms bigint NOT NULL
+  moves_through_ms bigint NOT NULL DEFAULT 0
 );
--- A database that is attached afresh answers for no earlier move.
-INSERT INTO cenotaph.history (moves_through_ms) SELECT CASE WHEN node IS NULL THEN cenotaph.now_ms() ELSE 0 END FROM cenotaph.state;
+INSERT INTO cenotaph.history DEFAULT VALUES;
 CREATE UNLOGGED TABLE cenotaph.run (id uuid NOT NULL DEFAULT gen_random_uuid(), epoch bigint NOT NULL, branch text NOT NULL);
 CREATE TABLE cenotaph.new_move (receiver text COLLATE "C" NOT NULL, giver text COLLATE "C" NOT NULL, attached integer NOT NULL);
 CREATE TABLE cenotaph.dated_move (LIKE cenotaph.new_move, at_ms bigint NOT NULL, PRIMARY KEY (receiver, giver, attached));

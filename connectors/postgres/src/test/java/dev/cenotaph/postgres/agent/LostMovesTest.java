@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.protobuf.ByteString;
 import dev.cenotaph.postgres.AttachedBank;
+import dev.cenotaph.postgres.attach.Attachment;
 import dev.cenotaph.protocol.StoreFaults;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores from before an app passed rows to another subject. */
 class LostMovesTest extends AttachedBank {
@@ -99,6 +102,33 @@ class LostMovesTest extends AttachedBank {
 
     assertFails("CE002", app, "TABLE carts");
     assertThat(faultDetails()).anyMatch(fault -> fault.contains("nobody in public.carts"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneFromBeforeTheFirstAttach(boolean erasedFirst) throws Exception {
+    new Attachment(config).detach();
+    server.dump();
+    new Attachment(config).attach();
+    open();
+    sql(app, MOVE);
+    store.check();
+    if (erasedFirst) {
+      erase("cy");
+    }
+    server.restoreDump();
+    new Attachment(config).attach();
+
+    goOnFrom(0);
+    open();
+
+    if (erasedFirst) {
+      assertFails("CE002", connect("app"), READ);
+    } else {
+      assertThatThrownBy(() -> erase("cy")).hasMessageContaining("lost a move");
+    }
+    accept(String.join("", faultDetails()));
+    assertThat(faultDetails()).isEmpty();
   }
 
   @Test
