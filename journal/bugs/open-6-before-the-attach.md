@@ -18,9 +18,16 @@ Each transaction that fences a table also deletes a file, and a standby never go
 `LostFence` has the agent close the tables of a database that has lost its fence. A `detach` leaves a setting on the agent's role, so that a
 forgotten agent does not close a database that was detached on purpose.
 
+A cursor asked about new fences and the lease only at its first row, so it went on giving erased rows. Now a query in a session that has
+a running named cursor checks both for each row. The guard of shared rows treats it as an older snapshot.
+
 ## Cost
 
 Such a restore needs an `attach` before apps work again. It must be loaded by a role that bypasses row-level security.
+
+Each statement looks at its session's cursors once. A cursor's rows, and those of its transaction's other statements, cost several calls each.
+At `REPEATABLE READ`, each row after an erasure costs a question through the second connection. A cursor fails with `40001` at a shared row whose
+owner was erased meanwhile, since it cannot give the row's newer version.
 
 ## What is still open
 
@@ -36,18 +43,21 @@ Two ways round that were weighed. The policy could refuse to run for a cursor, b
 a session's lock by which the agent finds and ends that session. Nothing runs at `CLOSE` to release it, so every erasure would end every
 session that had ever had a cursor. Both break other subjects' work.
 
-A cursor without `WITH HOLD` has an open transaction, which shows in `pg_locks`. That does not help either:
+A sorted cursor without `WITH HOLD` has an open transaction, which shows in `pg_locks`. That does not help either:
 
 | Way | Why it cannot spare ordinary use |
 |---|---|
 | Wait for the transaction | No other session can tell one with a cursor from any other that has read the table, `pg_dump` included. The authority acknowledges once the lease has ended, so waiting would close the database and not hold the acknowledgement. |
 | End the transaction | A report or batch job that walks a table has every subject's rows in its cursor. At 300 erasures a minute, none would last a second. |
-| Have the policy look at the newest fences for each row | It does not run again for rows that the plan has sorted or hashed. For the rest, each row after an erasure would need a second connection, since the cursor's snapshot lacks the fence. |
 
-Once the server has sorted a cursor's rows, it can only give them all or fail. Failing it breaks other subjects' work at every erasure. So a
-cursor counts as one read, which began when it was declared. The table is an argument, and none of its ways was built.
+Once the server has sorted a cursor's rows, it can only give them all or fail. Failing it breaks other subjects' work at every erasure. So such a
+cursor counts as one read. The table is an argument, and neither of its ways was built.
+
+Every statement runs in the protocol's unnamed portal, so a driver that pages through that one cannot be told from a plain query. Nor can an unnamed
+cursor that a function begins to read and then returns be told from the function's own loop. Both count as one read too.
 
 ## Test
 
 `StandbysTest.noCrashTakesOneBackToBeforeAnAttachThoughItIsNotListed` and
 `GoingBackTest.oneFromBeforeItsAttachIsClosedUntilItIsAttachedOrDetached`. Two tests of `BeyondTheFenceTest` are expected to fail.
+`CursorsTest` and `SharedRowGuardTest.norIsOneThatWasBeingRead` cover the cursors that scan. All their cases but `itsTransactionStillWrites` failed without the fix.

@@ -205,11 +205,12 @@ final class OwnershipModel {
     }
     for (ForeignKey key : schema.foreignKeys) {
       for (Row child : rows(each -> each.refersTo(key, row))) {
+        boolean acts = List.of("CASCADE", "SET NULL").contains(key.onDelete());
+        if (acts && !visible(child) && before.fate(child) == ErasureModel.Fate.KEPT) {
+          // Another key's action may first free a row that is kept only for its referrers.
+          (before.keepsByItsOwnRule(child) ? objections : doubts).add(MUST_BE_KEPT);
+        }
         if (key.onDelete().equals("CASCADE")) {
-          if (!visible(child) && before.fate(child) == ErasureModel.Fate.KEPT) {
-            // Another key's action may first free a row that is kept only for its referrers.
-            (before.keepsByItsOwnRule(child) ? objections : doubts).add(MUST_BE_KEPT);
-          }
           delete(child, before);
         } else if (key.onDelete().equals("SET NULL")) {
           // The key's action is not the app's own statement, so the stamp stays.
