@@ -32,10 +32,10 @@ Any other gets what the triggers give it after the erased values have gone.
 A harmless trigger of an unusual kind holds an erasure up until its column is accepted. If it runs for a shared row, reads of that row get
 `40001` meanwhile. Each row that a trigger may have written costs a dynamic query. Sweeps no longer read the erased rows a second time.
 
-## What is still open
+## What came later
 
-A trigger's choice among harmless values can depend on an erased one, as its firing at all does. A live subject's new row can take a foreign
-key from a deleted row, which is how a freed seat is offered on.
+A trigger's choice among harmless values can depend on an erased one. See [table-1](table-1-trigger-picks-a-word.md) and
+[table-2](table-2-trigger-picks-whether-to-write.md).
 
 ## What else was considered
 

@@ -1,4 +1,4 @@
-# Partly open: the guard against a damaged fence was optional
+# The guard against a damaged fence was optional
 
 ## Found by
 
@@ -21,9 +21,13 @@ A read through such a view is also refused, with no agent. The planner works out
 every plan, whether or not a policy applies. So each table with a view gets a statistics object on `refuse_open_views()`. That function fails
 the plan if the session holds a lock on a view that is open to apps. A plan that was made earlier still has the policy in it.
 
+A `REPEATABLE READ` or `SERIALIZABLE` transaction reads the old `pg_roles`, while its planner goes by the new one. So if it holds a lock on a view,
+the guard also asks through the second connection. That covers a view which is newer than the snapshot too.
+
 ## Cost
 
 A server that allows no event triggers cannot be attached. Each plan for a table that has a view runs one more query of the catalogue.
+Such a transaction needs a second connection once it has read a view, and gets `40001` if there is no room for one.
 The guard rests on how the planner works, which PostgreSQL does not promise. `ViewsTest` shows it on versions 15 and 18.
 
 ## What else was considered
@@ -32,16 +36,13 @@ Setting `security_invoker` on every view beforehand takes a view from each reade
 Setting it only where nobody loses would leave those views open, and would have to be undone at later grants. Adding a filter to a view
 changes its definition, which frameworks dump and compare.
 
-## What is still open
+The server has no function that says whether another role bypasses row-level security now, so the first connection cannot find that out.
 
-A `REPEATABLE READ` or `SERIALIZABLE` transaction that began before the change to the role reads the old `pg_roles`, while its planner goes by
-the new one. It passes the guard until the agent closes the view, and for as long as it lasts if the agent may not.
-
-A superuser can also turn the triggers off, which is [known-11](known-11-fence-damaged-with-no-event-trigger.md).
+A superuser can still turn the triggers off, which is [known-11](known-11-fence-damaged-with-no-event-trigger.md).
 
 ## Test
 
 `DriftTest.theEventTriggersAreRequiredThoughNoTableKeepsRows` and `theAgentBindsAViewWhoseOwnerHasComeToBypassTheFence`.
 In `ViewsTest`, `oneThatARoleHasOpenedIsRefusedWithNoAgent` takes the place of the old expected failure, and
 `soIsOneThatAMembershipHasOpenedInARestoredDatabase` failed without the guard.
-`BeyondTheFenceTest.anOlderSnapshotGetsNoErasedRowThroughAViewThatARoleHasOpened` is expected to fail.
+`alsoInATransactionThatBeganEarlier` takes the place of the last expected failure. Both its cases failed without the second question.
