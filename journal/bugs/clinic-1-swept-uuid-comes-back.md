@@ -17,7 +17,8 @@ The fix of [shop-1](shop-1-reset-sequence-reuses-a-key.md) was part of the check
 The check on swept keys stands alone, and takes a key of any type or width that every join calls `never` reused. A key with a UUID is checked even
 if the table is joined by other keys too.
 
-The same copy came back into a table that nothing joins. A sweep now records the primary key of each row that it deletes from a table that moves.
+The same copy came back into a table that nothing joins. A sweep now records the primary key of each row that it deletes from a table that moves,
+unless that is a [natural key](ward-5-freed-seat-cannot-be-made-again.md).
 
 ## Cost
 

@@ -28,6 +28,7 @@ the guard also asks through the second connection. That covers a view which is n
 
 A server that allows no event triggers cannot be attached. Each plan for a table that has a view runs one more query of the catalogue.
 Such a transaction needs a second connection once it has read a view, and gets `40001` if there is no room for one.
+That connection outlasts the commit by a second, so a tester saw 22 of a pool's 24 sessions get `40001` on a nearly full server.
 The guard rests on how the planner works, which PostgreSQL does not promise. `ViewsTest` shows it on versions 15 and 18.
 
 ## What else was considered

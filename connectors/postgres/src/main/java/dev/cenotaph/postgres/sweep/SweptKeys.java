@@ -41,6 +41,14 @@ final class SweptKeys {
   private static final String ROW_DIGEST =
       "SELECT digest FROM cenotaph_private.row_digest_sql(?, ?, ?::bigint::oid) digest WHERE digest IS NOT NULL";
 
+  /** A natural key, such as a seat's number, is given to a row of nobody's again. */
+  private static final String HAS_MADE_UP_KEY =
+      """
+      SELECT EXISTS (SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+        LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+        WHERE conrelid = ?::bigint::oid AND contype = 'p'
+          AND (atttypid = 'uuid'::regtype OR attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ 'nextval[(]'))""";
+
   private SweptKeys() {}
 
   static void record(Sql sql, Schema schema, List<LockedRow> all) throws SQLException {
@@ -97,6 +105,7 @@ final class SweptKeys {
               digest,
               Fates.stays(table, "t", GOING) + " AND " + Fates.marks(table, "t", GOING)));
     }
+    boolean evenIfLinked = table.moves() && sql.holds(HAS_MADE_UP_KEY, table.oid);
     for (String digest : sql.texts(ROW_DIGEST, table.id, "unlinked", part.oid())) {
       keys.add(
           entry(
@@ -106,7 +115,7 @@ final class SweptKeys {
               "NOT (%s OR %s)"
                   .formatted(
                       Fates.stays(table, "t", GOING),
-                      table.moves()
+                      evenIfLinked
                           ? "false"
                           : Quote.any(table.owningLinks(), link -> link.present("t")))));
     }

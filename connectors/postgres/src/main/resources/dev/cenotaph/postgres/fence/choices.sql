@@ -15,16 +15,20 @@ END $$;
 -- Some code in lower case, less the parts that choose nothing by a value.
 CREATE OR REPLACE FUNCTION cenotaph_private.choosing_parts(code text) RETURNS text STABLE LANGUAGE plpgsql
 SET standard_conforming_strings = on AS $$
+DECLARE
+  -- Amounts leave a total, or it is summed again. Any other sum or difference may be part of a test.
+  total text := '\m(\w+)\s*:?=(coalesce|greatest|round|select|[\s(0,])*'
+    '((\w+\.)?\1[\s,0)]*([-+]\s*(coalesce\s*\(\s*)?(old|new)\.\w+\M[\s,0)]*)+|sum\s*\([\w.]+\))';
 BEGIN
-  RETURN (SELECT string_agg(regexp_replace(statement, concat_ws('|',
+  RETURN (SELECT string_agg(regexp_replace(regexp_replace(statement, total, '\1 = ', 'g'), concat_ws('|',
       -- An insert's plain values are checked where they land.
       '\minsert\s+into\M((?!\m(from|where|case)\M)[^[])*',
       '\m(raise|pg_notify)\M.*', '\mreturn\s+(old|coalesce[\s(]+(new|old)[\s,]+(new|old))[\s)]*$',
       -- Whether a column has changed.
       '\mold(\.[\w*]+)?\s*(is\s+(not\s+)?distinct\s+from|<>|!=|=)\s*new(\.[\w*]+|\M)',
       '\mnew(\.[\w*]+)?\s*(is\s+(not\s+)?distinct\s+from|<>|!=|=)\s*old(\.[\w*]+|\M)',
-      -- An amount that leaves a total, the new row, and what is assigned to.
-      '[-+]\s*(coalesce\s*\(\s*)?old\.\w+', '\msum\s*\([\w.]+\)', '\mnew\.\w+', '(\mset\s|,)\s*\w+\s*='), ' ', 'g'), ';')
+      -- The new row, and what is assigned to.
+      '\mnew\.\w+', '(\mset\s|,)\s*\w+\s*='), ' ', 'g'), ';')
     FROM string_to_table(lower(replace(regexp_replace(code COLLATE "default",
       '''[^'']*''|--[^\n]*|/\*(?:[^*]|\*(?!/))*\*/', ' ', 'g'), '"', '')), ';') statement);
 END $$;

@@ -109,7 +109,7 @@ class SweptKeysTest extends AttachedBank {
   void aClaimedRowDoesNotComeBackAsAGuests() throws Exception {
     add(
         """
-        CREATE TABLE orders (id int PRIMARY KEY, who text, street text);
+        CREATE TABLE orders (id serial PRIMARY KEY, who text, street text);
         INSERT INTO orders SELECT n, NULL, 'Elm' FROM generate_series(1, 9) n""",
         "{\"name\": \"public.orders\", \"subject\": \"who\", \"moves\": true}");
     sql(app, "UPDATE orders SET who = 'ann'");
@@ -120,6 +120,19 @@ class SweptKeysTest extends AttachedBank {
       assertFails("CE001", app, "INSERT INTO orders VALUES (" + id + ", NULL, 'Elm')");
     }
     sql(app, "INSERT INTO orders VALUES (10, NULL, 'a guest''s')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "int"})
+  void aSeatThatWasSweptCanBeMadeAgain(String type) throws Exception {
+    add(
+        "CREATE TABLE seats (code %s PRIMARY KEY, who text); INSERT INTO seats VALUES ('1', 'ann')"
+            .formatted(type),
+        "{\"name\": \"public.seats\", \"subject\": \"who\", \"moves\": true}");
+    erase("ann");
+
+    assertThat(sql(app, "INSERT INTO seats VALUES ('1', NULL) RETURNING code"))
+        .containsExactly("1");
   }
 
   @Test

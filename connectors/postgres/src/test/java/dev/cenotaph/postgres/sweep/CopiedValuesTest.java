@@ -90,6 +90,8 @@ class CopiedValuesTest extends AttachedBank {
       strings = {
         "IF OLD.secret THEN UPDATE tickets SET news = 'vip' WHERE id = 1; END IF",
         "UPDATE tickets SET news = CASE WHEN OLD.name ~ 'Debt' THEN 'poor' ELSE 'rich' END WHERE id = 1",
+        "UPDATE tickets SET news = CASE WHEN total - OLD.size < 500 THEN 'poor' ELSE 'rich' END WHERE id = 1",
+        "DECLARE age interval; BEGIN age := now() - OLD.at; UPDATE tickets SET news = 'old' WHERE id = 1 AND age > '1 day'; END",
         "UPDATE tickets SET news = (ARRAY['small', 'large'])[OLD.size / 300] WHERE id = 1",
         "UPDATE tickets SET news = 'vip' WHERE id = 1 AND to_jsonb(OLD) ->> 'state' = 'closed'",
         "DECLARE f files; BEGIN f := OLD; UPDATE tickets SET news = 'vip' WHERE id = 1 AND f.secret; END"
