@@ -8,6 +8,6 @@ Found by a developer. The manual only warned of it.
 
 **Cost.** In a shared bucket, a prefix that [no hub has seen in use](hubs-2-emptied-prefix-stops-the-bucket.md) needs `prefix_is_right`. A short prefix with over 16 folders is not noticed.
 
-**Test.** `BucketTest.aWrongPrefixIsNotTakenForAnEmptyStore`.
+**Test.** `BucketPrefixTest.aWrongPrefixIsNotTakenForAnEmptyStore`.
 
 **Still open.** [A subfolder can block another subject's erasure](hubs-3-subfolder-blocks-an-erasure.md).

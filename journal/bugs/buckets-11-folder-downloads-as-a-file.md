@@ -8,4 +8,4 @@ Found by an independent tester of buckets. Deleting it always got 503.
 
 **Cost.** None.
 
-**Test.** `BucketTest.aNameThatTheServerCannotKeepIsRefusedAndAFolderIsNoObject`.
+**Test.** `BucketListingTest.aNameThatTheServerCannotKeepIsRefusedAndAFolderIsNoObject`.

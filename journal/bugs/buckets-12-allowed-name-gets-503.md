@@ -8,4 +8,4 @@ Found by an independent tester of buckets. They were long, or those of subfolder
 
 **Cost.** None.
 
-**Test.** `BucketTest.aNameThatTheServerCannotKeepIsRefusedAndAFolderIsNoObject`.
+**Test.** `BucketListingTest.aNameThatTheServerCannotKeepIsRefusedAndAFolderIsNoObject`.

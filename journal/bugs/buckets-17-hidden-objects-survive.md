@@ -13,4 +13,4 @@ An export now asks for `.uploads/` in the subject's folder by name, and fails if
 
 **Cost.** They must be removed with SeaweedFS's own tools.
 
-**Test.** `BucketTest.objectsThatOneListingHidesAreSweptAndThoseThatBothHideFailTheSweep`, `anExportFailsOnAFolderThatTheServerWillNotList`, and `anExportHasObjectsThatNoListingShows` for what is open.
+**Test.** `BucketListingTest.objectsThatOneListingHidesAreSweptAndThoseThatBothHideFailTheSweep`, `anExportFailsOnAFolderThatTheServerWillNotList`, and `anExportHasObjectsThatNoListingShows` for what is open.

@@ -8,4 +8,4 @@ Found by an independent tester of buckets. It was uploaded through a hub into a 
 
 **Cost.** Those names get 400.
 
-**Test.** `BucketTest.objectsThatOneListingHidesAreSweptAndThoseThatBothHideFailTheSweep`.
+**Test.** `BucketListingTest.objectsThatOneListingHidesAreSweptAndThoseThatBothHideFailTheSweep`.

@@ -8,4 +8,4 @@ Found by an independent tester of buckets. Ann's cursor in Zoe's list gave an er
 
 **Cost.** Cursors of 0.4.0 get 400.
 
-**Test.** `BucketTest.aCursorServesOnlyItsOwnSubject`.
+**Test.** `BucketListingTest.aCursorServesOnlyItsOwnSubject`.

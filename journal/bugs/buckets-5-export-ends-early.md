@@ -8,4 +8,4 @@ Found by an independent tester of buckets. It had 15 of 60 files, and no error.
 
 **Cost.** Each page there reads the whole folder. An export's pages grew to 1,000 keys to make up for that.
 
-**Test.** `BucketTest.deletedObjectsCutNoListShort`.
+**Test.** `BucketListingTest.deletedObjectsCutNoListShort`.

@@ -8,4 +8,4 @@ Found by an independent tester of buckets. The sweep deleted another key, for ev
 
 **Cost.** Such a key under a delete marker still needs the server's own tools, and the erasure says so.
 
-**Test.** `BucketTest.objectsThatOneListingHidesAreSweptAndThoseThatBothHideFailTheSweep`.
+**Test.** `BucketListingTest.objectsThatOneListingHidesAreSweptAndThoseThatBothHideFailTheSweep`.

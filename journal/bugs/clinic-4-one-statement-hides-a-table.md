@@ -8,4 +8,4 @@ Found by an independent tester of the libraries. `count` added up two subqueries
 
 **Wrong guess.** Leaving `id` out first would take the tenant in `tenant = ? AND id = ?` for the subject.
 
-**Test.** `test_each_part_of_one_statement_names_a_column`.
+**Test.** `test_each_part_of_one_statement_names_a_column`, which was seen to fail without the fix.

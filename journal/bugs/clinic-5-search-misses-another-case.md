@@ -6,4 +6,4 @@ Found by an independent tester of the libraries, on MySQL. The erasure of `bob` 
 
 **Fix.** It groups by the exact bytes.
 
-**Test.** `test_an_id_is_found_beside_another_case_of_it`.
+**Test.** `test_an_id_is_found_beside_another_case_of_it`, which was seen to fail without the fix on SQLite.

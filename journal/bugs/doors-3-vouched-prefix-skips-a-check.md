@@ -4,4 +4,4 @@ Found by an independent tester of recent fixes. [That check](outer-8-unencoded-f
 
 **Fix.** It has its own setting, `ids_are_encoded`, and exports make it too.
 
-**Test.** `BucketTest.aFolderWithAnIdThatWasNotEncodedIsNotCountedAsZero`.
+**Test.** `BucketPrefixTest.aFolderWithAnIdThatWasNotEncodedIsNotCountedAsZero`.

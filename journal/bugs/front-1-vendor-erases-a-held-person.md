@@ -8,4 +8,4 @@ Found by an independent tester of services and vendors. A held customer and her 
 
 **Cost.** One more look-up for each identifier, and a commit if it is shared. A live subject with no hold does not stop the call, since the erased person's records lie under the same address.
 
-**Test.** `WeakerServicesTest.aVendorIsNotGivenAnAddressThatAHeldSubjectShares`.
+**Test.** `DirectoryTest.aVendorIsNotGivenAnAddressThatAHeldSubjectShares`.

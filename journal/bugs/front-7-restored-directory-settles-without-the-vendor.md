@@ -10,4 +10,4 @@ Found by an independent tester of services and vendors. The directory was down a
 
 **What failed.** The service's mark cannot decide this. A backup that is seconds old has the newest mark, and may still lack the address.
 
-**Test.** `WeakerServicesTest.aSubjectThatTheDirectoryLacksAfterAFailureIsNotPassedOver`.
+**Test.** `DirectoryTest.aSubjectThatTheDirectoryLacksAfterAFailureIsNotPassedOver`.

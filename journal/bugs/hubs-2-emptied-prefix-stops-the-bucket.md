@@ -8,4 +8,4 @@ Found by an independent tester of the hubs. The bucket had other objects, and af
 
 **Cost.** One object of 37 random bytes. None is written under a default retention, and a failed write is tried again after a minute and stops nothing. An empty prefix with no marker, such as one that 0.4.0 emptied, still needs `prefix_is_right` in a shared bucket.
 
-**Tests.** `BucketTest.aPrefixThatErasuresEmptiedStillWorksAfterARestart` and `aCountedBucketRemembersAFolderThatOnlyItsSweepSaw`.
+**Tests.** `BucketPrefixTest.aPrefixThatErasuresEmptiedStillWorksAfterARestart` and `aCountedBucketRemembersAFolderThatOnlyItsSweepSaw`.

@@ -8,4 +8,4 @@ Found by an independent tester of the hubs, and still open. While the right pref
 
 Judging by the folders' names is unsafe too. `people/12/invoices/7/` may be subject 12's subfolder, or subject 7's folder under tenant 12. The bucket is the same in both, and only the operator knows which it is.
 
-**Test.** `BucketTest.aSubfolderThatIsNamedLikeAnotherSubjectDoesNotFailItsCount` is expected to fail.
+**Test.** `BucketPrefixTest.aSubfolderThatIsNamedLikeAnotherSubjectDoesNotFailItsCount` is expected to fail.

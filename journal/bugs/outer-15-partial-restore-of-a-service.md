@@ -17,4 +17,4 @@ A subject who was reopened before the store was fenced is covered from an answer
 - A digest of the erased values would stop nobody wrongly. But it outlasts the erasure, and lets anyone test a guess at them.
 - A generation in each row ends the bug. It needs a column in every table and a filter in every query of the team's, so no program written for 0.4.0 would have it. The PostgreSQL connector does this.
 
-**Tests.** `test_old_rows_that_are_restored_alone_are_not_shown`, `test_nor_are_those_that_replace_as_many_new_ones_or_more` and `test_nor_those_of_a_subject_who_was_reopened_before_the_store_joined`. TypeScript has the first two in one. `test_nor_one_that_has_a_new_rows_key` is expected to fail.
+**Tests.** `test_old_rows_that_are_restored_alone_are_not_shown`, `test_nor_are_those_that_replace_as_many_new_ones_or_more` and `test_nor_those_of_a_subject_who_was_reopened_before_the_store_joined`. The second was seen to fail without the fix, on SQLite. TypeScript has the first two in one. `test_nor_one_that_has_a_new_rows_key` is expected to fail.

@@ -12,4 +12,4 @@ It was a caveat in the manual, and is partly fixed. The service's `delete` and `
 
 **What failed.** Three designs were rejected on paper. An optional list of tables protects nobody by default. A required one stops every program written for 0.4.0. Searching every column scans whole tables at each erasure, and finds any small number somewhere.
 
-**Tests.** `test_no_erasure_completes_beside_a_forgotten_table`, `test_a_foreign_key_shows_which_numbers_are_subjects`, `test_ids_are_found_in_json` and `test_other_schemas_are_searched_unless_they_have_guards`. TypeScript has their like. `test_a_number_is_found_under_a_name_that_count_does_not_use` is expected to fail.
+**Tests.** `test_no_erasure_completes_beside_a_forgotten_table`, `test_a_foreign_key_shows_which_numbers_are_subjects`, `test_ids_are_found_in_json` and `test_other_schemas_are_searched_unless_they_have_guards`. The second and third were seen to fail without the fix, on SQLite. TypeScript has their like. `test_a_number_is_found_under_a_name_that_count_does_not_use` is expected to fail.

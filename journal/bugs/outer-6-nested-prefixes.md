@@ -6,4 +6,4 @@ Suspected by an independent tester of buckets. Only `store add` on one machine c
 
 **Cost.** That subject's erasure stays partial until the prefixes are apart.
 
-**Test.** `BucketTest.aSubjectThatIsNamedLikeAnotherStoresPrefixTakesNoneOfItsObjects`.
+**Test.** `BucketPrefixTest.aSubjectThatIsNamedLikeAnotherStoresPrefixTakesNoneOfItsObjects`.

@@ -6,4 +6,4 @@ Suspected by an independent tester of buckets. The look for later generations' f
 
 **Cost.** More requests for such a subject.
 
-**Test.** `BucketTest.aThousandAddressesThatBeginWithAnIdHideNoneOfItsFolders`.
+**Test.** `BucketListingTest.aThousandAddressesThatBeginWithAnIdHideNoneOfItsFolders`.

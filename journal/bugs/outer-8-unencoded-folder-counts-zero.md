@@ -6,4 +6,4 @@ It was a caveat in the manual. The erasure of `shop/7` completed while `people/s
 
 **Cost.** One more listing for such an id.
 
-**Test.** `BucketTest.aFolderWithAnIdThatWasNotEncodedIsNotCountedAsZero`.
+**Test.** `BucketPrefixTest.aFolderWithAnIdThatWasNotEncodedIsNotCountedAsZero`.

@@ -6,4 +6,4 @@ It was a caveat in the manual, and a test showed it. SeaweedFS walks `a/` before
 
 **Cost.** One or two more requests for each page.
 
-**Test.** `BucketTest.thePatrolSeesFoldersWhoseNamesBeginOthers`.
+**Test.** `BucketListingTest.thePatrolSeesFoldersWhoseNamesBeginOthers`.

@@ -8,4 +8,4 @@ Found by the developer of the hubs, from a lead. The directory was retired, a su
 
 **Cost.** Each such erasure needs `cenotaph attest`.
 
-**Test.** `WeakerServicesTest.aVendorIsNotPassedOverForAnAddressThatWasSweptWhileNoStoreWasTheDirectory` failed without the fix.
+**Test.** `DirectoryTest.aVendorIsNotPassedOverForAnAddressThatWasSweptWhileNoStoreWasTheDirectory` failed without the fix.

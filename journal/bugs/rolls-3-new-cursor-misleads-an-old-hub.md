@@ -8,4 +8,4 @@ In a versioned bucket on SeaweedFS, an old hub then repeated the last name, beca
 
 **Cost.** On SeaweedFS, two more requests for each later page. A page may run past its limit, to 4,000 names, while its names begin with an earlier one.
 
-**Test.** `BucketTest.aHubOfTheEarlierReleaseCanPassACursorToTheServer`, and `suchAHubRepeatsNoNameOfAVersionedBucket`, which was the expected failure.
+**Test.** `BucketListingTest.aHubOfTheEarlierReleaseCanPassACursorToTheServer`, and `suchAHubRepeatsNoNameOfAVersionedBucket`, which was the expected failure.

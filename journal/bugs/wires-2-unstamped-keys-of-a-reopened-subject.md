@@ -17,4 +17,11 @@ A snapshot that has the erased keys also has the mark, or lacks the tombstone, s
 
 **What failed.** Always counting such keys as current would have kept restored ones for good.
 
+**Left to try.** Such keys could be renamed out of the app's pattern until an operator dates them. That was worked through, and not built. These are the obstacles:
+
+- A key that is put back may be wrong, since the app may have deleted or replaced it meanwhile. A `DEL` of the absent key leaves no trace.
+- A key that was written under the tombstone would be set aside too, so a complete erasure would lapse at an ordinary reopening.
+- The fences may be lost again, so every sweep and count would need a further pass for such keys.
+- The agent's user of 0.4.0 may not run `RENAME`.
+
 **Tests.** `FenceTest.aKeyThatAnotherClientWroteAfterAReopeningIsNotTakenForAnErasedOne`, and the two after it. `anotherClientsNewKeyOutlastsTheLossOfTheFences` is expected to fail.

@@ -1,7 +1,6 @@
 package dev.cenotaph.system;
 
 import static dev.cenotaph.system.TestCluster.soon;
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,116 +15,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.Keys;
 
-/** Counted and attested services, and the directory. Each test retires the stores that it adds. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class WeakerServicesTest {
-  private static final Reply NO_SUCH_CALL = new Reply(404, "");
-
-  private Receiver receiver;
-  private ServiceStage stage;
-  private TestCluster cluster;
-
-  @BeforeAll
-  void up(@TempDir Path dir) throws IOException {
-    receiver = new Receiver();
-    stage = new ServiceStage(dir, 2, "webhook", "add", "hook", receiver.url());
-    cluster = stage.cluster;
-  }
-
-  @AfterEach
-  void retireServices() {
-    for (JsonNode store : cluster.look("/v1/stores").items()) {
-      if (store.has("level") && !store.hasNonNull("retired_at")) {
-        cluster
-            .operate(
-                "POST",
-                "/v1/stores/" + store.get("name").asText() + "/retire",
-                Map.of("reason", "The test is over"))
-            .expect(200);
-      }
-    }
-  }
-
-  @AfterAll
-  void down() {
-    stage.close();
-    receiver.close();
-  }
-
-  private static Reply results(JsonNode asked, Function<JsonNode, Object> result) {
-    return Reply.of(Map.of("results", asked.valueStream().map(result).toList()));
-  }
-
-  /** It has a number of rows for each subject, and no guard, mark or progress. */
-  private static ServiceServer.Routes counted(Map<String, Integer> rows) {
-    return (path, body) ->
-        switch (path) {
-          case "/state" -> Reply.of(Map.of("protocol", 1, "level", "counted"));
-          case "/erase" ->
-              results(
-                  body.get("targets"),
-                  target ->
-                      Map.of(
-                          "status",
-                          "done",
-                          "removed",
-                          requireNonNullElse(rows.remove(target.get("subject").asText()), 0)));
-          case "/count" ->
-              results(
-                  body.get("subjects"),
-                  subject -> Map.of("rows", rows.getOrDefault(subject.asText(), 0)));
-          default -> NO_SUCH_CALL;
-        };
-  }
-
-  private static ServiceServer.Routes attested(Function<JsonNode, Object> result, String... needs) {
-    return (path, body) ->
-        switch (path) {
-          case "/state" -> Reply.of(Map.of("protocol", 1, "level", "attested", "needs", needs));
-          case "/erase" -> results(body.get("targets"), result);
-          default -> NO_SUCH_CALL;
-        };
-  }
-
-  private JsonNode await(String id, String pointer, String value) {
-    return soon().until(() -> cluster.erasure(id), now -> now.at(pointer).asText().equals(value));
-  }
-
-  private JsonNode certificate(String id) {
-    return cluster.look("/v1/erasures/" + id + "/certificate").expect(200).json();
-  }
-
-  private void awaitWebhook(String type, String id) {
-    soon()
-        .until(
-            () ->
-                receiver.attempts.stream()
-                    .map(Receiver.Attempt::json)
-                    .anyMatch(
-                        message ->
-                            message.get("type").asText().equals(type)
-                                && message
-                                    .at("/data/erasure_ids")
-                                    .valueStream()
-                                    .anyMatch(one -> one.asText().equals(id))));
-  }
-
+/** Counted, attested and manual stores, and the raising of a level. */
+class WeakerServicesTest extends WeakerServicesFixture {
   @Test
   void anExportAsksForOneServicesPageAtATime() throws IOException {
     AtomicInteger open = new AtomicInteger();
@@ -361,16 +259,6 @@ class WeakerServicesTest {
     }
   }
 
-  private Browser signedIn(Path files, String route) {
-    String home = cluster.layout.spec("authority-0").http();
-    Browser browser = new Browser(files);
-    browser.open(home);
-    browser.fill("Token", cluster.tokens.operator() + Keys.ENTER);
-    browser.awaitText("Sign out");
-    browser.open(home + "/console/#/" + route);
-    return browser;
-  }
-
   @Test
   void aLiveServiceIsRaisedToFencedAndLosesNoReopenedRow() throws IOException {
     MemoryService shop = stage.service("shop");
@@ -403,151 +291,6 @@ class WeakerServicesTest {
     assertThat(shop.read("returned", 3)).hasSize(1);
   }
 
-  private String eraseBy(Path files, String input, int exitCode, String... more)
-      throws IOException {
-    List<String> command =
-        Run.cenotaphCommand(
-            List.of("erase", "--by", "email", "--dir", cluster.layout.dir().toString()), more);
-    return Run.of(
-            new ProcessBuilder(command)
-                .redirectInput(Files.writeString(files.resolve("input"), input).toFile()))
-        .expect(exitCode);
-  }
-
-  /** A directory in which the subjects belong to one person with this address. */
-  private MemoryService addDirectory(String name, String address, String... subjects)
-      throws IOException {
-    MemoryService people = stage.service(name);
-    Stream.of(subjects).forEach(subject -> people.plant(subject, 1));
-    Supplier<List<String>> left =
-        () -> Stream.of(subjects).filter(subject -> !people.rows(subject).isEmpty()).toList();
-    stage.offer(
-        name,
-        (path, body) ->
-            switch (path) {
-              case "/resolve" ->
-                  Reply.of(
-                      Map.of(
-                          "subjects",
-                          body.get("value").asText().equals(address) ? left.get() : List.of()));
-              case "/identifiers" ->
-                  Reply.of(
-                      Map.of(
-                          "identifiers",
-                          left.get().contains(body.get("subject").asText())
-                              ? Map.of("email", address, "phone", "555-0100")
-                              : Map.of()));
-              case "/count" ->
-                  results(
-                      body.get("subjects"),
-                      asked -> {
-                        String subject = asked.asText();
-                        List<String> linked =
-                            left.get().stream()
-                                .filter(
-                                    other ->
-                                        !other.equals(subject)
-                                            && List.of(subjects).contains(subject))
-                                .toList();
-                        return Map.of(
-                            "generation",
-                            people.guard(subject),
-                            "rows",
-                            people.rows(subject).size(),
-                            "stored_as",
-                            linked);
-                      });
-              default -> people.answer(path, body);
-            },
-        "--directory");
-    return people;
-  }
-
-  @Test
-  void aRequestByAddressErasesThePersonAndTheAddressEntersNoFile(@TempDir Path files)
-      throws IOException {
-    String address = "zelda.quux@example.com";
-    cluster.put("ledger-0", "cus-7", 1, "k").expect(200);
-    assertThat(stage.command(4, "erase", address, "--yes")).contains("erase --by email");
-    cluster.operate("POST", "/v1/erasures", Map.of("subject", address)).expect(409);
-    cluster
-        .operate("POST", "/v1/erasures/batch", Map.of("subjects", List.of("cus-7", address)))
-        .expect(409);
-    assertThat(stage.command(4, "hold", "place", address, "--reason", "Case 1"))
-        .contains("--literal-ids");
-    cluster.operate("POST", TestCluster.path(address) + "/reopen", Map.of()).expect(409);
-    cluster.look(TestCluster.path(address) + "/export").expect(409);
-    cluster.operate("POST", TestCluster.path(address) + "/recheck", Map.of()).expect(409);
-    cluster.operate("POST", "/v1/resolve", Map.of("kind", "email", "value", address)).expect(409);
-
-    assertThat(
-            stage.add(4, "mailer", stage.url("mailer"), "--level", "attested", "--needs", "email"))
-        .contains("Add the directory first");
-    MemoryService people = addDirectory("people", address, "cus-7", "device-7");
-    Set<String> given = ConcurrentHashMap.newKeySet();
-    AtomicBoolean finished = new AtomicBoolean();
-    stage.offer(
-        "mailer",
-        attested(
-            target -> {
-              given.add(target.get("identifiers").toString());
-              return finished.get()
-                  ? Map.of("status", "done", "reference", "Removed " + address)
-                  : Map.of("status", "waiting", "retry_after_s", 1);
-            },
-            "email"),
-        "--level",
-        "attested",
-        "--needs",
-        "email");
-    new ApiFile(cluster)
-        .checkPost(cluster, "/v1/resolve", Map.of("kind", "email", "value", address));
-    assertThat(eraseBy(files, "zelda.quux@example.org", 4, "--yes")).contains("knows no subject");
-    assertThat(eraseBy(files, address + "\nbo@example.com\n", 2, "--yes"))
-        .contains("one email at a time");
-    assertThat(eraseBy(files, address + "\ny\n", 0))
-        .contains("cus-7", "device-7")
-        .doesNotContain(address);
-
-    String id = cluster.erase("cus-7");
-    String device = cluster.erase("device-7");
-    await(id, "/stores/mailer/waiting", "true");
-    assertThat(people.rows("cus-7")).as("the mailer still needs the address").hasSize(1);
-    finished.set(true);
-    JsonNode erasure = await(id, "/state", "settled");
-    assertThat(await(device, "/state", "settled").get("ticket").asText())
-        .startsWith("request-")
-        .isEqualTo(erasure.get("ticket").asText());
-    assertThat(certificate(id).at("/stores/mailer/attested/reference").asText())
-        .isEqualTo("Removed *");
-    assertThat(given).containsExactly("{\"email\":\"" + address + "\"}");
-    assertThat(people.rows("cus-7")).isEmpty();
-    assertThat(cluster.count("ledger-0", "cus-7")).isZero();
-
-    assertThat(cluster.look("/v1/audit/export").expect(200).body())
-        .contains("device-7")
-        .doesNotContain("zelda");
-    assertThat(filesWith("device-7")).isNotEmpty();
-    assertThat(filesWith("zelda.quux")).isEmpty();
-  }
-
-  @Test
-  void aVendorIsNotPassedOverForAnAddressThatWasSweptWhileNoStoreWasTheDirectory()
-      throws IOException {
-    addDirectory("former", "gap@example.com");
-    addVendor("post", new AtomicBoolean());
-    stage.join("successor").plant("gap", 1);
-    stage.command(0, "store", "retire", "former", "--reason", "Replaced", "--yes");
-    String id = cluster.erase("gap");
-    soon().until(() -> cluster.erasure(id).get("pending_stores").toString().equals("[\"post\"]"));
-
-    addDirectory("successor", "gap@example.com");
-
-    stage.awaitError(id, "post", "has lost the subject's identifiers");
-    stage.command(0, "attest", id, "--store", "post", "--reference", "By letter");
-    await(id, "/state", "settled");
-  }
-
   @Test
   void anExportThatAStoreFailsAtOnceIsNotRecordedAsMade() throws IOException {
     ServiceServer.Routes sound = counted(new ConcurrentHashMap<>());
@@ -560,79 +303,5 @@ class WeakerServicesTest {
     stage.command(5, "export", "unsent");
 
     assertThat(cluster.audit("unsent", "subject_exported")).isEmpty();
-  }
-
-  @Test
-  void aVendorIsNotGivenAnAddressThatAHeldSubjectShares() throws IOException {
-    var asked = new AtomicBoolean();
-    addDirectory("family", "home@example.com", "witness", "tablet");
-    addVendor("letters", asked);
-    stage.command(0, "hold", "place", "witness", "--reason", "Case 27");
-
-    stage.awaitError(cluster.erase("tablet"), "letters", "legal hold");
-    assertThat(asked).isFalse();
-  }
-
-  @Test
-  void aSubjectThatTheDirectoryLacksAfterAFailureIsNotPassedOver() throws IOException {
-    MemoryService down = addDirectory("shaky", "lost@example.com");
-    addVendor("courier", new AtomicBoolean());
-    stage.offer(
-        "shaky",
-        (path, body) -> path.equals("/identifiers") ? new Reply(500, "") : down.answer(path, body),
-        "--directory");
-    String id = cluster.erase("unbacked");
-    stage.awaitError(id, "courier", "gave no identifiers");
-
-    addDirectory("shaky", "lost@example.com");
-
-    stage.awaitError(id, "courier", "has lost the subject's identifiers");
-    await(cluster.erase("never-known"), "/state", "settled");
-  }
-
-  private void addVendor(String name, AtomicBoolean asked) throws IOException {
-    ServiceServer.Routes routes =
-        attested(
-            target -> {
-              asked.set(true);
-              return Map.of("status", "done", "reference", "R");
-            });
-    stage.offer(name, routes, "--level", "attested", "--needs", "email");
-  }
-
-  private String filesWith(String text) throws IOException {
-    return Run.of(cluster.layout.dir(), List.of("grep", "-rlsF", text, ".")).output();
-  }
-
-  @Test
-  void aLinkedSubjectKeepsAnErasurePartialUntilItIsErasedToo(@TempDir Path files)
-      throws IOException {
-    addDirectory("accounts", "bo@example.com", "cus-8", "device-8");
-    String id = cluster.erase("cus-8");
-    assertThat(await(id, "/stores/accounts/stored_as/0", "device-8").get("state").asText())
-        .isEqualTo("partial");
-
-    try (Browser browser = signedIn(files, "erasures")) {
-      browser.press("New erasure");
-      browser.fill("E-mail address", "bo@example.com" + Keys.ENTER);
-      browser.awaitText("device-8");
-      browser.screenshot("by-address");
-      browser.press("Erase 1 subject…");
-      browser.press("Erase");
-      cluster.awaitComplete(id);
-    }
-  }
-
-  @Test
-  void anAddressThatReallyIsAnIdCanBeErased() throws IOException {
-    cluster.put("ledger-0", "keyed@example.com", 1, "k").expect(200);
-    stage.command(0, "erase", "keyed@example.com", "--yes", "--wait");
-    cluster.awaitComplete(cluster.erase("keyed@example.com"));
-
-    stage.command(0, "hold", "place", "held@example.com", "--reason", "Case 2", "--literal-ids");
-    stage.command(0, "erase", "rowless@example.com", "--literal-ids", "--yes");
-    cluster
-        .operate("POST", "/v1/erasures", Map.of("subject", "too@example.com", "literal_ids", true))
-        .expect(202);
   }
 }

@@ -1,70 +1,23 @@
 package dev.cenotaph.hub.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
-import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.ObjectStore.Folder;
-import dev.cenotaph.hub.connector.ReadableStore;
-import dev.cenotaph.hub.connector.StoreFailure;
-import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.StoreLevel;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 
-/** The connector against a real SeaweedFS, in buckets with and without versions. */
-class BucketTest {
-  private static final byte[] VALUE = "personal".getBytes(UTF_8);
-  private static final AtomicInteger BUCKETS = new AtomicInteger();
-  private static final S3Connector CONNECTOR = new S3Connector();
-
-  @AutoClose private static TestS3 server;
-
-  private final String name = "bucket-" + BUCKETS.incrementAndGet();
-
-  @BeforeAll
-  static void start(@TempDir Path folder) throws Exception {
-    server = new TestS3(folder);
-  }
-
-  static Bucket open(BucketSettings settings, StoreLevel level) throws IOException {
-    return (Bucket) CONNECTOR.open(Json.MAPPER.writeValueAsBytes(settings), level);
-  }
-
-  private Bucket create(boolean versioned) throws IOException {
-    return open(server.createBucket(name, versioned), StoreLevel.FENCED);
-  }
-
-  private static Folder first(String subject) {
-    return new Folder(subject, 1);
-  }
-
-  private static void store(Bucket bucket, Folder folder, String object) throws StoreFailure {
-    assertThat(TestS3.fill(bucket.reserve(folder, object), VALUE))
-        .as(folder + object)
-        .isEqualTo(200);
-  }
-
+/** Uploads, downloads and sweeps. */
+class BucketTest extends BucketFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPlaceholderIsHiddenAndAFillAfterTheSweepFails(boolean versioned) throws Exception {
@@ -264,125 +217,6 @@ class BucketTest {
         .withMessageContaining("403");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void objectsThatOneListingHidesAreSweptAndThoseThatBothHideFailTheSweep(boolean versioned)
-      throws Exception {
-    Bucket bucket = create(versioned);
-    List<String> hidden =
-        List.of("photo", "photo/thumb", ".uploads.json", ".uploads2/a", "\033c", "\uFFFEd");
-    hidden.forEach(object -> server.plant(name, "people/ann/" + object, "x"));
-    server.plant(name, "people/bo/deed.versions/1", "x");
-
-    bucket.removeThrough(List.of(first("ann")), 100);
-    assertThatIOException()
-        .isThrownBy(() -> bucket.removeThrough(List.of(first("bo")), 100))
-        .withMessageContaining("does not list");
-
-    assertThat(bucket.countThrough(List.of(first("ann"), first("bo")))).containsExactly(0L, 1L);
-    for (String object : hidden) {
-      assertThatThrownBy(
-              () -> server.raw.headObject(ask -> ask.bucket(name).key("people/ann/" + object)))
-          .hasMessageContaining("404");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNameThatTheServerCannotKeepIsRefusedAndAFolderIsNoObject(boolean versioned)
-      throws Exception {
-    Bucket bucket = create(versioned);
-    server.plant(name, "people/ann/scans/1", "x");
-    for (String object : List.of(".uploads.json", "\uFFFEd", "x".repeat(274), "scans")) {
-      assertThatIllegalArgumentException()
-          .as(object)
-          .isThrownBy(() -> bucket.reserve(first("ann"), object));
-    }
-
-    assertThat(bucket.tag(first("ann"), "scans")).isEmpty();
-    bucket.delete(first("ann"), "scans");
-    assertThat(server.keys(name, "people/ann/")).containsExactly("people/ann/scans/1");
-  }
-
-  @Test
-  void anExportHasObjectsThatNoListingShows() throws Exception {
-    Bucket bucket = create(false);
-    server.plant(name, "people/ann/deed.versions/1", "x");
-
-    List<String> keys = exported(bucket, "ann");
-    KnownBug.expectedToFail("buckets-17", () -> assertThat(keys).isNotEmpty());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anExportFailsOnAFolderThatTheServerWillNotList(boolean versioned) throws Exception {
-    Bucket bucket = create(versioned);
-    server.plant(name, "people/ann/.uploads/1", "x");
-
-    assertThatIOException()
-        .isThrownBy(() -> exported(bucket, "ann"))
-        .withMessageContaining("Rename");
-  }
-
-  @Test
-  void aCursorServesOnlyItsOwnSubject() throws Exception {
-    Bucket bucket = create(false);
-    IntStream.range(0, 258).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
-    String cursor = bucket.names(first("ann"), "").next();
-
-    assertThatIllegalArgumentException().isThrownBy(() -> bucket.names(first("zoe"), cursor));
-    assertThatIOException().isThrownBy(() -> bucket.names(first("zoe"), "/people/zoe/" + cursor));
-    assertThat(bucket.names(first("zoe"), cursor.replaceFirst("ann", "zoe")).items()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHubOfTheEarlierReleaseCanPassACursorToTheServer(boolean versioned) throws Exception {
-    Bucket bucket = create(versioned);
-    IntStream.range(100, 358).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
-    String cursor = bucket.names(first("ann"), "").next();
-
-    assertThat(
-            server
-                .raw
-                .listObjectsV2(
-                    ask -> ask.bucket(name).prefix("people/ann/").continuationToken(cursor))
-                .contents())
-        .map(one -> one.key())
-        .endsWith("people/ann/356", "people/ann/357");
-  }
-
-  @Test
-  void suchAHubRepeatsNoNameOfAVersionedBucket() throws Exception {
-    Bucket bucket = create(true);
-    server.plant(name, "people/ann/355-walked-before-355", "");
-    IntStream.range(100, 358).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
-    String cursor = bucket.names(first("ann"), "").next();
-    var rest =
-        server
-            .raw
-            .listObjectsV2(ask -> ask.bucket(name).prefix("people/ann/").continuationToken(cursor))
-            .contents();
-    var wanted = all(next -> bucket.names(first("ann"), next.isEmpty() ? cursor : next));
-
-    assertThat(wanted).containsExactly("356", "357");
-    assertThat(rest).map(one -> one.key()).containsExactly("people/ann/356", "people/ann/357");
-    assertThat(all(next -> bucket.names(first("ann"), next))).hasSize(259).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void deletedObjectsCutNoListShort() throws Exception {
-    Bucket bucket = create(true);
-    IntStream.range(100, 400).parallel().forEach(i -> server.plant(name, "people/ann/" + i, ""));
-    IntStream.range(100, 105)
-        .forEach(i -> server.raw.deleteObject(ask -> ask.bucket(name).key("people/ann/" + i)));
-
-    assertThat(exported(bucket, "ann")).hasSize(295).doesNotHaveDuplicates();
-    assertThat(all(cursor -> bucket.names(first("ann"), cursor)))
-        .hasSize(295)
-        .doesNotHaveDuplicates();
-  }
-
   @Test
   void aDefaultRetentionIsRefusedBeforeAnythingIsWritten() throws Exception {
     server.raw.createBucket(ask -> ask.bucket(name).objectLockEnabledForBucket(true));
@@ -428,170 +262,5 @@ class BucketTest {
     bucket.reserve(first("ann"), "avatar");
 
     assertThat(bucket.open(first("ann"), "avatar", tag, null)).isEmpty();
-  }
-
-  @Test
-  void aWrongPrefixIsNotTakenForAnEmptyStore() throws Exception {
-    server.createBucket(name, false);
-    server.plant(name, "app/people/ann/scan", "x");
-    Bucket mistyped = under("app/poeple", false);
-    Bucket right = under("app/people", false);
-
-    assertThatIOException().isThrownBy(mistyped::needs).withMessageContaining("Correct the prefix");
-    assertThatIOException().isThrownBy(() -> mistyped.reserve(first("ann"), "file"));
-    assertThatIOException().isThrownBy(mistyped::check).withMessageContaining("Correct the prefix");
-    for (String tooShort : List.of("", "app")) {
-      assertThatIOException()
-          .isThrownBy(() -> under(tooShort, false).count(List.of("ann")))
-          .withMessageContaining("deeper");
-    }
-    under("new", true).check();
-    right.check();
-    right.removeThrough(List.of(first("ann")), 100);
-    server.plant(name, "logs/1", "x");
-    right.check();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aPrefixThatErasuresEmptiedStillWorksAfterARestart(boolean versioned) throws Exception {
-    Bucket before = create(versioned);
-    server.plant(name, "logo.png", "x");
-    server.plant(name, "people/ann/scan", "x");
-    before.check();
-    before.removeThrough(List.of(first("ann")), 100);
-
-    Bucket after = under("people", false);
-    after.check();
-    assertThat(after.folders("").items()).isEmpty();
-    store(after, first("bob"), "file");
-    assertThatIOException()
-        .isThrownBy(under("poeple", false)::check)
-        .withMessageContaining("Correct the prefix");
-  }
-
-  @Test
-  void aCountedBucketRemembersAFolderThatOnlyItsSweepSaw() throws Exception {
-    BucketSettings settings = server.createBucket(name, false);
-    Bucket before = open(settings, StoreLevel.COUNTED);
-    server.plant(name, "people/ann/scan", "x");
-    before.removeThrough(List.of(first("ann")), 100);
-    assertThat(before.needs()).isEmpty();
-    server.plant(name, "logo.png", "x");
-
-    assertThat(open(settings, StoreLevel.COUNTED).needs()).isEmpty();
-  }
-
-  @Test
-  void aSubfolderThatIsNamedLikeAnotherSubjectDoesNotFailItsCount() throws Exception {
-    Bucket bucket = create(false);
-    server.plant(name, "people/12/invoices/7/a.pdf", "x");
-    assertThat(bucket.countThrough(List.of(first("8")))).containsExactly(0L);
-    assertThat(under("people", true).countThrough(List.of(first("7")))).containsExactly(0L);
-
-    KnownBug.expectedToFail(
-        "hubs-3",
-        () ->
-            assertThatCode(() -> bucket.countThrough(List.of(first("7"))))
-                .doesNotThrowAnyException());
-  }
-
-  @Test
-  void aSubjectThatIsNamedLikeAnotherStoresPrefixTakesNoneOfItsObjects() throws Exception {
-    BucketSettings outer = server.createBucket(name, false);
-    var other =
-        new BucketSettings(
-            "https://alias.invalid", null, name, "people/ann/files", "k", "s", null, null, null);
-    List<ByteString> files =
-        List.of(
-            ByteString.copyFromUtf8("{\"url\": 1}"),
-            ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(other)));
-    var bucket =
-        (Bucket)
-            CONNECTOR.open(Json.MAPPER.writeValueAsBytes(outer), StoreLevel.FENCED, () -> files);
-    assertThat(bucket.removeThrough(List.of(first("ann")), 100)).containsExactly(0L);
-    server.plant(name, "people/ann/files/bo/scan", "x");
-
-    assertThatIOException()
-        .isThrownBy(() -> bucket.removeThrough(List.of(first("ann")), 100))
-        .withMessageContaining("overlap");
-    assertThatIOException().isThrownBy(() -> exported(bucket, "ann"));
-    assertThat(server.keys(name, "")).containsExactly("people/ann/files/bo/scan");
-  }
-
-  @Test
-  void aFolderWithAnIdThatWasNotEncodedIsNotCountedAsZero() throws Exception {
-    Bucket bucket = create(false);
-    for (String id : List.of("50%", "shop/7", ".ann")) {
-      assertThat(bucket.countThrough(List.of(first(id)))).containsExactly(0L);
-      server.plant(name, "people/" + id + "/scan", "x");
-
-      assertThatIOException()
-          .isThrownBy(() -> bucket.countThrough(List.of(first(id))))
-          .withMessageContaining("percent-encoding");
-      assertThatIOException().isThrownBy(() -> under("people", true).count(List.of(id)));
-      assertThatIOException().isThrownBy(() -> exported(bucket, id));
-    }
-    server.plant(name, "people/bo@3/scan", "x");
-    assertThat(bucket.countThrough(List.of(first("bo@3"), first("..")))).containsOnly(0L);
-  }
-
-  @Test
-  void aThousandAddressesThatBeginWithAnIdHideNoneOfItsFolders() throws Exception {
-    Bucket bucket = create(false);
-    IntStream.range(0, 1010)
-        .parallel()
-        .forEach(i -> server.plant(name, "people/info@1x" + i + "/a", "x"));
-    server.plant(name, "people/info@3/a", "x");
-
-    assertThat(exported(bucket, "info")).containsExactly("info@3/a");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void thePatrolSeesFoldersWhoseNamesBeginOthers(boolean versioned) throws Exception {
-    Bucket bucket = create(versioned);
-    IntStream.range(0, 1010).parallel().forEach(i -> server.plant(name, "people/a-1/" + i, "x"));
-    List<String> ids = List.of("a", "a-1", "a-1-1", "a-1.x", "a-10", "a-2", "a0", "b");
-    ids.forEach(id -> server.plant(name, "people/" + id + "/a", "x"));
-
-    assertThat(all(bucket::folders)).map(Folder::subject).hasSameElementsAs(ids);
-  }
-
-  private Bucket under(String prefix, boolean vouchedFor) throws IOException {
-    BucketSettings usual = TestS3.settings(name, server.port);
-    return open(
-        new BucketSettings(
-            usual.endpoint(),
-            null,
-            name,
-            prefix,
-            usual.accessKey(),
-            usual.secretKey(),
-            vouchedFor,
-            null,
-            null),
-        StoreLevel.FENCED);
-  }
-
-  private static List<String> exported(Bucket bucket, String subject) throws StoreFailure {
-    return all(
-        cursor -> {
-          ReadableStore.Page page = bucket.export(subject, cursor).orElseThrow();
-          return new ObjectStore.Listing<>(
-              Lists.transform(page.items(), ReadableStore.Item::key), page.next());
-        });
-  }
-
-  private static <T> List<T> all(SideBySide.Step<String, ObjectStore.Listing<T>> pages)
-      throws StoreFailure {
-    List<T> all = new ArrayList<>();
-    String cursor = "";
-    do {
-      ObjectStore.Listing<T> page = pages.apply(cursor);
-      all.addAll(page.items());
-      cursor = page.next();
-    } while (!cursor.isEmpty());
-    return all;
   }
 }

@@ -23,7 +23,8 @@ class ConditionProbeTest {
   })
   void aServerThatBendsAConditionIsRefused(FlawedS3.Flaw flaw, String words) throws Exception {
     try (FlawedS3 flawed = new FlawedS3(flaw)) {
-      Bucket bucket = BucketTest.open(TestS3.settings("files", flawed.port()), StoreLevel.FENCED);
+      Bucket bucket =
+          BucketFixture.open(TestS3.settings("files", flawed.port()), StoreLevel.FENCED);
 
       assertThatIOException().isThrownBy(bucket::check).withMessageContaining(words);
       assertThatIOException()
@@ -35,7 +36,8 @@ class ConditionProbeTest {
   @Test
   void theEmptyListingsOfAServerThatIsStoppingAreNoCountOfZero() throws Exception {
     try (FlawedS3 flawed = new FlawedS3(FlawedS3.Flaw.IS_STOPPING)) {
-      Bucket bucket = BucketTest.open(TestS3.settings("files", flawed.port()), StoreLevel.COUNTED);
+      Bucket bucket =
+          BucketFixture.open(TestS3.settings("files", flawed.port()), StoreLevel.COUNTED);
 
       assertThatIOException().isThrownBy(() -> bucket.count(List.of("ann")));
     }
@@ -44,7 +46,8 @@ class ConditionProbeTest {
   @Test
   void aListNeedsNoRightToReadTheVersioning() throws Exception {
     try (FlawedS3 server = new FlawedS3(FlawedS3.Flaw.HIDES_ITS_VERSIONING)) {
-      Bucket bucket = BucketTest.open(TestS3.settings("files", server.port()), StoreLevel.COUNTED);
+      Bucket bucket =
+          BucketFixture.open(TestS3.settings("files", server.port()), StoreLevel.COUNTED);
 
       assertThat(bucket.names(new Folder("ann", 1), "").items()).isEmpty();
     }
