@@ -11,4 +11,4 @@ The vendor's hub may ask before the directory's hub has noticed. So it also send
 
 **Still open.** A restore that loses under 5 s is missed, unless a look-up fails meanwhile. So is an address that was lost before the request.
 
-**Test.** `TestimonyTest.aDirectoryThatWentBackIsDoubtedBeforeAndAfterItsHubSaysSo`.
+**Test.** `TestimonyTest.aDirectoryThatWentBackIsDoubtedBeforeAndAfterItsHubSaysSo`, which was seen to fail without the fix.

@@ -8,4 +8,4 @@ Found by an independent tester of recent fixes. A held customer shared an addres
 
 **Cost.** The other subject's erasure stays partial for that long.
 
-**Test.** `TestimonyTest.aHoldOnASharerCountsForAGracePeriodAfterItsEnd`.
+**Test.** `TestimonyTest.aHoldOnASharerCountsForAGracePeriodAfterItsEnd`, which was seen to fail without the fix.

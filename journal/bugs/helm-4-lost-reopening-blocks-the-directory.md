@@ -6,4 +6,4 @@ Found by an independent tester of recent fixes. `reopen` and `delete-newer-rows`
 
 **Fix.** Both verifiers use `Sweeper.rowsWithin`.
 
-**Test.** `SweeperTest.theDirectoryTellsSuchRowsFromOldOnesToo`.
+**Test.** `SweeperTest.theDirectoryTellsSuchRowsFromOldOnesToo`, which was seen to fail without the fix.

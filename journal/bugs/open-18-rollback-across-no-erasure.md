@@ -12,4 +12,4 @@ It was what [an earlier fix](agents-8-nothing-found-after-external-loss.md) left
 
 **Cost.** After any restart of Redis, no later erasure says `nothing_found`. In a cluster with a bucket or a service none does, so only the preview warns of a mistyped id there.
 
-**Tests.** `RollbackTest.aRollbackAcrossNoErasureIsALossAndANewAgentIsNone` and `TestimonyTest.aHostedStoresZeroDoesNotShowThatItNeverHadARow`.
+**Tests.** `RollbackTest.aRollbackAcrossNoErasureIsALossAndANewAgentIsNone` and `TestimonyTest.aHostedStoresZeroDoesNotShowThatItNeverHadARow`. The second was seen to fail without the fix.

@@ -6,7 +6,7 @@ It was a caveat in the manual, and is partly fixed. The service's `delete` and `
 
 **Cost.** Each count reads a sample of every other table, and scans a table whose JSON holds subjects. A table that holds erased ids on purpose keeps erasures partial until it is listed in `kept`.
 
-**Still open.** A column of numeric ids is missed if it has no foreign key, and a name that `count` does not use. So are ids that no sample shows, ids that JSON has escaped, and a database that is not SQL.
+**Still open.** A column of numeric ids is missed if it has no foreign key, and a name that `count` does not use. So are ids that no sample shows, ids that JSON has escaped or has as names of fields, and a database that is not SQL.
 
 **Why the numbers cannot be found.** Take `letters (sent_to)` with the value 7, and `shoes (size)` with the value 7. Only their names differ. The first must keep the erasure of subject 7 partial, and the second must not. Only the team knows which is which.
 

@@ -16,7 +16,7 @@ _COMPARED_WITH_A_PARAMETER = re.compile(r"""(\w+)["`]?\s*=\s*(?:\?|%s|%\(|\$1|:\
 _NEXT_PART = re.compile(r"\bunion\b|[+,]\s*\(\s*select\b")
 _TABLE_READ = re.compile(r"""\b(?:from|join|table)\s+(?:["`]?(\w+)["`]?\.)?["`]?(\w+)""")
 _INTEGER = re.compile(r"0|[1-9][0-9]{0,17}")
-_JSON_STRING = re.compile(r'"((?:[^"\\]|\\.)*)"')
+_JSON_STRING = re.compile(r'"((?:[^"\\]|\\.)*)"(\s*:)?')
 _JSON_NUMBER = re.compile(r'"(\w+)"\s*:\s*"?([0-9]+)["\s,}]')
 _LOG = logging.getLogger("cenotaph")
 
@@ -101,7 +101,7 @@ class ForgottenRows:
         for at, column in enumerate(columns):
             texts = {_text(row[at]) for row in rows}
             documents = [text for text in texts if text.startswith(("{", "["))]
-            strings = {one for text in documents for one in _JSON_STRING.findall(text)}
+            strings = {one for text in documents for one in _strings_in(text)}
             fields = {name for text in documents for name, _ in _JSON_NUMBER.findall(text)}
             fields = {name for name in fields if name.lower() in searched}
             if self._has_a_subject(tx, texts, subjects):
@@ -143,7 +143,7 @@ class ForgottenRows:
         found: Counter[str] = Counter()
         for (document,) in self._among(tx, query, patterns, like, " OR "):
             text = _text(document)
-            found.update(words.intersection(_JSON_STRING.findall(text)))
+            found.update(words.intersection(_strings_in(text)))
             found.update(numbers & {one for at, one in _JSON_NUMBER.findall(text) if at in fields})
         return found
 
@@ -157,6 +157,11 @@ class ForgottenRows:
             some = listed[first : first + _VALUES_AT_ONCE]
             marks = between.join([each + self._database.PLACEHOLDER] * len(some))
             yield from self._database.query(tx, before + marks + after, *some)
+
+
+def _strings_in(json: str) -> list[str]:
+    """A field's name is left out, since it may be a word that is also someone's id."""
+    return [string for string, colon in _JSON_STRING.findall(json) if not colon]
 
 
 def _keys_of(column: Column) -> set[str]:

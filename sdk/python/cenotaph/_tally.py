@@ -1,6 +1,6 @@
-"""What rows each reopened subject had when its last write committed.
+"""How many rows each reopened subject had when its last write committed.
 
-Every write of a fenced service passes the library. Any other row came by another way, such as
+Every write of a fenced service passes the library. More rows than that came by another way, such as
 a restore of one table, and may be erased ones.
 """
 
@@ -9,7 +9,6 @@ from collections.abc import Callable
 from typing import Generic, TypeVar, cast
 
 from ._forgotten import Overheard, tables_in
-from ._row_keys import Export, RowKeys
 from .database import Database, SqlDatabase
 
 Tx = TypeVar("Tx")
@@ -21,13 +20,9 @@ _PER_DIGEST = 1 << 32
 
 
 class Tally(Generic[Tx]):
-    def __init__(
-        self, database: Database[Tx], count: Callable[[Tx, str], int], export: Export | None
-    ) -> None:
+    def __init__(self, database: Database[Tx], count: Callable[[Tx, str], int]) -> None:
         self._database = database
         self._count = count
-        sql = database if isinstance(database, SqlDatabase) else None
-        self._keys = RowKeys(sql, export) if sql and export else None
 
     def is_exceeded(self, tx: Tx, subject: str, generation: int) -> bool:
         if generation == 1:
@@ -36,23 +31,11 @@ class Tally(Generic[Tx]):
         if tally == _NO_TALLY:
             return False
         now = self._present(tx, subject)
-        if now > tally and now // _PER_DIGEST == tally // _PER_DIGEST:
-            return True
-        return bool(self._keys and self._keys.any_unknown(tx, subject, f"{generation} {tally}"))
+        return now > tally and now // _PER_DIGEST == tally // _PER_DIGEST
 
     def take(self, tx: Tx, subject: str, generation: int) -> None:
         """The caller holds the subject's guard."""
-        tally = self._present(tx, subject)
-        self._set(tx, subject, generation, tally)
-        if self._keys:
-            self._keys.note(tx, subject, f"{generation} {tally}", tally % _PER_DIGEST - _NO_ROWS)
-
-    def swept(self, tx: Tx, subject: str, generation: int) -> None:
-        """Follows a hub's call. With a live generation, an operator has said what is to stay."""
-        if generation % 2:
-            self.take(tx, subject, generation)
-        elif self._keys and generation > 2:
-            self._keys.forget(tx, subject)
+        self._set(tx, subject, generation, self._present(tx, subject))
 
     def drop(self, tx: Tx, subject: str, generation: int) -> None:
         self._set(tx, subject, generation, _NO_TALLY)

@@ -93,10 +93,6 @@ _UNANSWERED = (
     "CREATE TABLE IF NOT EXISTS cenotaph_unanswered (id VARCHAR(36) PRIMARY KEY,"
     " subject VARCHAR(128) NOT NULL, generation BIGINT NOT NULL, taken_until BIGINT NOT NULL)"
 )
-_KEYS = (
-    "CREATE TABLE IF NOT EXISTS cenotaph_keys"
-    " (subject VARCHAR(64) PRIMARY KEY, basis VARCHAR(64) NOT NULL, digests TEXT NOT NULL)"
-)
 
 
 class SqlDatabase(Database[Cursor]):
@@ -215,7 +211,6 @@ class SQLite(SqlDatabase):
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id INTEGER PRIMARY KEY CHECK (id = 1), mark TEXT NOT NULL, progress TEXT NOT NULL)",
         _UNANSWERED,
-        _KEYS,
         "INSERT OR IGNORE INTO cenotaph_state VALUES (1, '', '')",
     )
     BEGIN = {
@@ -247,7 +242,6 @@ class PostgreSQL(SqlDatabase):
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id int PRIMARY KEY CHECK (id = 1), mark text NOT NULL, progress text NOT NULL)",
         _UNANSWERED,
-        _KEYS,
         "INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING",
     )
     BEGIN = {
@@ -298,7 +292,6 @@ class MySQL(SqlDatabase):
         "CREATE TABLE IF NOT EXISTS cenotaph_state"
         " (id INT PRIMARY KEY, mark TEXT NOT NULL, progress LONGTEXT NOT NULL) ENGINE=InnoDB",
         _UNANSWERED + " ENGINE=InnoDB",
-        _KEYS + " ENGINE=InnoDB",
         "INSERT IGNORE INTO cenotaph_state VALUES (1, '', '')",
     )
     BEGIN = {

@@ -23,7 +23,7 @@ _UNDATED = (
     " say whether they are old or new with cenotaph store reopened-rows"
 )
 _UNEXPLAINED = (
-    "The reopened subject has rows that its last write did not leave, so a restore may have brought"
+    "The reopened subject has more rows than its last write left, so a restore may have brought"
     " erased ones back. Delete those that are old, and call the service's accept_rows"
 )
 
@@ -69,7 +69,7 @@ class _LowRows(Exception):
 
 
 class _Unexplained(Exception):
-    """These reopened subjects have rows that their tallies lack."""
+    """These reopened subjects have more rows than their tallies."""
 
     def __init__(self, claims: Sequence[tuple[str, int]]) -> None:
         self.claims = claims
@@ -104,7 +104,7 @@ class Service(Generic[Tx]):
         self._delete = delete
         self._count = count
         self._export = export
-        self._tally = Tally(database, count, export)
+        self._tally = Tally(database, count)
         sql = database if isinstance(database, SqlDatabase) else None
         self._forgotten = ForgottenRows(sql, kept) if sql else None
         self._unanswered = Unanswered(sql, gate) if sql else None
@@ -254,7 +254,9 @@ class Service(Generic[Tx]):
             return {"status": "done", "removed": 0}
         self._database.set_guard(tx, subject, generation)
         removed = self._delete(tx, subject, limit) if limit > 0 else 0
-        self._tally.swept(tx, subject, generation)
+        if generation % 2:
+            # An operator has said which of a reopened subject's rows are to stay.
+            self._tally.take(tx, subject, generation)
         return {"status": "done" if removed < limit else "more", "removed": removed}
 
     def answer_count(self, subjects: Sequence[str]) -> Mapping[str, Any]:

@@ -60,34 +60,19 @@ def test_old_rows_that_are_restored_alone_are_not_shown(
     assert shop.shown(ann) == 1
 
 
-@pytest.mark.parametrize("kind", [cenotaph.SQLite, cenotaph.PostgreSQL, cenotaph.MySQL])
-@pytest.mark.parametrize("new_rows", [1, 2])
-def test_nor_are_those_that_replace_as_many_new_ones_or_more(
-    kind: type[SqlDatabase], new_rows: int, new_database: NewDatabase
-) -> None:
-    shop = Shop(NO_GATE, kind, new_database(kind))
-    with shop.database.transaction(Purpose.WRITE) as tx:
-        for _ in range(new_rows):
-            shop.fill(tx, "ann")
-    assert shop.service.answer_erase("", "called new", "", 0, [("ann", 3)])
-    assert shop.service.answer_export("ann", "")
-
-    restore_notes(shop, "ann")
-    with pytest.raises(cenotaph.Unavailable, match="accept_rows"):
-        shop.service.answer_export("ann", "")
-
-    assert shop.service.answer_erase("called new", "erased", "", 100, [("ann", 4)])
-    with shop.database.transaction(Purpose.READ) as tx:
-        assert not shop.run(tx, "SELECT * FROM cenotaph_keys").fetchall()
-
-
-def restore_notes(shop: Shop, subject: str) -> None:
+@pytest.mark.parametrize("shop", [cenotaph.SQLite], indirect=True)
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="outer-15")
+def test_nor_are_those_that_replace_as_many_new_ones(shop: Shop, cluster: RunningCluster) -> None:
+    ann = reopened(shop, cluster)
     with shop.database.transaction(Purpose.WRITE) as tx:
         shop.run(tx, "DELETE FROM notes")
-        shop.run(tx, "INSERT INTO notes VALUES ('erased', ?)", subject)
+        shop.run(tx, "INSERT INTO notes VALUES ('erased', ?)", ann)
+    with suppress(cenotaph.Unavailable):
+        if shop.shown(ann) != 1:
+            pytest.fail("An erased row is shown")
 
 
-def test_nor_those_of_a_subject_who_was_reopened_before_the_store_joined(
+def test_a_subject_who_was_reopened_before_the_store_joined_has_a_tally_too(
     new_database: NewDatabase, cluster: RunningCluster
 ) -> None:
     name, ann, port = unique("shop"), unique("ann"), ports()
@@ -102,52 +87,23 @@ def test_nor_those_of_a_subject_who_was_reopened_before_the_store_joined(
 
     with serving(shop.application(), port), joined(cluster, name, port):
         soon(written)
-        restore_notes(shop, ann)
+        with shop.database.transaction(Purpose.WRITE) as tx:
+            shop.fill(tx, ann)
         with pytest.raises(cenotaph.Unavailable, match="accept_rows"):
             shop.shown(ann)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="outer-15")
-def test_nor_one_that_has_a_new_rows_key(new_database: NewDatabase) -> None:
-    shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
-
-    def export(tx: cenotaph.Cursor, subject: str, *_: object) -> list[tuple[str, bytes]]:
-        rows = shop.run(tx, "SELECT id, text FROM notes WHERE customer = ?", subject).fetchall()
-        return [(key, text.encode()) for key, text in rows]
-
-    service = cenotaph.Service(
-        NO_GATE, shop.database, delete=shop.delete, count=shop.count, export=export
-    )
-    with shop.database.transaction(Purpose.WRITE) as tx:
-        shop.run(tx, "ALTER TABLE notes ADD text TEXT")
-        shop.run(tx, "INSERT INTO cenotaph_guard VALUES ('ann', 3)")
-        shop.run(tx, "INSERT INTO notes VALUES ('profile', 'ann', 'new')")
-    service.accept_rows("ann")
-    new = service.answer_export("ann", "")
-    with shop.database.transaction(Purpose.WRITE) as tx:
-        shop.run(tx, "REPLACE INTO notes VALUES ('profile', 'ann', 'erased')")
-    with suppress(cenotaph.Unavailable):
-        if service.answer_export("ann", "") != new:
-            pytest.fail("An erased row is exported")
-
-
-def test_an_export_that_names_its_rows_anew_is_not_taken_for_a_restore(
-    new_database: NewDatabase,
-) -> None:
+def test_so_has_one_whose_rows_were_called_new(new_database: NewDatabase) -> None:
     shop = Shop(NO_GATE, cenotaph.SQLite, new_database(cenotaph.SQLite))
     with shop.database.transaction(Purpose.WRITE) as tx:
-        shop.run(tx, "INSERT INTO cenotaph_guard VALUES ('ann', 3)")
         shop.fill(tx, "ann")
-    shop.service.accept_rows("ann")
+    assert shop.service.answer_erase("", "called new", "", 0, [("ann", 3)])
+    assert shop.service.answer_export("ann", "")
 
-    def export(tx: cenotaph.Cursor, subject: str, *_: object) -> list[tuple[str, bytes]]:
-        rows = shop.run(tx, "SELECT 'note/' || id FROM notes WHERE customer = ?", subject)
-        return [(key, b"") for (key,) in rows.fetchall()]
-
-    later = cenotaph.Service(
-        NO_GATE, shop.database, delete=shop.delete, count=shop.count, export=export
-    )
-    assert later.answer_export("ann", "")
+    with shop.database.transaction(Purpose.WRITE) as tx:
+        shop.fill(tx, "ann")
+    with pytest.raises(cenotaph.Unavailable, match="accept_rows"):
+        shop.service.answer_export("ann", "")
 
 
 def test_no_erasure_completes_beside_a_forgotten_table(
@@ -219,7 +175,7 @@ def test_ids_are_found_in_json(kind: type[SqlDatabase], new_database: NewDatabas
         body, note = json.dumps({"size": 8, "customer": 7}, indent=1), '[{"to": "ann", "n": "9"}]'
         shop.run(tx, "INSERT INTO events VALUES (?, ?)", body, note)
 
-    assert counted(shop.service, "7", "ann", "8", "9", "Ann", "a_n") == [1, 1, 0, 0, 0, 0]
+    assert counted(shop.service, "7", "ann", "8", "9", "Ann", "a_n", "to") == [1, 1, 0, 0, 0, 0, 0]
 
 
 def test_other_schemas_are_searched_unless_they_have_guards(new_database: NewDatabase) -> None:

@@ -54,8 +54,6 @@ const PREPARE = `
     (id int PRIMARY KEY CHECK (id = 1), mark text NOT NULL, progress text NOT NULL);
   CREATE TABLE IF NOT EXISTS cenotaph_unanswered (id varchar(36) PRIMARY KEY,
     subject varchar(128) NOT NULL, generation bigint NOT NULL, taken_until bigint NOT NULL);
-  CREATE TABLE IF NOT EXISTS cenotaph_keys
-    (subject varchar(64) PRIMARY KEY, basis varchar(64) NOT NULL, digests text NOT NULL);
   INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING`;
 
 /** The part of a node-postgres `Pool` that the library uses. */

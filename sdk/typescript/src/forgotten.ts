@@ -6,7 +6,7 @@ const SAMPLE_CHARACTERS = 1000;
 const INTEGER = /^(0|[1-9]\d{0,17})$/;
 const NEXT_PART = /\bunion\b|[+,]\s*\(\s*select\b/i;
 const TABLE_READ = /\b(?:from|join|table)\s+(?:"?(\w+)"?\.)?"?(\w+)/g;
-const JSON_STRING = /"((?:[^"\\]|\\.)*)"/g;
+const JSON_STRING = /"((?:[^"\\]|\\.)*)"(\s*:)?/g;
 const JSON_NUMBER = /"(\w+)"\s*:\s*"?(\d+)["\s,}]/g;
 
 // A schema with guards of its own is another service's.
@@ -76,7 +76,9 @@ const keysOf = ({ table, name, parent }: Column) =>
 
 const lower = (text: string) => text.toLowerCase();
 const isNumber = (text: string) => /^\d+$/.test(text);
-const stringsIn = (json: string) => [...json.matchAll(JSON_STRING)].map((found) => found[1]!);
+/** A field's name is left out, since it may be a word that is also someone's id. */
+const stringsIn = (json: string) =>
+  [...json.matchAll(JSON_STRING)].filter(([, , colon]) => !colon).map((found) => found[1]!);
 const numbersIn = (json: string) =>
   [...json.matchAll(JSON_NUMBER)].map((found) => ({ field: found[1]!, number: found[2]! }));
 

@@ -12,7 +12,7 @@ const UNDATED =
   "The reopened subject has rows of unknown age. Once the store is fenced," +
   " say whether they are old or new with cenotaph store reopened-rows";
 const UNEXPLAINED =
-  "The reopened subject has rows that its last write did not leave, so a restore may have brought" +
+  "The reopened subject has more rows than its last write left, so a restore may have brought" +
   " erased ones back. Delete those that are old, and call the service's acceptRows";
 
 /** With these reasons the gate has not judged the write, or has yet to record its refusal. */
@@ -75,7 +75,7 @@ class LowRows extends Error {
   }
 }
 
-/** These reopened subjects have rows that their tallies lack. */
+/** These reopened subjects have more rows than their tallies. */
 class Unexplained extends Error {
   constructor(readonly claims: Claim[]) {
     super();
@@ -96,11 +96,7 @@ export class Service<Tx> {
     private readonly database: Database<Tx>,
     private readonly tables: Tables<Tx>,
   ) {
-    this.#tally = new Tally(
-      database,
-      (tx, subject) => tables.count(tx, subject),
-      tables.export && ((tx, subject) => tables.export!(tx, subject, "", PAGE_ROWS)),
-    );
+    this.#tally = new Tally(database, (tx, subject) => tables.count(tx, subject));
     this.#unanswered = database instanceof PostgreSQL ? new Unanswered(database, gate) : null;
   }
 
@@ -300,7 +296,8 @@ export class Service<Tx> {
     }
     await this.database.setGuard(tx, subject, generation);
     const removed = limit > 0 ? await this.tables.delete(tx, subject, limit) : 0;
-    await this.#tally.swept(tx, { subject, generation });
+    // An operator has said which of a reopened subject's rows are to stay.
+    if (generation % 2 === 1) await this.#tally.take(tx, { subject, generation });
     return { status: removed < limit ? "done" : "more", removed };
   }
 

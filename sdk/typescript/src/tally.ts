@@ -2,7 +2,6 @@ import { createHash } from "node:crypto";
 import { type Database, type PostgresClient, PostgreSQL } from "./database.js";
 import { overheard, tablesIn } from "./forgotten.js";
 import type { Claim } from "./gate.js";
-import { type FirstPage, RowKeys } from "./row-keys.js";
 
 // A tally is kept as a guard is, so that any Database can hold it. An absent one reads as 1.
 const NO_TALLY = 1;
@@ -14,42 +13,27 @@ const keyOf = ({ subject, generation }: Claim) =>
   `rows ${generation} ${createHash("sha256").update(subject).digest("hex")}`;
 
 /**
- * What rows each reopened subject had when its last write committed. Every write of a fenced
- * service passes the library. Any other row came by another way, such as a restore of one
+ * How many rows each reopened subject had when its last write committed. Every write of a fenced
+ * service passes the library. More rows than that came by another way, such as a restore of one
  * table, and may be erased ones.
  */
 export class Tally<Tx> {
-  readonly #keys: RowKeys<Tx> | null;
-
   constructor(
     private readonly database: Database<Tx>,
     private readonly count: (tx: Tx, subject: string) => Promise<number>,
-    firstPage: FirstPage<Tx> | undefined,
-  ) {
-    this.#keys = firstPage && database instanceof PostgreSQL ? new RowKeys(firstPage) : null;
-  }
+  ) {}
 
   async isExceeded(tx: Tx, claim: Claim): Promise<boolean> {
     if (claim.generation === 1) return false;
     const tally = await this.database.guard(tx, keyOf(claim));
     if (tally === NO_TALLY) return false;
     const now = await this.#present(tx, claim);
-    if (now > tally && Math.floor(now / PER_DIGEST) === Math.floor(tally / PER_DIGEST)) return true;
-    return this.#keys?.anyUnknown(tx, claim.subject, `${claim.generation} ${tally}`) ?? false;
+    return now > tally && Math.floor(now / PER_DIGEST) === Math.floor(tally / PER_DIGEST);
   }
 
   /** The caller holds the subject's guard. */
   async take(tx: Tx, claim: Claim): Promise<void> {
-    const tally = await this.#present(tx, claim);
-    await this.#set(tx, claim, tally);
-    const rows = (tally % PER_DIGEST) - NO_ROWS;
-    await this.#keys?.note(tx, claim.subject, `${claim.generation} ${tally}`, rows);
-  }
-
-  /** Follows a hub's call. With a live generation, an operator has said what is to stay. */
-  async swept(tx: Tx, claim: Claim): Promise<void> {
-    if (claim.generation % 2 === 1) await this.take(tx, claim);
-    else if (claim.generation > 2) await this.#keys?.forget(tx, claim.subject);
+    await this.#set(tx, claim, await this.#present(tx, claim));
   }
 
   drop(tx: Tx, claim: Claim): Promise<void> {

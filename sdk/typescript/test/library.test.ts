@@ -260,10 +260,6 @@ test("rows that are restored beside a reopened subject's are not shown", async (
     }
     await shop.service.acceptRows("again");
     assert.equal((await read()).value, 5);
-    await postgres.pool.query("DELETE FROM notes WHERE customer = 'again'");
-    assert.equal((await read()).value, 2);
-    await postgres.pool.query("INSERT INTO notes VALUES ('restored too', 'again')");
-    await assert.rejects(read, /acceptRows/);
   });
 });
 
@@ -284,16 +280,18 @@ test("and those that a foreign key, JSON or another schema has", async () => {
     ALTER TABLE notes ADD FOREIGN KEY (customer) REFERENCES people NOT VALID;
     CREATE TABLE gifts AS SELECT '71' AS giver;
     ALTER TABLE gifts ADD FOREIGN KEY (giver) REFERENCES people NOT VALID;
-    CREATE TABLE events AS SELECT '{"to": ["eve"], "customer": 72, "size": 73}'::jsonb AS body;
+    CREATE TABLE events AS SELECT '{"to": ["eve"], "customer": 72, "hal": 73}'::jsonb AS body;
     CREATE SCHEMA archive; CREATE TABLE archive.notes AS SELECT 'fay' AS customer;
     CREATE SCHEMA other; CREATE TABLE other.cenotaph_guard ();
     CREATE TABLE other.notes AS SELECT 'gil' AS customer`);
-  const answer = Object(await shop.service.answerCount(["71", "eve", "72", "fay", "73", "gil"]));
+  const answer = Object(
+    await shop.service.answerCount(["71", "eve", "72", "fay", "73", "gil", "hal"]),
+  );
   await postgres.pool.query(`DROP TABLE people, gifts, events CASCADE;
     DROP SCHEMA archive, other CASCADE`);
   assert.deepEqual(
     answer.results.map((one: { rows: number }) => one.rows),
-    [1, 1, 1, 1, 0, 0],
+    [1, 1, 1, 1, 0, 0, 0],
   );
 });
 
