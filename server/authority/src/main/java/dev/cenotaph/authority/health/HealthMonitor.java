@@ -38,7 +38,10 @@ public final class HealthMonitor {
     this.members = members;
   }
 
-  /** Has the health of a node that is down give the reason, if a process of it can still tell. */
+  /**
+   * Has the health of a node that does not serve give the reason, if a process of it can still
+   * tell.
+   */
   public void explainBy(Function<String, Optional<String>> troubles) {
     troubleOf = troubles;
   }

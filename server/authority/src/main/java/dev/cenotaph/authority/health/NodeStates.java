@@ -2,7 +2,6 @@ package dev.cenotaph.authority.health;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.base.Strings;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.authority.moves.StoreRoster;
 import dev.cenotaph.authority.rpc.v1.Sighting;
@@ -147,10 +146,12 @@ final class NodeStates {
                 s -> !s.getCondition().isEmpty() && (!currentIsUp || s.getBootId() == copy.bootId))
             .findFirst()
             .orElse(Sighting.newBuilder().setCondition(STARTING).build());
-    boolean troubled = word.getCondition().equals(SERVING) && !word.getTrouble().isEmpty();
+    boolean serves = word.getCondition().equals(SERVING);
+    if (word.getTrouble().isEmpty()) {
+      return new NodeHealth.Copy(
+          copy.shard, word.getCondition(), serves ? null : troubleOf.apply(node).orElse(null));
+    }
     return new NodeHealth.Copy(
-        copy.shard,
-        troubled ? NOT_SERVING : word.getCondition(),
-        Strings.emptyToNull(word.getTrouble()));
+        copy.shard, serves ? NOT_SERVING : word.getCondition(), word.getTrouble());
   }
 }

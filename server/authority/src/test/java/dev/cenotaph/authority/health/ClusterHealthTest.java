@@ -74,6 +74,8 @@ class ClusterHealthTest {
   void anAgentThatRefusesItsStoreSaysWhyUnlessTheOtherOneServes() {
     said.put("s-2", "Another server was promoted");
     assertThat(troubles()).isEmpty();
+    requireNonNull(heard.get("s-2")).setCondition("starting");
+    assertThat(troubles()).startsWith("s-2 does not serve. Another server was promoted.");
     silence("s-2");
     assertThat(troubles()).startsWith("s-2 does not serve. Another server was promoted.");
   }
