@@ -10,11 +10,11 @@ After `pg_restore --no-acl`, the agent lacked a right that it needs to open the 
 
 ## Cause
 
-The fix of lens-9 gave an agent's reason only for a node that is down. This one failed later in its start, and so was heard from.
+The fix of lens-9 gave an agent's reason only for a node that is down. This one failed later in its start, and so was heard from. Its reason was also cut down to the driver's own words.
 
 ## Fix
 
-The reason is given for every state but serving. The manual says to repeat the grants to the agent's role.
+The reason is given for every state but serving, with its way on. The manual says to repeat the grants to the agent's role.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`ClusterHealthTest.anAgentThatRefusesItsStoreSaysWhyUnlessTheOtherOneServes`
+`ClusterHealthTest.anAgentThatRefusesItsStoreSaysWhyUnlessTheOtherOneServes`. Only the tester's script checks the reason's words.

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.http.Node;
@@ -70,7 +69,7 @@ final class AgentIncarnation implements Closeable {
     try {
       participant.ownsStore().get();
     } catch (ExecutionException e) {
-      throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+      throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
     }
     if (standby && store instanceof SharedStore shared) {
       parts.register(new Heartbeat(shared, participant));
