@@ -128,7 +128,9 @@ class OverloadTest {
   void everyLargeJobIsHandedOutOnceHoweverManyAsk() {
     StoreClient jobs = store("jobs");
     List<Row> taken = new ArrayList<>();
+    long giveUpAt = System.nanoTime() + Duration.ofMinutes(10).toNanos();
     while (taken.size() < 300) {
+      assertThat(giveUpAt - System.nanoTime()).as("time left to find every job").isPositive();
       Stream.generate(
               () ->
                   jobs.take(0, 1000, Duration.ofHours(1), Duration.ZERO)
