@@ -107,11 +107,6 @@ final class Access {
     return witnesses.await(mark).thenCompose(held -> vouchFor(mark, CHANGE));
   }
 
-  /** See {@link Witnesses#archived}. */
-  CompletableFuture<Void> onceArchived(long mark) {
-    return witnesses.archived(mark).thenAccept(lack -> lack.check("The erasure is in force"));
-  }
-
   private CompletableFuture<Void> vouchFor(long mark, String what) {
     return witnesses.acknowledgeable(mark).thenAccept(lack -> lack.check(what));
   }

@@ -236,12 +236,6 @@ public final class Controls {
         .thenCompose(access::onceWitnessed);
   }
 
-  /** Completes once an archive, if one is kept, has all that this node has applied, or fails. */
-  public CompletableFuture<Void> onceArchived() {
-    return read(view -> view.controls().saved().getMark().getNumber())
-        .thenCompose(access::onceArchived);
-  }
-
   public CompletableFuture<Void> delivered(Deliveries more) {
     return access
         .commit(of(Control.newBuilder().setDelivered(more)).build())

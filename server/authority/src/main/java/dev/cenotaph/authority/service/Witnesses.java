@@ -221,11 +221,6 @@ public final class Witnesses {
                     .thenApply(copies -> copies == Copies.MOST ? Lack.NOTHING : Lack.WITNESSES));
   }
 
-  /** Whether an archive lacks a command for some seconds, whoever has witnessed it. */
-  CompletableFuture<Lack> archived(long mark) {
-    return archive.flush().thenCompose(shipped -> soon(() -> inAnArchive(mark)));
-  }
-
   private CompletableFuture<Lack> inAnArchive(long mark) {
     return archive
         .copiesOf(mark, Copies.SOME)

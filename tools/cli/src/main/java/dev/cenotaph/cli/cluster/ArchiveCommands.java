@@ -3,7 +3,6 @@ package dev.cenotaph.cli.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Maps;
 import dev.cenotaph.cli.ClusterCommand;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.launcher.ArchiveFile;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -107,7 +107,11 @@ public final class ArchiveCommands {
           unanswered = e;
         }
       }
-      print(archives, String.join("\n", Maps.transformEntries(archives, Show::describe).values()));
+      print(
+          archives,
+          archives.entrySet().stream()
+              .map(one -> describe(one.getKey(), one.getValue()))
+              .collect(Collectors.joining("\n")));
       if (unanswered != null) {
         throw unanswered;
       }
