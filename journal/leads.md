@@ -183,11 +183,10 @@ These come from reading the code.
 - A copy that dies between beginning a new log and saving its id still stops a recovered shard, until `accept-loss`.
 - A lost store node that returns after a recovery with an unsealed revocation is not believed. Only releases before 0.3.0 made those.
 - Still not tried from the old lists: a hung archive on a real mount, recovery during a change of members, `SurvivingBackups` and clocks, two directories at level 4, and leads-7 with a lost spool.
-- A member learns of a second agent from `node.json`. With one store, old disks with a file from before that agent do not wait for it. A file from before `archive set` may likewise hide an erasure that only the archives witnessed.
+- A member learns of a second agent from `node.json`. With one store, old disks with a file from before that agent do not wait for it. An archive that is set in the very restart which upgrades a node, or together with a wiped disk, counts as a witness at once.
 - A recovered reopening's `reopened_at` in status and lists is still the recovery's time, since clients use it as a flag.
 - If the nodes of a store that was retired after the backup still run, their old marks count in a recovery. That was not tried.
 - `witness.pml` has neither second agents nor the archive's rule.
-- Seen: the 503 names `cenotaph archive status`, which needs a node's name. `restore --no-archive` says "too few store nodes left" when all are there. With a hung archive, `erase` says that no node answered, and `/v1/archive` has no `problem`.
 
 ## The authority's members
 
@@ -279,12 +278,34 @@ These come from reading the code.
 - By reading: a hub of 0.4.0 ignores `?unanswered=true`, so live subjects' writes that are handed in to it leave no event.
 - I did not run TypeScript, MySQL, `FolderWalk`'s page ends, nested prefixes, mixed hubs or `delete-newer-rows`.
 
+## From the last testers
+
+The core:
+
+- `restore --no-archive` says "too few store nodes left" when all are there. With a hung archive, `erase` says that no node answered, and `/v1/archive` has no `problem`.
+- Attestations may crowd out commits when CPU is short. A set-up of 14 stores with three copies failed on four cores, and one sample found the busiest thread in `Witnesses.judge`.
+- A member that is down during `accept-loss` keeps the old mark in `CommitMemory`, and may raise `writes_lost` again when it returns.
+- A member with a hung disk took the whole 15 s to stop, so its stop probably does not count as clean.
+- By reading, a checkpoint records a time for an erasure that is not yet confirmed. A later certificate's `acknowledged_at` may then be before the confirmation.
+- A store with three copies briefly answered 421 after `hold confirm` or `accept-loss` had exited with 0.
+- The wait for the members' sync was not tried with a really full disk.
+
+PostgreSQL:
+
+- Attaching a blob that was committed earlier counts as a move, as with Active Storage. Such an app gets the alert about lost moves after most restores, and it names no table or subject whose moves to repeat.
+- Seen once: a `tsvector` trigger under `IF NEW.name IS NOT NULL` left the erased name in an anonymized row. The column was not in `anonymize`, and `attach` gave no warning.
+- Some harmless triggers fail a sweep until their column is in `accept`. One finds its row by a column with no foreign key, and one is guarded by `OLD.deleted_at IS NULL`.
+
+Services, buckets and Redis:
+
+- Seen once: `delete-newer-rows` deletes the directory's newer address, while the vendor keeps that address's rows under its earlier attestation.
+- Seen once, on a busy machine: a `RedisCache` write on a barrier took 16 s to answer `Unreachable`, where the manual says 10 s.
+- By reading, a stalled download holds one of a hub's 36 places for ten minutes.
+- The libraries search other apps' schemas, where a column of the same name may hold other ids. The search of JSON was not timed on a large table, and may pass the hub's 10 s.
+
 ## After the fixes: checks still to make
 
 - The fixes' [cost](measurements/cost-of-0.5.0.md) has been measured only under heavy load on built-in stores. The brief's three failures, `machine-loss.json`, `reshape.json` and `soak.json` have not run on them with three copies.
 - `store-down.json` once had 83,356 failed writes, with three copies at 100,000 writes a second on a saturated machine. It was not traced.
 - These were each seen once: workers stopped after a takeover, `RebuiltCopiesTest` hung, a write waited 16 s with no fault, 46 writes ended `Unknown` in a bulk erasure, five gets missed a row in a split, four splits at peak never reported, and the small bench failed three writes.
 - An independent reader lists [fixes that are left to try, and cases that changed tests have lost](bugs/changed-tests-of-0.5.0.md), and so does [a later one](bugs/changed-tests-of-0.5.0-later.md).
-- latch-7 has no test in the project. The expected failures of open-18 and outer-1 do not isolate their bugs, and that of known-24 does not check its reason.
-- At a load average of about 200, `OverloadTest.aThousandFullPagesAtOnce` once met `UNAVAILABLE`. The node may have cut a starved client as stalled. Eight repeats at a load of 120 did not show it.
-- In the same run, `check-service` called an answer "cut short" when its socket was closed just as it connected, probably by the limit on connecting. The message should say that it could not connect.
