@@ -17,7 +17,6 @@ A lead that shows becomes a bug in [bugs](bugs/), and one that does not is [list
 
 ## A total loss
 
-- Once, under heavy CPU load, `hold confirm` exited with 5 straight after `recover` had said "Recovered".
 - Not tried: a hung archive.
 
 ## Recovery, hubs and damaged files
