@@ -128,6 +128,7 @@ final class RaftPortGuard implements ServerInterceptor {
       if (!follows(install.getLeaderTerm())) {
         return false;
       }
+      machine.awaitApplied();
       SnapshotChunkProto chunk = install.getSnapshotChunk();
       if (chunk.getRequestIndex() == 0 && machine.prepareToReceive()) {
         snapshotId = chunk.getRequestId();

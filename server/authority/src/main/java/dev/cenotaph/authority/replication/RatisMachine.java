@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.replication;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -244,10 +245,29 @@ final class RatisMachine extends BaseStateMachine {
    * an entry that it is sent again, even while the first copy still waits for the disk.
    */
   void awaitSynced(long index) {
-    RaftLog log = Io.call(() -> getServer().join().getDivision(getGroupId())).getRaftLog();
+    RaftLog log = raftLog();
     while (log.getFlushIndex() < index && log.getNextIndex() > index && !closing) {
       Uninterruptibles.sleepUninterruptibly(WHILE_SYNCING);
     }
+  }
+
+  /**
+   * Blocks until every committed entry is applied, or for a few seconds. Ratis saves the group's
+   * voters both when it applies them and when a snapshot's chunk names them, through one temporary
+   * file and under no lock, and closes the server if the two meet.
+   */
+  void awaitApplied() {
+    RaftLog log = raftLog();
+    Stopwatch waited = Stopwatch.createStarted();
+    while (applied.position().index() < log.getLastCommittedIndex()
+        && waited.elapsed().toSeconds() < Deadlines.CALL_S
+        && !closing) {
+      Uninterruptibles.sleepUninterruptibly(WHILE_SYNCING);
+    }
+  }
+
+  private RaftLog raftLog() {
+    return Io.call(() -> getServer().join().getDivision(getGroupId())).getRaftLog();
   }
 
   @Override
