@@ -9,6 +9,6 @@ The vendor's hub may ask before the directory's hub has noticed. So it also send
 
 **Cost.** One more call to the directory when it has no address. A subject who really has none, and whose erasure waits across a restore, needs `cenotaph attest`.
 
-**Still open.** A restore that loses under 5 s is missed, unless a look-up fails meanwhile. So is an address that was lost before the request.
+**Still open.** A restore that loses under 5 s is missed, unless a look-up fails meanwhile. So is an address that was lost before the request. Doubting every later erasure would have a person attest for each subject with no address, for good.
 
-**Test.** `TestimonyTest.aDirectoryThatWentBackIsDoubtedBeforeAndAfterItsHubSaysSo`, which was seen to fail without the fix.
+**Test.** `TestimonyTest.aDirectoryThatWentBackIsDoubtedBeforeAndAfterItsHubSaysSo`, which was seen to fail without the fix. `soIsOneThatWentBackJustBeforeTheRequest` is expected to fail.

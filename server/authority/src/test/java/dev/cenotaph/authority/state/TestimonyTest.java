@@ -11,6 +11,7 @@ import dev.cenotaph.authority.state.v1.HostingOrder;
 import dev.cenotaph.authority.state.v1.PolicyChange;
 import dev.cenotaph.authority.state.v1.Recover;
 import dev.cenotaph.authority.testimony.SettledCensus;
+import dev.cenotaph.core.KnownBug;
 import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Observation;
@@ -279,8 +280,8 @@ class TestimonyTest extends CopiesFixture {
     assertThat(announce(shared)).isEmpty();
   }
 
-  @Test
-  void aDirectoryThatWentBackIsDoubtedBeforeAndAfterItsHubSaysSo() {
+  /** Gives a receipt from the hub of a directory whose mark has counted to 7. */
+  private Receipt.Builder joinWithADirectory() {
     join("attested", "email");
     Hosting.Builder hosting = Hosting.newBuilder().setKind("service").setLevel("fenced");
     apply(
@@ -294,17 +295,39 @@ class TestimonyTest extends CopiesFixture {
         Receipt.newBuilder()
             .setFrom(Incarnation.newBuilder().setNode("accounts-0").setNumber(number));
     send(accounts.setSequence(1).setHistory(ByteString.copyFromUtf8("7")));
-    long id = erase();
-    StoreCalls.Builder none = StoreCalls.newBuilder().addNotChecked(id).setDirectoryBeats(5);
-    assertThat(announce(none)).containsExactly(id);
+    return accounts;
+  }
 
+  private void goBackToFive(Receipt.Builder directory) {
     send(
-        accounts
+        directory
             .setSequence(2)
             .setHistory(ByteString.copyFromUtf8("5"))
             .addObservations(Observation.newBuilder().setLossAccepted(true).setAtMs(now + 1)));
-    assertThat(announce(none)).containsExactly(id);
-    assertThat(announce(none.clearNotChecked().addNotChecked(erase()))).isEmpty();
+  }
+
+  private List<Long> findNoAddress(long id, long beats) {
+    return announce(StoreCalls.newBuilder().addNotChecked(id).setDirectoryBeats(beats));
+  }
+
+  @Test
+  void aDirectoryThatWentBackIsDoubtedBeforeAndAfterItsHubSaysSo() {
+    Receipt.Builder directory = joinWithADirectory();
+    assertThat(findNoAddress(erase(), 7)).isEmpty();
+    long id = erase();
+    assertThat(findNoAddress(id, 5)).containsExactly(id);
+
+    goBackToFive(directory);
+    assertThat(findNoAddress(id, 5)).containsExactly(id);
+  }
+
+  @Test
+  void soIsOneThatWentBackJustBeforeTheRequest() {
+    goBackToFive(joinWithADirectory());
+    long id = erase();
+
+    List<Long> doubted = findNoAddress(id, 5);
+    KnownBug.expectedToFail("helm-1", () -> assertThat(doubted).containsExactly(id));
   }
 
   @Test
