@@ -12,6 +12,7 @@ A barrier comes before its own writes, so the last round would still be missed. 
 After 10 s, the outcome is unknown. A copy that has ceased to lead says so after 1 s. A lease lets the answers go only once barriers or syncs have stalled for 150 ms.
 
 The first fix kept the marks only in memory, confirmed after a second of silence, and did not wait with three copies or a lease. The second synced within 0.2 s and did not wait for that, so a power cut of the members could lose the mark. An independent reader proposed the rest both times.
+A tester saw by reading that a member which had yet to apply a copy's first start noted nothing, though its answer counted. It now notes the mark, and `aMemberThatHasYetToApplyTheCopysStartNotesItToo` failed without that.
 Holding back the barrier's own answer was rejected, since reads would then wait for the authority's disks.
 
 ## Cost

@@ -199,8 +199,10 @@ public final class Barriers {
     if (shard.getVersion() > request.getShardVersion()) {
       reply.setShard(shard);
     }
-    if (view.standing(request.getFrom()) == Standing.CURRENT && view.bootId(copy) != 0) {
-      presence.asked(copy);
+    if (view.standing(request.getFrom()) == Standing.CURRENT) {
+      if (view.bootId(copy) != 0) {
+        presence.asked(copy);
+      }
       if (request.hasCommitted()) {
         commits.note(request.getFrom(), request.getCommitted());
         commits.syncedOnlyTo(request.getFrom()).ifPresent(reply::setSyncedOnlyTo);

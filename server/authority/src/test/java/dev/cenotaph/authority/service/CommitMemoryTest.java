@@ -44,6 +44,21 @@ class CommitMemoryTest extends AuthorityFixture {
     }
   }
 
+  /** Its answer counts toward the majority that a confirmation waits for. */
+  @Test
+  void aMemberThatHasYetToApplyTheCopysStartNotesItToo(@TempDir Path dir) {
+    cluster.close();
+    cluster = new MemoryCluster(MAP, 3, loop, dir);
+    participants = node(0).participants();
+    cluster.open("search-0");
+    ask(from(incarnation("ledger-0", 1)).setCommitted(at(7)));
+
+    long first = start("ledger-0", 1, 0).getIncarnation();
+    Incarnation next = incarnation("ledger-0", start("ledger-0", 2, first).getIncarnation());
+
+    assertThat(ask(from(next)).getCommittedBefore()).isEqualTo(at(7));
+  }
+
   @Test
   void aMemberThatHasRestartedStillKnows(@TempDir Path dir) throws IOException {
     Incarnation first = incarnation("ledger-0", 1);
