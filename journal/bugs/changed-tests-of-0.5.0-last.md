@@ -20,6 +20,7 @@ By reading, it could have failed wrongly on another seed. A new row of nobody's 
 
 The test now dates the moves before its dump, as an agent would, and its model counts such new rows. A closure needs an erased subject who gained a row after the dump. A closure is also required if
 an update after the dump gave a row's subject column to that subject. The same model wrote this change, so nobody else has read it.
+A copy with many more restores ran 40 seeds, and none failed these checks. One found [proof-2](proof-2-released-orphan-keeps-its-owner.md).
 
 ## Tests that had never been seen to fail
 

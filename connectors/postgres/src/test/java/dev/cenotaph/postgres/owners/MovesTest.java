@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.owners;
 
+import static dev.cenotaph.core.KnownBug.expectedToFail;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -148,6 +149,21 @@ class MovesTest extends AttachedBank {
 
     assertThat(sweep("pat", 9)).isZero();
     assertThat(sql(app, "SELECT id FROM slips")).contains("100");
+  }
+
+  @Test
+  void andThoughAnEarlierTransactionDeletedItsParent() throws Exception {
+    add(
+        "CREATE TABLE seats (pot int); INSERT INTO seats VALUES (1)",
+        """
+        {"name": "public.seats", "via": {"table": "public.pots", "on": {"pot": "id"}}, "moves": true}""");
+    sql(app, "DELETE FROM pots WHERE id = 1");
+    sql(app, "UPDATE seats SET pot = NULL");
+    erase("pat");
+
+    List<String> left = sql(app, "SELECT count(*) FROM seats");
+
+    expectedToFail("proof-2", () -> assertThat(left).containsExactly("1"));
   }
 
   @Test
