@@ -47,13 +47,14 @@ The same model read these, and ran none of them for this purpose. Files that are
 | `BrakesTest` | It was split into three files, and lost no line. |
 | `SweepCountsTest` | Its expected failure of open-18 showed nothing that was open, and is rightly gone. `TestimonyTest` has the fix, and `FailoverTest` has what is left. |
 | `test_stray_rows.py`, `test_reopening.py` | The first is stricter. Its old expected failure is an assertion on three databases, though it now checks the export where it checked a read. A new case checks the read on SQLite. The second only has a fuller mock. |
+| `OverloadTest` | It is as strict. Its loop gained a bound of ten minutes, where it had none. |
 | `FirstStartTest` | It is new. Its last wait has no bound of its own, so a command that hangs would hang it. |
 
 | Expected failure | Verdict |
 |---|---|
 | open-4 in `LeaseTest` | It has no race, but **shows no loss.** It requires that a lease confirms nothing, which is the opposite of what a lease promises. |
 | outer-1 in `ReopenedSubjectsTest` | It is sound now. A new row must be exported first. |
-| outer-15 in Python, open-19 in `ShardMemoryTest`, table-2 in `CopiedValuesTest` | They are sound. Each fails only on the wrong value, and has no race. That of open-19 checks what the copy reports, and runs no recovery. |
+| outer-15 in Python, helm-1 in `TestimonyTest`, open-19 in `ShardMemoryTest`, table-2 in `CopiedValuesTest` | They are sound. Each fails only on the wrong value, and has no race. That of open-19 checks what the copy reports, and runs no recovery. |
 
 ## New claims that the rest cannot be fixed
 
