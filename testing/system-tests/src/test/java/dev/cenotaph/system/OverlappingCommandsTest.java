@@ -3,6 +3,7 @@ package dev.cenotaph.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.launcher.Layout;
+import dev.cenotaph.launcher.LocalCluster;
 import dev.cenotaph.launcher.Topology;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -34,6 +35,8 @@ class OverlappingCommandsTest {
       assertThat(nodes).extracting(NodeSpec::http).doesNotHaveDuplicates();
     } finally {
       operators.shutdown();
+      // The cluster above knows nothing of the added nodes.
+      LocalCluster.of(Layout.open(dir)).killAll();
     }
   }
 
