@@ -27,8 +27,18 @@ modules() {
   sed -n 's,.*<module>\(.*\)</module>,\1,p' pom.xml
 }
 
+maven_command=(mvn)
+
 maven() {
-  MAVEN_OPTS="-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m" mvn -B "$@"
+  MAVEN_OPTS="-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m" \
+    "${maven_command[@]}" -B "$@"
+}
+
+# in_own_session COMMAND... is for tests that are a cluster's clients. Linux shares the cores out by
+# session, and every node has its own, so clients would starve in the one that all stages share.
+in_own_session() {
+  local maven_command=(setsid --wait setpriv --pdeathsig TERM mvn)
+  "$@"
 }
 
 # Maven starts a module's tests only after those of all that it depends on. With the modules

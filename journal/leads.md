@@ -189,12 +189,11 @@ These come from reading the code.
 
 ## The authority's members
 
-- **Seen once:** at a load of about 200, `AuthorityMembersTest.aChangeOutlivesACrashOfEverythingAndCanBeGivenUp` failed because Ratis closed the newcomer's server. That was after my change to listeners. I shut the two ways that Ratis's source shows. Fourteen joins after such a crash did not repeat it even before that, so the cause is not confirmed.
 - A newcomer that dies in the second between being counted and being seated holds up its addition until it returns or is removed. At level 4 it cannot be removed then.
 - The simulation has neither `Clearance`, listeners, blockers nor partings. `startup.pml` still has a fixed membership. I ran no change of members with 0.4.0 in the cluster.
 - A running member beside an uncleared majority answers "cannot reach a leader", to `hold confirm` too. The command then tries the next member, but a lone `curl` gets no advice.
 - From the old list: no retry for a minute after a failed `installSnapshot`, and the replica's set-aside backup that holds a split.
-- Ratis 3.3.1 also closes a server on any exception in `StateMachineUpdater.run`, and when a leader finds itself outside a new configuration. Look for those in the log if that test fails again.
+- steady-3 has no deterministic test, and no tester has tried its fix. A member with over 5 s of entries to apply can still meet that race.
 
 ## Repairs and full disks
 
@@ -294,9 +293,15 @@ PostgreSQL:
 - Attaching a blob that was committed earlier counts as a move, as with Active Storage. Such an app gets the alert about lost moves after most restores, and it names no table or subject whose moves to repeat.
 - Seen once: a `tsvector` trigger under `IF NEW.name IS NOT NULL` left the erased name in an anonymized row. The column was not in `anonymize`, and `attach` gave no warning.
 - Some harmless triggers fail a sweep until their column is in `accept`. One finds its row by a column with no foreign key, and one is guarded by `OLD.deleted_at IS NULL`.
+- Under a natural key, a late copy of a row from when it was nobody's is accepted. A text or composite key is unguarded if its table is joined by another key too.
+- By reading, `refuse_swept` goes by the writer's snapshot, so a `REPEATABLE READ` insert that began before the sweep may take a swept key.
+- Caching the newer fences in the transaction would spare a `REPEATABLE READ` cursor its tenfold cost after an erasure. The cost of `in_cursor` for each statement was not measured.
 
 Services, buckets and Redis:
 
+- The search for forgotten tables missed a foreign key to `customers.id` when `count` read only that column, and a `sender` column when `count` had `sender = ? OR recipient = ?`. Both are outer-16, and both shapes are common.
+- By reading, `tables_in` takes `billing.notes` for `notes` too, so a forgotten `public.notes` would be passed over.
+- A beat that lands between a vendor's hub reading the directory's mark and announcing it may briefly advise `attest` with no restore.
 - Seen once: `delete-newer-rows` deletes the directory's newer address, while the vendor keeps that address's rows under its earlier attestation.
 - Seen once, on a busy machine: a `RedisCache` write on a barrier took 16 s to answer `Unreachable`, where the manual says 10 s.
 - By reading, a stalled download holds one of a hub's 36 places for ten minutes.
@@ -304,6 +309,9 @@ Services, buckets and Redis:
 
 ## After the fixes: checks still to make
 
+- These open bugs have had no attempt in code: wires-2, outer-13, proof-2, known-8, open-21, buckets-17, pgapp-38, known-16, open-26, keys-10, and what is left of open-18, open-19 and open-6's restore. Their files have the next step, where one is known.
+- latch-7 and the reader's half of latch-6 have no test. The tests of seal-3, sync-1, sync-2, vault-6 and ward-2 were never run without their fixes.
+- No tester has tried the fixes of sync-1 and 2, ward-1 to 5 and 7, or vendor-1 and 2.
 - The fixes' [cost](measurements/cost-of-0.5.0.md) has been measured only under heavy load on built-in stores. The brief's three failures, `machine-loss.json`, `reshape.json` and `soak.json` have not run on them with three copies.
 - `store-down.json` once had 83,356 failed writes, with three copies at 100,000 writes a second on a saturated machine. It was not traced.
 - These were each seen once: workers stopped after a takeover, `RebuiltCopiesTest` hung, a write waited 16 s with no fault, 46 writes ended `Unknown` in a bulk erasure, five gets missed a row in a split, four splits at peak never reported, and the small bench failed three writes.

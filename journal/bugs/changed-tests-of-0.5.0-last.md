@@ -66,3 +66,8 @@ The same model read these, and ran none of them for this purpose. Files that are
 | known-26: released programs send their tokens to a fixed port in plain HTTP. | It holds for those programs, so the bug cannot be ended. Today's own callers could still be protected, as its file says. |
 | open-6: a driver that pages through the unnamed portal, and a function's unnamed cursor, look like plain queries. | They do look alike, but **the conclusion rests on a cost.** Every query could check the fences for each row. |
 | outer-15, helm-1 and table-2 | Their files claim no impossibility. |
+
+## A reading of that reader's own changes
+
+An independent tester read them, and ran none. The tests of known-24, heir-2 and lens-10 and the two mutants of a split are stricter.
+`RandomHistoryTest` is stricter on the whole. It had stopped leaving out receivers who were already erased at the dump, and does so again. Since it dates all moves before its dump, it no longer restores one with undated moves.

@@ -1,5 +1,6 @@
 package dev.cenotaph.postgres.random;
 
+import static com.google.common.collect.Sets.difference;
 import static dev.cenotaph.postgres.TestServer.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,7 +128,9 @@ class RandomHistoryTest extends RandomHistory {
     Optional<String> closure =
         faultDetails().stream().filter(fault -> fault.contains("accept_lost_moves")).findAny();
     if (closure.isPresent()) {
-      assertThat(model.dead(receivers)).as("erased receivers, for: %s", closure).isNotEmpty();
+      assertThat(difference(model.dead(receivers), dumped.dead(receivers)))
+          .as("erased receivers, for: %s", closure)
+          .isNotEmpty();
       server.sql(closure.get().replaceAll(".*(SELECT .*\\)).*", "$1"));
     } else {
       assertThat(model.dead(named)).as("erased receivers, in a database that opens").isEmpty();

@@ -264,11 +264,10 @@ final class HoldLedger {
     forget(hold);
     active.remove(hold.getNumber());
     Event.Builder event = event(expired ? "hold_expired" : "hold_lifted", hold, intent);
+    // An expiry has a majority's time already. A lift has one node's, whose clock may be slow.
+    long atMs = expired ? intent.getAtMs() : Math.max(intent.getAtMs(), brakes.now().getLatestMs());
     Hold.Builder ended =
-        hold.toBuilder()
-            .setEndedBy(intent.getBy())
-            .setEndedAtMs(intent.getAtMs())
-            .setExpired(expired);
+        hold.toBuilder().setEndedBy(intent.getBy()).setEndedAtMs(atMs).setExpired(expired);
     long before = log.position();
     if (!isHeld(subject)) {
       requests

@@ -57,8 +57,8 @@ public final class AuthorityNode {
     access =
         new Access(
             loops.reads, replica, proposer::propose, disclosure, check, witnesses, bootstrap);
-    participants = new Participants(replica, access, cluster.id());
     Clocks clocks = new Clocks(loops.changes, links, replica, level);
+    participants = new Participants(replica, access, clocks, cluster.id());
     CallSender calls = new CallSender(replica, access, clocks);
     operations =
         new Operations(

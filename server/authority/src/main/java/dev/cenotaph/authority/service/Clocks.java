@@ -40,6 +40,11 @@ record Clocks(Loop loop, MemberLinks links, Replica replica, IntSupplier level) 
     return span().thenApply(change::setClocks);
   }
 
+  /** Has a change take effect at a time that a majority's clocks have reached. */
+  CompletableFuture<Change.Builder> agree(Change.Builder change) {
+    return span().thenApply(now -> change.setAgreedAtMs(now.getEarliestMs()));
+  }
+
   /**
    * From the latest time that a majority has reached to the earliest that a majority has not
    * passed.

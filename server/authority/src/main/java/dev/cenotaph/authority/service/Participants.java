@@ -38,9 +38,11 @@ public final class Participants {
 
   private final Replica replica;
   private final Access access;
+  private final Clocks clocks;
   private final String clusterId;
 
-  Participants(Replica replica, Access access, String clusterId) {
+  Participants(Replica replica, Access access, Clocks clocks, String clusterId) {
+    this.clocks = clocks;
     this.replica = replica;
     this.access = access;
     this.clusterId = clusterId;
@@ -87,9 +89,17 @@ public final class Participants {
     // Throws here on malformed ranges, which must never reach the state machine.
     Positions.from(receipt.getVerified());
     receipt.getObservationsList().forEach(Participants::check);
-    return access
-        .commit(Change.newBuilder().setReceipt(atLevel(receipt)).build())
+    Change.Builder change = Change.newBuilder().setReceipt(atLevel(receipt));
+    return (namesSharers(receipt)
+            ? clocks.agree(change).thenCompose(agreed -> access.commit(agreed.build()))
+            : access.commit(change.build()))
         .thenCompose(outcome -> withErasureTimes(outcome.getConfirmed(), receipt));
+  }
+
+  /** The time of such a receipt decides whether a sharer's grace period is over. */
+  private static boolean namesSharers(Receipt receipt) {
+    return receipt.getObservationsList().stream()
+        .anyMatch(seen -> seen.getCalls().getSharedWithCount() > 0);
   }
 
   /** A confirmation must not be refused for a detail that the cluster's level cannot store. */

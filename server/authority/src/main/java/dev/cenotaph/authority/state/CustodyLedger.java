@@ -135,7 +135,8 @@ final class CustodyLedger {
   }
 
   /** {@code shard} has the copies of the member's shard that are not written off. */
-  NodeState observed(Member member, List<Member> shard, NodeState node, Observation seen) {
+  NodeState observed(
+      Member member, List<Member> shard, NodeState node, Observation seen, long receivedAtMs) {
     NodeCustody.Builder next = node.kept().record().toBuilder();
     switch (seen.getKindCase()) {
       case FOUND -> found(member, node, seen, next);
@@ -158,7 +159,7 @@ final class CustodyLedger {
       case LOSS_ACCEPTED -> {
         noteLoss(node, next);
         if (member.store().hasHosting() && level.getAsInt() >= Levels.OF_0_5) {
-          next.setWentBackAtMs(seen.getAtMs());
+          next.setWentBackAtMs(receivedAtMs);
         }
       }
       case STOPPED ->

@@ -165,7 +165,8 @@ final class NodeLedger {
           .setCountedFrom(countedFrom);
       node = verify(member, verified, verification, receipt.getSequence());
       for (Observation seen : receipt.getObservationsList()) {
-        node = inspections.observed(member, custody.observed(member, shard, node, seen), seen);
+        node =
+            inspections.observed(member, custody.observed(member, shard, node, seen, atMs), seen);
       }
       if (!receipt.getHistory().isEmpty()) {
         node = node.keeping(node.kept().record().toBuilder().setHistory(receipt.getHistory()));

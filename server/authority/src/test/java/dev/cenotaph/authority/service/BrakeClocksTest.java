@@ -6,6 +6,8 @@ import dev.cenotaph.authority.state.v1.BrakeOrder;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Hold;
 import dev.cenotaph.authority.state.v1.PolicyChange;
+import dev.cenotaph.protocol.v1.Observation;
+import dev.cenotaph.protocol.v1.StoreCalls;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,37 @@ class BrakeClocksTest extends AuthorityFixture {
     assertThat(erase("bo")).isZero();
     othersAhead(2 * HOUR_MS);
     assertThat(erase("cy")).isPositive();
+  }
+
+  @Test
+  void aSharerIsShieldedAfterAHoldByTheMajoritysTime() {
+    set(PolicyChange.newBuilder().setGraceS(60));
+    control(Control.newBuilder().setPlace(Hold.newBuilder().setSubject("cus")));
+    control(Control.newBuilder().setLift(1));
+    othersAhead(-HOUR_MS);
+    loop.pass(Duration.ofMinutes(2));
+    assertThat(shieldsASharer()).isTrue();
+    othersAhead(0);
+    assertThat(shieldsASharer()).isFalse();
+  }
+
+  @Test
+  void oneSlowClockAtTheLiftDoesNotShortenThat() {
+    set(PolicyChange.newBuilder().setGraceS(60));
+    control(Control.newBuilder().setPlace(Hold.newBuilder().setSubject("cus")));
+    othersAhead(HOUR_MS);
+    control(Control.newBuilder().setLift(1));
+    assertThat(shieldsASharer()).isTrue();
+    loop.pass(Duration.ofMinutes(2));
+    assertThat(shieldsASharer()).isFalse();
+  }
+
+  private boolean shieldsASharer() {
+    Observation.Builder shared =
+        Observation.newBuilder().setCalls(StoreCalls.newBuilder().putSharedWith(1, "cus"));
+    return answer(participants.confirm(receipt("search-0").addObservations(shared).build()))
+        .getSparedList()
+        .contains(1L);
   }
 
   private void othersAhead(long ms) {

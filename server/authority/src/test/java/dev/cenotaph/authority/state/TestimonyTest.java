@@ -299,11 +299,15 @@ class TestimonyTest extends CopiesFixture {
   }
 
   private void goBackToFive(Receipt.Builder directory) {
+    goBackToFive(directory, now + 1);
+  }
+
+  private void goBackToFive(Receipt.Builder directory, long hubsTimeMs) {
     send(
         directory
             .setSequence(2)
             .setHistory(ByteString.copyFromUtf8("5"))
-            .addObservations(Observation.newBuilder().setLossAccepted(true).setAtMs(now + 1)));
+            .addObservations(Observation.newBuilder().setLossAccepted(true).setAtMs(hubsTimeMs)));
   }
 
   private List<Long> findNoAddress(long id, long beats) {
@@ -318,6 +322,14 @@ class TestimonyTest extends CopiesFixture {
     assertThat(findNoAddress(id, 5)).containsExactly(id);
 
     goBackToFive(directory);
+    assertThat(findNoAddress(id, 5)).containsExactly(id);
+  }
+
+  @Test
+  void alsoIfItsHubsClockIsSlow() {
+    Receipt.Builder directory = joinWithADirectory();
+    long id = erase();
+    goBackToFive(directory, now - 600_000);
     assertThat(findNoAddress(id, 5)).containsExactly(id);
   }
 
