@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`ClearanceTest.aReadAndACommandThatBeginDuringAnElectionAreAnsweredAfterIt` was seen to fail without the fix.
+`ClearanceTest.aReadAndACommandThatBeginDuringAnElectionAreAnsweredAfterIt` was seen to fail without the fix. With it, that wait in `machine-loss.json` [was 1.7 to 2.1 s](../measurements/cost-of-0.5.0.md#losing-a-machine).

@@ -22,7 +22,13 @@ public record Node(
     AtomicReference<String> trouble) {
   /** A node that knows no feature level yet. */
   public Node(NodeConfig config, Grants grants, PrometheusMeterRegistry meters) {
-    this(config, grants, meters, new FeatureLevel(0), new AtomicReference<>(""));
+    this(config, grants, meters, new FeatureLevel(0));
+  }
+
+  /** A node with no trouble so far. */
+  public Node(
+      NodeConfig config, Grants grants, PrometheusMeterRegistry meters, FeatureLevel level) {
+    this(config, grants, meters, level, new AtomicReference<>(""));
   }
 
   public static Node of(NodeConfig config) {
@@ -36,6 +42,6 @@ public record Node(
     Gauge.builder("cenotaph.feature.level", level::get)
         .description("The cluster's feature level, as far as this node knows.")
         .register(meters);
-    return new Node(config, SavedTokens.load(config), meters, level, new AtomicReference<>(""));
+    return new Node(config, SavedTokens.load(config), meters, level);
   }
 }
