@@ -194,6 +194,7 @@ These come from reading the code.
 - A running member beside an uncleared majority answers "cannot reach a leader", to `hold confirm` too. The command then tries the next member, but a lone `curl` gets no advice.
 - From the old list: no retry for a minute after a failed `installSnapshot`, and the replica's set-aside backup that holds a split.
 - steady-3 has no deterministic test, and no tester has tried its fix. A member with over 5 s of entries to apply can still meet that race.
+- Ratis 3.3.1's candidate changes its term and vote without the server's lock ([steady-5](bugs/steady-5-an-earlier-term-is-saved-last.md)). Whether that lets a member vote twice in one term was not examined.
 
 ## Repairs and full disks
 

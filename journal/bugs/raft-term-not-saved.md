@@ -14,7 +14,7 @@ Ratis changes the term in memory, and then saves it. If that fails, it fails one
 
 ## Fix
 
-A member sends no reply that names a term until the file has it. It halts if a term that it has entered is still missing after 30 s.
+A member sends no reply that names a term until the file has it. It halts if a term that it has entered is still missing after 30 s. [steady-5](steady-5-an-earlier-term-is-saved-last.md) adds to that.
 
 ## Test
 

@@ -30,9 +30,15 @@ record RaftMetaFiles(Path folder) {
     return Long.parseLong(saved.getProperty("term"));
   }
 
-  /** Throws if the folder takes no new file. */
-  void probe() throws IOException {
-    Files.delete(Files.write(folder.resolve("probe"), new byte[1]));
+  /** Whether a save by Ratis is under way, or has failed halfway. */
+  boolean hasTermDraft() {
+    return Files.exists(folder.resolve("raft-meta.tmp"));
+  }
+
+  /** Only while Ratis is not saving its own. */
+  void saveTerm(long term, String votedFor) throws IOException {
+    DurableFiles.replace(
+        termFile(), ("term=" + term + "\nvotedFor=" + votedFor + "\n").getBytes(UTF_8));
   }
 
   /**
@@ -59,11 +65,10 @@ record RaftMetaFiles(Path folder) {
     if (!whole(saved)) {
       LOG.warn("{} was cut short, so the term comes from the log and the others", termFile());
     }
-    String term =
-        Long.toString(Math.max(whole(saved) ? savedTerm() : termOfLog.call(), ballotTerm()));
-    if (!term.equals(saved.getProperty("term")) || !self.equals(saved.getProperty("votedFor"))) {
-      DurableFiles.replace(
-          termFile(), ("term=" + term + "\nvotedFor=" + self + "\n").getBytes(UTF_8));
+    long term = Math.max(whole(saved) ? savedTerm() : termOfLog.call(), ballotTerm());
+    if (!Long.toString(term).equals(saved.getProperty("term"))
+        || !self.equals(saved.getProperty("votedFor"))) {
+      saveTerm(term, self);
     }
   }
 

@@ -129,6 +129,7 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
     DurableFiles.sync(segments.resolve(".."));
     RatisServer started = new RatisServer(server, groupId, machine, logFolder, guard);
     guard.protect(started);
+    logFolder.saveOverdueTermsBy(started::saveTerm);
     started.pause();
     // A recovered snapshot is of a term that the member has never been in.
     started.followFrom(started.last().term());
@@ -419,6 +420,13 @@ final class RatisServer implements Ballots.Voter, AutoCloseable {
   /** Halts if the member has entered a term that it could not save, as a candidate may have. */
   void syncTerm() {
     logFolder.trySyncTerm(term());
+  }
+
+  /** Except as a candidate, Ratis changes and saves its term under the division's lock. */
+  private void saveTerm() throws IOException {
+    synchronized (division) {
+      logFolder.raiseTerm(term(), server.getId().toString());
+    }
   }
 
   /** After most failures Ratis closes its server or its log, and leaves the process running. */
