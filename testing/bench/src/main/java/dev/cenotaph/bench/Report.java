@@ -120,6 +120,7 @@ final class Report {
     put("measured_from_ms", run.clock.wallTime(run.clock.atUs(0)).toEpochMilli());
     put("writes_by_second", run.meters.acknowledgedBySecond.values());
     put("longest_wait_ms_by_second", run.meters.longestWaitMsBySecond.values());
+    put("write_p99_ms_by_second", run.meters.tailBySecond.p99Ms());
   }
 
   void addDisk(OptionalLong bytes, Meters meters) {

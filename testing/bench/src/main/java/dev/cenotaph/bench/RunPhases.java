@@ -27,8 +27,10 @@ import dev.cenotaph.bench.load.Run;
 import dev.cenotaph.bench.load.WorkerTraffic;
 import dev.cenotaph.bench.load.WriteTraffic;
 import dev.cenotaph.bench.load.Writer;
+import dev.cenotaph.bench.measure.CoreMeter;
 import dev.cenotaph.bench.measure.DiskMeter;
 import dev.cenotaph.bench.measure.ProcessMeter;
+import dev.cenotaph.bench.measure.SyncProbe;
 import dev.cenotaph.bench.measure.ThreadMeter;
 import dev.cenotaph.bench.measure.WaitMeter;
 import dev.cenotaph.launcher.Layout;
@@ -172,6 +174,9 @@ final class RunPhases {
     parts.add(run.tasks.start(erasures::send));
     parts.add(run.tasks.start(this::measureProcesses));
     parts.add(run.tasks.start(this::measureWaits));
+    if (environment.machine() != null) {
+      parts.add(run.tasks.start(this::probeDisk));
+    }
     replicas.forEach(replica -> parts.add(run.tasks.start(replica::sample)));
     if (purgeEveryS != null) {
       parts.add(run.tasks.start(() -> keepPurging(purgeEveryS)));
@@ -190,13 +195,22 @@ final class RunPhases {
     Duration servers = processes == null ? Duration.ZERO : processes.cpu();
     DiskMeter disk = DiskMeter.start(environment.folder());
     ThreadMeter threads = new ThreadMeter(roleByPid());
+    CoreMeter cores = new CoreMeter();
     run.clock.sleepUntil(run.clock.atUs(run.workload.durationS()));
     report.addCpu("bench", ownCpu().minus(own), run.meters);
     if (processes != null) {
       report.addCpu("server", processes.cpu().minus(servers), run.meters);
       report.addDisk(disk.bytesSinceStart(), run.meters);
     }
+    report.put("cores", cores.sinceStart());
     report.put("threads", threads.sinceStart());
+  }
+
+  private void probeDisk() throws IOException, InterruptedException {
+    SyncProbe probe = new SyncProbe(run.workload.durationS());
+    probe.run(environment.folder().resolve("probe"), run.clock);
+    report.put("disk_sync_ms", probe.percentilesMs());
+    report.put("longest_disk_sync_ms_by_second", probe.longestMsBySecond());
   }
 
   private void measureWaits() throws InterruptedException {

@@ -121,6 +121,7 @@ public final class WriteTraffic implements OpenLoop.Sender {
     meters.waited(dueUs, waitUs);
     meters.settling.add(run.clock.elapsedUs(dueUs), waitUs, accepted);
     meters.longestWaitMsBySecond.add(run.clock.elapsedUs(dueUs), waitUs / 1000);
+    meters.tailBySecond.add(run.clock.elapsedUs(dueUs), waitUs);
     if (!accepted) {
       run.failures.count(meters.bystanderFailures, shard.number(), doneUs);
     }

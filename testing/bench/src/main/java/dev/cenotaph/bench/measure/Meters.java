@@ -36,6 +36,8 @@ public final class Meters {
   /** By the second in which the writes were due. */
   public final BySecond longestWaitMsBySecond;
 
+  public final TailBySecond tailBySecond;
+
   public final List<Stall> stalls = new CopyOnWriteArrayList<>();
 
   /** This and the counters below cover the whole run. */
@@ -112,6 +114,7 @@ public final class Meters {
     settling = new Settling(steady ? 0 : workload.durationS());
     acknowledgedBySecond = new BySecond(steady ? 0 : workload.durationS(), Long::sum);
     longestWaitMsBySecond = new BySecond(workload.durationS(), Math::max);
+    tailBySecond = new TailBySecond(workload.durationS(), workload.writes().perS());
     writesByStore = Stream.generate(Latencies::new).limit(stores).toList();
     confirmsByStore = Stream.generate(Latencies::new).limit(stores).toList();
   }
