@@ -38,6 +38,9 @@ final class Findings {
   /** The lines that are rows of a file that {@link SafeCsv} wrote, whose ids may be of any kind. */
   private final BitSet ownRows = new BitSet();
 
+  /** For each id, its first row that the operator did not choose, and the cell that decided. */
+  private final Map<String, Remark> leftOut = new HashMap<>();
+
   private int lastPlainLine;
   private boolean titleLikeId;
   private int flawCount;
@@ -104,6 +107,14 @@ final class Findings {
     return flaw == null;
   }
 
+  /** A row that was not chosen. Its cell is not judged, so it stands for each id that it may be. */
+  void leaveOut(int line, String cell, String why) {
+    Matcher literal = LITERAL.matcher(cell);
+    Remark row = new Remark(line, why);
+    leftOut.putIfAbsent(literal.matches() ? literal.group(1) : cell, row);
+    leftOut.putIfAbsent(SafeCsv.unguard(cell), row);
+  }
+
   void note(int line, String text) {
     if (notes.size() < REMARKS_KEPT) {
       notes.add(new Remark(line, text));
@@ -168,9 +179,24 @@ final class Findings {
                           id,
                           "is unlike the other ids, and may be a second heading or a remark"));
     }
+    leftOut.forEach(this::refuseIfAlsoChosen);
     notes.sort(Comparator.comparingInt(Remark::line));
     flaws.sort(Comparator.comparingInt(Remark::line));
     return new SubjectFile(flawCount == 0 ? entries : List.of(), notes, flaws, flawCount);
+  }
+
+  /**
+   * Only the operator knows which of a subject's rows counts, such as a request or its withdrawal.
+   */
+  private void refuseIfAlsoChosen(String id, Remark row) {
+    Integer chosen = firstLines.get(id);
+    if (chosen != null) {
+      flaw(
+          row.line(),
+          ("%s is left out here, with %s, but is chosen on line %d. Delete their chosen rows to"
+                  + " spare them, or their other rows to erase them")
+              .formatted(quote(id), quote(row.text()), chosen));
+    }
   }
 
   /** It compares each id with the rest, so it means something only if all of them were read. */

@@ -338,7 +338,7 @@ final class LayoutReader {
                   + " or give the header as many cells"),
               cells.size(),
               width));
-    } else if (!secondHeader && !choice.takes(cells)) {
+    } else if (!secondHeader && !choice.takes(n, cells)) {
       // The choice reports these rows together.
     } else if (id.isEmpty() && label.startsWith("```")) {
       found.cell(n, label);

@@ -106,12 +106,14 @@ final class RowChoice {
   }
 
   /** Whether the operator chose this row. Call it once for each. */
-  boolean takes(List<String> cells) {
+  boolean takes(int line, List<String> cells) {
     for (int column : wanted.keySet()) {
       String cell = Cells.at(cells, column);
       if (!wanted.containsEntry(column, ANY) && !wanted.containsEntry(column, fold(cell))) {
         rowsLeftOut++;
-        leftOut.add(header.names().get(column) + "=" + cell, false);
+        String why = header.names().get(column) + "=" + cell;
+        leftOut.add(why, false);
+        found.leaveOut(line, Cells.at(cells, idColumn), why);
         return false;
       }
     }

@@ -79,6 +79,26 @@ class RowChoiceTest {
         .contains("3 row(s)", "Request Type=access", "Status=denied");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "subject,Status/cus-1,approved/cus-2,approved/cus-2,withdrawn",
+        "subject,Status/cus-1,approved/cus-2,withdrawn/cus-2,approved",
+        "subject,Status/cus-1,approved/cus-2,approved/=\"cus-2\",withdrawn",
+        "subject,Status/cus-1,approved/=\"cus-2\",approved/ cus-2 ,withdrawn",
+        "subject,Status,erasure_id/cus-1,approved,1/cus-2,approved,2/'cus-2,withdrawn,3"
+      })
+  void aSubjectWhoAlsoHasARowThatWasLeftOutIsRefusedByName(String lines) {
+    SubjectFile file = read(lines, "Status=approved");
+
+    assertThat(file.entries()).isEmpty();
+    assertThat(file.flaws())
+        .singleElement()
+        .extracting(Remark::text)
+        .asString()
+        .contains("\"cus-2\"", "Status=withdrawn", "Delete");
+  }
+
   @Test
   void choosingFromOneColumnLeavesTheOtherInDoubt() {
     assertThat(read(DOWNLOAD, "Status=approved").flaws())
