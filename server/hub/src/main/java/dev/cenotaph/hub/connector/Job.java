@@ -1,0 +1,48 @@
+package dev.cenotaph.hub.connector;
+
+import java.util.List;
+import java.util.Map;
+
+/** What the hub that sweeps a {@link BackgroundStore} gives it. Thread-safe. */
+public interface Job extends Post {
+  /** The rows of one generation of a subject. */
+  record Owner(String subject, long generation) {}
+
+  /**
+   * Something that keeps every erasure partial. Operators read both texts, which hold no personal
+   * data.
+   *
+   * @param name the table or topic, and a few words on what is wrong
+   * @param detail the cause and the way on, in a sentence or two
+   * @param mayHoldErasedRows whether erasures that are confirmed must turn partial again
+   */
+  record Fault(String name, String detail, boolean mayHoldErasedRows) {}
+
+  /**
+   * All that the store has to say. It replaces the last report.
+   *
+   * @param clean an independent look found no row that is dead or disputed by these fences, other
+   *     than those of {@code found}. Erasures up to here are confirmed, and later ones wait. A
+   *     point that falls withdraws nothing, and one of another history counts as the start.
+   * @param found how many such rows each owner has. Their erasures wait, or lapse if confirmed.
+   * @param waitingFor why later erasures wait, such as "the next round, at 02:00 UTC"
+   */
+  record Report(FencePoint clean, Map<Owner, Long> found, List<Fault> faults, String waitingFor) {
+    public Report {
+      found = Map.copyOf(found);
+      faults = List.copyOf(faults);
+    }
+  }
+
+  /** Until a job's first report, nothing is confirmed. */
+  void report(Report report);
+
+  /**
+   * Rises when an operator runs {@code store round} or {@code store retry}, and when disputed rows
+   * have been called old. It begins at 0 in each job.
+   */
+  long roundsAsked();
+
+  /** Whether an operator has paused the store's sweeps. Nothing should be removed meanwhile. */
+  boolean paused();
+}
