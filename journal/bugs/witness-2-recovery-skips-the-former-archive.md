@@ -24,10 +24,20 @@ A start reads the archive that the disk names (`LastArchive`), but a recovery re
 
 Choosing the folder by its marks was rejected. Old disks may have filled a new archive, and a member's own folder may lag behind the others'.
 
-## What is left
+## An empty disk
 
-Only the recovering node's disk is asked. An empty one names no archive, so after `archive off` the operator must give `--archive` unprompted. This is by reading.
+The first fix asked only the recovering node's disk. With that disk emptied, the same steps again ended in "Recovered", with two fences of three and the stores open.
+So `archive off` and `archive set` now leave the old folder's name in the cluster's folder and in each bundle (`former-archive`), and it stands in for a disk that names no archive.
+
+| Option | Verdict |
+|---|---|
+| A recovery on an empty disk always closes the stores | It burdens every cluster that never had an archive. |
+| Marks say that an archive counts | The setting is each member's own, so during a rolling change a mark without the flag could outrank one with it. |
+| A field in `node.json` | Release 0.5.0 would refuse the file after going back. |
+
+The price is that a cluster which gave up its archive long ago must still give `--no-archive`, and its stores then stay closed until `hold confirm`.
+Bundles from before the archive was first set know nothing of it, so the manual's rule to use the present bundles still matters.
 
 ## Test
 
-`LastArchiveTest.aRecoveryAsksForTheFormerArchiveAndFindsTheErasureThere` and `aRecoveryWithoutTheFormerArchiveKeepsTheStoresClosed`.
+`LastArchiveTest.aRecoveryAsksForTheFormerArchiveAndFindsTheErasureThere`, `aRecoveryOnAnEmptyDiskAsksForItToo` and `aRecoveryWithoutTheFormerArchiveKeepsTheStoresClosed`.

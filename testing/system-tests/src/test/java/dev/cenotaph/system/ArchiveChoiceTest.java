@@ -2,6 +2,8 @@ package dev.cenotaph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.launcher.ArchiveFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,5 +31,12 @@ class ArchiveChoiceTest {
     assertThat(dir.resolve("hosts/127.0.0.1/nodes/authority-0/node.json"))
         .content()
         .contains("/mnt/archive");
+
+    Hosts.command(Map.of(), 0, dir, "archive", "off");
+    Path bundle = dir.resolve("hosts/127.0.0.1");
+    assertThat(ArchiveFile.former(bundle)).contains(Path.of("/mnt/archive"));
+    FileTrees.delete(bundle);
+    Hosts.command(Map.of(), 0, dir, "init", "--topology", file);
+    assertThat(ArchiveFile.former(bundle)).contains(Path.of("/mnt/archive"));
   }
 }

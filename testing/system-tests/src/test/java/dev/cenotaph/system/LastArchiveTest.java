@@ -93,6 +93,21 @@ class LastArchiveTest {
   }
 
   @Test
+  void aRecoveryOnAnEmptyDiskAsksForItToo() throws IOException {
+    String former = dir.resolve("off-site").toString();
+    ArchiveFile.write(dir, null);
+    cluster.swapDisk(MEMBERS.get(0), Files.createDirectory(dir.resolve("empty")));
+    startAllButTheFirstMember();
+    assertThat(recover(REFUSED)).contains("--archive " + former);
+
+    recover(0, "--archive", former);
+    soon()
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> assertThat(lookUp().expect(200).json().get("erased").asBoolean()).isTrue());
+  }
+
+  @Test
   void aRecoveryWithoutTheFormerArchiveKeepsTheStoresClosed() throws IOException {
     ArchiveFile.write(dir, null);
     startAllButTheFirstMember();

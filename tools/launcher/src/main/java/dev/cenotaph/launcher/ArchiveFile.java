@@ -1,7 +1,9 @@
 package dev.cenotaph.launcher;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.ArchiveSettings;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ArchiveFile(int format, @Nullable ArchiveSettings archive) {
   private static final int FORMAT = 1;
+
+  /** A file of its own, since 0.5.0 must still be able to read node.json. */
+  private static final String FORMER = "former-archive";
 
   public ArchiveFile {
     Formats.check(format, FORMAT);
@@ -36,8 +42,27 @@ public record ArchiveFile(int format, @Nullable ArchiveSettings archive) {
           "The folder %s does not exist; make it or mount it first",
           archive.folder());
     }
+    ArchiveSettings former = read(dir);
+    if (former != null && (archive == null || !archive.folder().equals(former.folder()))) {
+      DurableFiles.replace(dir.resolve(FORMER), former.folder().getBytes(UTF_8));
+      for (Path home : ClusterEdits.homesIn(dir)) {
+        copyFormer(dir, home);
+      }
+    }
     Secrets.write(in(dir), new ArchiveFile(FORMAT, archive));
     ClusterEdits.editAuthority(configs, config -> config.withArchive(archive));
+  }
+
+  /** The last archive that was unset or replaced, by a cluster's folder or a host's bundle. */
+  public static Optional<Path> former(Path home) throws IOException {
+    Path record = home.resolve(FORMER);
+    return Files.exists(record) ? Optional.of(Path.of(Files.readString(record))) : Optional.empty();
+  }
+
+  static void copyFormer(Path dir, Path bundle) throws IOException {
+    if (Files.exists(dir.resolve(FORMER))) {
+      DurableFiles.replace(bundle.resolve(FORMER), Files.readAllBytes(dir.resolve(FORMER)));
+    }
   }
 
   private static Path in(Path dir) {

@@ -287,6 +287,7 @@ public final class Deployment {
       Secrets.write(folder.config(), config(host, map.node(name), grants));
     }
     Secrets.write(Layout.clusterFile(bundle), clusterFile(NO_TOKENS));
+    ArchiveFile.copyFormer(dir, bundle);
     String home = host.home().toString();
     Secrets.write(HostFile.in(bundle), new HostFile(HostFile.FORMAT, host.address(), home, nodes));
     return new Bundle(host.address(), bundle.toString(), home, nodes);

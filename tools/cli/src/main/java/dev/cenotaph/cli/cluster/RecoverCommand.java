@@ -44,7 +44,7 @@ public class RecoverCommand extends NodeCommand {
 
   final void recover(@Nullable Path backup) throws IOException {
     LocalCluster cluster = withNodeStopped();
-    NodeConfig config = options.withChosenArchive(cluster.layout().config(node));
+    NodeConfig config = options.withChosenArchive(cluster.layout().config(node), dir);
     var order =
         new AuthorityRecovery.Order(
             token(clusterFile()),

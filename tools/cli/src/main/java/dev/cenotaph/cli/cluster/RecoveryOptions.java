@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.authority.archive.LastArchive;
 import dev.cenotaph.cli.remote.Failure;
+import dev.cenotaph.launcher.ArchiveFile;
 import dev.cenotaph.protocol.config.ArchiveSettings;
 import dev.cenotaph.protocol.config.NodeConfig;
 import java.io.IOException;
@@ -86,14 +87,18 @@ final class RecoveryOptions {
 
   /**
    * The archive that the node's disk last wrote to may be an erasure's only witness, so a changed
-   * setting does not excuse the recovery from it.
+   * setting does not excuse the recovery from it. A disk that names none may be empty or old, so
+   * the archive that was last unset or replaced stands in for it.
    */
-  NodeConfig withChosenArchive(NodeConfig config) throws IOException {
+  NodeConfig withChosenArchive(NodeConfig config, Path home) throws IOException {
     checkArgument(archive == null || !noArchive, "Give --archive or --no-archive, not both");
     if (archive != null) {
       return withArchive(config, archive);
     }
-    Path last = new LastArchive(Path.of(config.self().dataDir())).root().orElse(null);
+    Path last =
+        new LastArchive(Path.of(config.self().dataDir()))
+            .root()
+            .orElse(ArchiveFile.former(home).orElse(null));
     ArchiveSettings configured = config.archive();
     if (last == null || (configured != null && last.equals(Path.of(configured.folder())))) {
       return config;
@@ -105,7 +110,7 @@ final class RecoveryOptions {
     throw new Failure(
         Failure.Kind.REFUSED,
         """
-        %s's disk last wrote to an archive that is no longer set, and that may alone have some \
+        %s may have written to an archive that is no longer set, and that may alone have some \
         erasures. Give --archive %s, or name a newer archive if the authority has served with one. \
         If it is lost, give --no-archive.\
         """
