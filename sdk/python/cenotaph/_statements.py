@@ -46,10 +46,20 @@ def tables_read(statements: Sequence[str]) -> set[str]:
     return {name for statement in set(statements) for name in _read_by(statement.lower())}
 
 
+def _subquery_names(words: Sequence[str]) -> Iterator[int]:
+    """The place of each name in `name [(columns)] AS [[NOT] MATERIALIZED] (`."""
+    bracket = 0
+    for at, word in enumerate(words[:-2]):
+        if word == "(":
+            bracket = at
+        elif word == "as" and words[at + 1] in ("(", "not", "materialized"):
+            yield (bracket if words[at - 1] == ")" else at) - 1
+
+
 def _read_by(statement: str) -> Iterator[str]:
     words = ["", *filter(None, _TOKEN.findall(statement)), "", ""]
     names = [word.strip('"`[]') for word in words]
-    subqueries = {names[at] for at in range(len(words)) if words[at + 1 : at + 3] == ["as", "("]}
+    subqueries = {names[at] for at in _subquery_names(words)}
     # For each open bracket, whether it has had a SELECT, and whether its list of tables has begun.
     selects, lists = [False], [False]
     expected = False

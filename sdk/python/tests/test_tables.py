@@ -97,13 +97,16 @@ def test_no_erasure_completes_beside_an_unlisted_table(
     name, port = unique("shop"), ports()
     shop = Shop(cluster.app.gate(name), cenotaph.SQLite, new_database(cenotaph.SQLite))
     with serving(shop.application(), port), joined(cluster, name, port):
+        earlier = cluster.erase(unique("bo")).id
         execute(shop, "CREATE TABLE letters AS SELECT '7' AS sent_to")
+        soon(lambda: cluster.authority.erasure(earlier).state == "partial")
         erasure = cluster.authority.erase(unique("ann")).id
-        soon(lambda: "impersonal: letters" in str(cluster.authority.erasure(erasure).details))
+        soon(lambda: "letters" in str(cluster.authority.erasure(erasure).details))
         assert cluster.authority.erasure(erasure).state == "partial"
         assert "letters" in caplog.text
 
         execute(shop, "DROP TABLE letters")
+        assert cluster.authority.wait(earlier).state == "complete"
         assert cluster.authority.wait(erasure).state == "complete"
 
 
@@ -138,8 +141,12 @@ def test_a_table_is_read_only_if_a_statement_takes_rows_from_it(
         "SELECT count(*) FROM orders /* join notes */ WHERE id <> 'from notes'",
         "SELECT count(*) FROM (SELECT id, id AS notes FROM orders ORDER BY id, notes) o",
         "WITH notes AS (SELECT id FROM orders) SELECT count(*) FROM notes",
+        "WITH notes (n, m) AS (SELECT id, id FROM orders) SELECT count(*) FROM notes",
     ):
         assert unlisted(shop, query) == ["notes"], query
+    for how in () if kind is cenotaph.MySQL else ("MATERIALIZED", "NOT MATERIALIZED"):
+        query = f"WITH notes(n) AS {how} (SELECT id FROM orders) SELECT count(*) FROM notes"
+        assert unlisted(shop, query) == unlisted(shop, query.replace("(n)", "")) == ["notes"]
 
 
 def test_schemas_are_compared(new_database: NewDatabase) -> None:

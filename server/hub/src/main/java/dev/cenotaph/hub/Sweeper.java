@@ -74,6 +74,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
   private final Setting setting;
   private final MarkedStore store;
   private final Pulse pulse;
+  private final TableWatch tables;
   private final LongSweeps longSweeps = new LongSweeps();
   private final Turns turns = new Turns();
   private final KeptRows keptRows = new KeptRows();
@@ -82,6 +83,11 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     this.setting = setting;
     this.store = store;
     pulse = new Pulse(store, System::nanoTime);
+    tables = new TableWatch(setting);
+  }
+
+  TableWatch tables() {
+    return tables;
   }
 
   @Override
@@ -369,8 +375,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
 
   /** A higher guard excuses the subject's rows, so it must be one that the subject has had. */
   private List<ReadableStore.Count> ask(List<Erased> batch) throws StoreFailure {
-    List<ReadableStore.Count> counts =
-        setting.opener.open().store().count(batch.stream().map(Erased::subject).toList());
+    List<ReadableStore.Count> counts = tables.count(batch.stream().map(Erased::subject).toList());
     for (int i = 0; i < batch.size(); i++) {
       long guard = counts.get(i).generation();
       if (guard > batch.get(i).tombstone()

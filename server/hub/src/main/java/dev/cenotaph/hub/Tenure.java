@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.StoreFault;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a store on this hub, as the saga sees it. */
@@ -43,7 +44,7 @@ record Tenure(
     Verifier verifier =
         work instanceof Sweeper sweeper
             ? new ServiceInspector(
-                sweeper, setting, tenant.engineLoop()::epochMillis, () -> faultsOf(tenant))
+                sweeper, setting, tenant.engineLoop()::epochMillis, () -> faultsOf(tenant, sweeper))
             : work;
     return new Tenure(tenant, level, work, verifier, work.patrol());
   }
@@ -77,6 +78,12 @@ record Tenure(
   @Override
   public List<StoreFault> faults() {
     return faultsOf(tenant);
+  }
+
+  private static List<StoreFault> faultsOf(Tenant tenant, Sweeper sweeper) {
+    return Stream.concat(
+            faultsOf(tenant).stream(), sweeper.tables().faults(tenant.loop("tables")).stream())
+        .toList();
   }
 
   private static List<StoreFault> faultsOf(Tenant tenant) {

@@ -1,10 +1,12 @@
 package dev.cenotaph.hub.connector;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
+import java.util.List;
 import javax.net.ssl.SSLHandshakeException;
 
 /**
@@ -16,6 +18,7 @@ public final class StoreFailure extends IOException {
 
   private final boolean timedOut;
   private final boolean mayStillRun;
+  private final ImmutableList<String> unlisted;
 
   public StoreFailure(String message) {
     this(message, /* timedOut= */ false);
@@ -26,9 +29,25 @@ public final class StoreFailure extends IOException {
   }
 
   private StoreFailure(String message, boolean timedOut, boolean mayStillRun) {
+    this(message, timedOut, mayStillRun, ImmutableList.of());
+  }
+
+  private StoreFailure(
+      String message, boolean timedOut, boolean mayStillRun, ImmutableList<String> unlisted) {
     super(message);
+    this.unlisted = unlisted;
     this.timedOut = timedOut;
     this.mayStillRun = mayStillRun;
+  }
+
+  /** For a count that is withheld, since these tables may have rows that no erasure reaches. */
+  public static StoreFailure ofUnlisted(String message, List<String> tables) {
+    return new StoreFailure(
+        message, /* timedOut= */ false, /* mayStillRun= */ false, ImmutableList.copyOf(tables));
+  }
+
+  public List<String> unlisted() {
+    return unlisted;
   }
 
   /** For a call that may have reached the store, and whose end was not seen. */

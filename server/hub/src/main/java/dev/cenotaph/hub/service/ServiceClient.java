@@ -163,10 +163,11 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
     if (tables.isEmpty()) {
       return new StoreFailure(said.call() + " answered " + said.status());
     }
-    return new StoreFailure(
+    return StoreFailure.ofUnlisted(
         "the service must add to its delete and count, or list as kept or impersonal: "
             + String.join(", ", Iterables.limit(tables, TABLES_NAMED))
-            + (tables.size() > TABLES_NAMED ? " and more, which its log names" : ""));
+            + (tables.size() > TABLES_NAMED ? " and more, which its log names" : ""),
+        tables);
   }
 
   @Override
