@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param fenceDisk for the node's copy of the fence log, which it can always fetch again
  * @param spoolDisk for audit events not yet shipped; a restore must leave it alone
  * @param sharedSpool the spool on that disk, if the node keeps it open between participants
+ * @param node null unless the node has several copies, which share these
  */
 public record Environment(
     Function<String, Loop> loops,
@@ -25,8 +26,9 @@ public record Environment(
     AuthorityLink link,
     RandomGenerator random,
     MeterRegistry metrics,
-    @Nullable SpoolShipper sharedSpool) {
-  /** For a participant that opens the spool itself. */
+    @Nullable SpoolShipper sharedSpool,
+    @Nullable NodeParts node) {
+  /** For a participant that is alone on its node, and opens the spool itself. */
   public Environment(
       Function<String, Loop> loops,
       Loop engineLoop,
@@ -35,6 +37,6 @@ public record Environment(
       AuthorityLink link,
       RandomGenerator random,
       MeterRegistry metrics) {
-    this(loops, engineLoop, fenceDisk, spoolDisk, link, random, metrics, null);
+    this(loops, engineLoop, fenceDisk, spoolDisk, link, random, metrics, null, null);
   }
 }

@@ -26,9 +26,9 @@ public interface FenceSource {
     return CompletableFuture.failedFuture(new IOException("the store is not open"));
   }
 
-  /** The mark that a copy which is not running would give. */
-  static Mark savedMark(Disk spool, Identity copy) throws IOException {
-    return Witness.savedIn(spool, copy);
+  /** The mark that a node which is not running would give. */
+  static Mark savedMark(Disk spool) throws IOException {
+    return Witness.savedIn(spool);
   }
 
   /** The same for its pause and limit. */

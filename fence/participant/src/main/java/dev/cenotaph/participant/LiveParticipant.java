@@ -79,7 +79,7 @@ public final class LiveParticipant implements AutoCloseable {
       MeterRegistry metrics) {
     NoRows none = new NoRows();
     Store store = new Store(none, none, errands, fenceFolder, spoolFolder);
-    var live = new LiveParticipant(config, identity, store, metrics, false, null);
+    var live = new LiveParticipant(config, identity, store, metrics, false, null, null);
     live.participant.open();
     return live;
   }
@@ -90,18 +90,23 @@ public final class LiveParticipant implements AutoCloseable {
 
   /** With {@code standby}, it begins as {@link Participant#standBy} does. */
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, boolean standby) {
-    this(config, Identity.of(config), store, metrics, standby, null);
+    this(config, Identity.of(config), store, metrics, standby, null, null);
   }
 
   /** For a node that already has the store's spool folder open, and that closes it later. */
   public LiveParticipant(NodeConfig config, Store store, MeterRegistry metrics, LiveSpool spool) {
-    this(config, Identity.of(config), store, metrics, spool);
+    this(config, Identity.of(config), store, metrics, false, spool.shipper(), null);
   }
 
-  /** For one of a node's copies. They share the spool, and each has a fence folder of its own. */
-  public LiveParticipant(
-      NodeConfig config, Identity identity, Store store, MeterRegistry metrics, LiveSpool spool) {
-    this(config, identity, store, metrics, false, spool.shipper());
+  /** For one of a node's copies. */
+  LiveParticipant(
+      NodeConfig config,
+      Identity identity,
+      Store store,
+      MeterRegistry metrics,
+      LiveSpool spool,
+      NodeParts node) {
+    this(config, identity, store, metrics, false, spool.shipper(), node);
   }
 
   private LiveParticipant(
@@ -110,7 +115,8 @@ public final class LiveParticipant implements AutoCloseable {
       Store store,
       MeterRegistry metrics,
       boolean standby,
-      @Nullable SpoolShipper sharedSpool) {
+      @Nullable SpoolShipper sharedSpool,
+      @Nullable NodeParts node) {
     this.metrics = metrics;
     gateThread = NetworkThread.shared(identity.shard());
     link = new GrpcAuthorityLink(config, gateThread, metrics);
@@ -123,7 +129,8 @@ public final class LiveParticipant implements AutoCloseable {
             link,
             new SecureRandom(),
             metrics,
-            sharedSpool);
+            sharedSpool,
+            node);
     var storage = new Participant.Storage(store.engine, store.verifier, store.custody, store.disk);
     participant =
         standby

@@ -186,7 +186,7 @@ public final class Participant implements FenceSource {
    * own. It changes nothing else.
    */
   public void reportTrouble(@Nullable String why) {
-    parts.witness.tell(why != null ? why : parts.barrier.syncStalled() ? SYNC_STALLED : "");
+    parts.seat.tell(why != null ? why : parts.barrier.syncStalled() ? SYNC_STALLED : "");
   }
 
   /**
@@ -295,6 +295,7 @@ public final class Participant implements FenceSource {
 
   /** Call it only once the loops have stopped. */
   void closeFiles() {
+    parts.seat.leave();
     parts.fences.close();
     if (parts.ownSpool != null) {
       parts.ownSpool.close();

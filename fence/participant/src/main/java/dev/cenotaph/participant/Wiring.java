@@ -45,6 +45,7 @@ final class Wiring {
   final OrderMemory orders;
   final Relay relay;
   final Witness witness;
+  final Witness.Seat seat;
   final DivergenceWatch divergence;
   final FencedGate gate;
   final LogMarks logMarks;
@@ -90,7 +91,8 @@ final class Wiring {
     } else {
       mirror = null;
     }
-    witness = new Witness(loop, identity, env, bootId, node::condition);
+    witness = env.node() == null ? loneWitness(env) : env.node().witness();
+    seat = witness.seat(identity, bootId, node::condition);
     divergence = new DivergenceWatch(loop, link, calls, fences, barrier, witness);
     tools =
         toolsFor(
@@ -114,6 +116,12 @@ final class Wiring {
     gate = new FencedGate(loop, settings, admission, pacer, node);
     ownership = new StoreOwnership(storage.engine(), tools.engineWorker());
     follower = new FenceFollower(loop, link, fences, identity, contact::heard);
+  }
+
+  /** With one copy, its calls and files are the same at every feature level. */
+  private Witness loneWitness(Environment env) {
+    Worker saver = new Worker(env.loops().apply("witness"), loop);
+    return new Witness(saver, env.spoolDisk(), env.link(), () -> true);
   }
 
   /** Ships refusals under a copy's name, by way of the node's spool if need be. */

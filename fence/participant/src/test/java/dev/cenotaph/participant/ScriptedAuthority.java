@@ -49,6 +49,9 @@ import java.util.function.UnaryOperator;
 
 /** Three authority members whose every move a test dictates. */
 final class ScriptedAuthority implements AuthorityLink {
+  record Attesting(Attestation request, CompletableFuture<AttestReply> reply) {}
+
+  final List<Attesting> attestations = new ArrayList<>();
   FenceLog log;
   final long[] applied = new long[3];
   final boolean[] silent = new boolean[3];
@@ -245,7 +248,9 @@ final class ScriptedAuthority implements AuthorityLink {
   @Override
   public CompletionStage<AttestReply> attest(int member, Attestation request) {
     trouble = request.getTrouble();
-    return new CompletableFuture<>();
+    var call = new Attesting(request, new CompletableFuture<>());
+    attestations.add(call);
+    return call.reply;
   }
 
   @Override

@@ -88,7 +88,7 @@ final class AgentFences implements FenceSource {
         .setFrom(identity.incarnation())
         .setReading(OUT_OF_REACH)
         .setOrders(FenceSource.savedOrders(new FolderDisk(spoolFolder), identity))
-        .setMark(Io.call(() -> FenceSource.savedMark(new FolderDisk(spoolFolder), identity)))
+        .setMark(Io.call(() -> FenceSource.savedMark(new FolderDisk(spoolFolder))))
         .build();
   }
 

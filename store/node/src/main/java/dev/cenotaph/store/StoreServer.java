@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
+import dev.cenotaph.participant.LiveNode;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.LiveSpool;
 import dev.cenotaph.participant.Participant;
@@ -53,12 +54,14 @@ public final class StoreServer {
           new LiveSpool(node.config(), Layout.of(node.config()).auditSpool(), node.meters());
       closer.register(spool::close);
       spool.keepCurrent(node.grants());
+      var setting =
+          new LiveNode.Setting(node.config(), node.grants(), node.level()::get, node.meters());
+      LiveNode shared = new LiveNode(setting, spool, Layout.of(node.config()).auditSpool());
+      closer.register(shared::close);
       Map<Integer, Participant> newest = new ConcurrentHashMap<>();
       Fencing.Starter fencing =
           (copy, engine) -> {
-            var live =
-                new LiveParticipant(node.config(), copy.identity(), engine, node.meters(), spool);
-            live.keepCurrent(node.grants());
+            LiveParticipant live = shared.start(copy.identity(), engine);
             newest.put(copy.identity().shard(), live.participant());
             return wrap.apply(live);
           };

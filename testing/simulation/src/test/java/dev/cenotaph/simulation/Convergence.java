@@ -113,7 +113,7 @@ final class Convergence {
   private boolean aMarkWasLost() {
     return run.cluster().stores().stream()
         .filter(node -> !node.abandoned().isEmpty())
-        .map(node -> Io.call(() -> Witness.savedIn(node.disks().spool(), node.identity())))
+        .map(node -> Io.call(() -> Witness.savedIn(node.disks().spool())))
         .anyMatch(mark -> mark.getNumber() == 0);
   }
 

@@ -4,19 +4,24 @@ import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
 import dev.cenotaph.participant.Condition;
-import dev.cenotaph.participant.Environment;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.Mark;
+import dev.cenotaph.protocol.v1.MemberList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +29,11 @@ import org.slf4j.LoggerFactory;
  * Keeps a mark of how far the authority's history has gone, and shows it to every member. An
  * authority that was started on old disks learns from the mark that it has lost something, even if
  * that is not in the fence log, such as a legal hold. This is separate from the barrier, so a write
- * never waits for it. Gate loop only.
+ * never waits for it.
+ *
+ * <p>A node has one mark, which all its copies show. Old disks may know only some of them, and each
+ * of those must show whatever the node has witnessed. Only for its loop, except where it says
+ * otherwise.
  */
 public final class Witness {
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
@@ -32,42 +41,86 @@ public final class Witness {
   private static final Duration AFTER_FAILURE = Duration.ofMillis(100);
   private static final Duration WHILE_FORGOTTEN = Duration.ofMillis(500);
 
+  /** Copies that open one after another are announced together. */
+  private static final Duration GATHER_COPIES = Duration.ofMillis(50);
+
   /** Long enough for the authority to stop waiting for a node that cannot save. */
   private static final Duration AFTER_DISK_FAILURE = Duration.ofSeconds(5);
 
+  /** One running copy, for which the witness speaks. Any thread may call. */
+  public final class Seat {
+    private final Identity identity;
+    private final long bootId;
+    private final Supplier<Condition> condition;
+    private volatile String trouble = "";
+
+    private Seat(Identity identity, long bootId, Supplier<Condition> condition) {
+      this.identity = identity;
+      this.bootId = bootId;
+      this.condition = condition;
+    }
+
+    /** Has every later call carry this. */
+    public void tell(String trouble) {
+      this.trouble = trouble;
+    }
+
+    public void leave() {
+      if (seats.remove(identity.shard(), this)) {
+        regroupSoon();
+      }
+    }
+
+    private String condition() {
+      return condition.get().name().toLowerCase(Locale.ROOT);
+    }
+  }
+
   private final Loop loop;
   private final AuthorityLink link;
-  private final Identity identity;
-  private final long bootId;
-  private final Supplier<Condition> condition;
+  private final BooleanSupplier atLevel6;
   private final Worker saver;
   private final MarkFiles files;
+  private final NavigableMap<Integer, Seat> seats = new ConcurrentSkipListMap<>();
 
-  /** The members that are asked again once the disk is done. */
-  private final List<Member> deferred = new ArrayList<>();
+  /** Set while a regrouping is due anyway, as it is until the mark is loaded. */
+  private final AtomicBoolean regrouping = new AtomicBoolean(true);
 
+  /** The calls that are made again once the disk is done. */
+  private final List<Call> deferred = new ArrayList<>();
+
+  private final Map<Integer, Long> challenges = new HashMap<>();
+  private long grouping;
   private long membersVersion;
+  private boolean together;
   private volatile Mark saved = Mark.getDefaultInstance();
-  private volatile String trouble = "";
+  private volatile boolean forgotten;
   private boolean saving;
-  private boolean forgotten;
 
-  public Witness(
-      Loop loop, Identity identity, Environment env, long bootId, Supplier<Condition> condition) {
-    this.bootId = bootId;
-    this.condition = condition;
-    this.loop = loop;
-    this.identity = identity;
-    link = env.link();
-    saver = new Worker(env.loops().apply("witness"), loop);
-    files = new MarkFiles(env.spoolDisk(), identity);
-    deferred.addAll(everyMember());
+  /**
+   * @param saver its home is the witness's loop, and the link's
+   * @param atLevel6 whether every member takes one call for several copies
+   */
+  public Witness(Worker saver, Disk spool, AuthorityLink link, BooleanSupplier atLevel6) {
+    this.saver = saver;
+    this.link = link;
+    this.atLevel6 = atLevel6;
+    loop = saver.home();
+    files = new MarkFiles(spool);
     loop.execute(this::load);
   }
 
-  /** The newest mark in the spool folder of a copy that is not running. */
-  public static Mark savedIn(Disk spool, Identity copy) throws IOException {
-    return new MarkFiles(spool, copy).load();
+  /** The newest mark in the spool folder of a node that is not running. */
+  public static Mark savedIn(Disk spool) throws IOException {
+    return new MarkFiles(spool).load();
+  }
+
+  /** Speaks for a copy from now on, in place of its last incarnation. Any thread may call. */
+  public Seat seat(Identity copy, long bootId, Supplier<Condition> condition) {
+    Seat seat = new Seat(copy, bootId, condition);
+    seats.put(copy.shard(), seat);
+    regroupSoon();
+    return seat;
   }
 
   /** The newest mark on its disk. Any thread may call. */
@@ -75,28 +128,52 @@ public final class Witness {
     return saved;
   }
 
-  /** Has every later call carry this. Any thread may call. */
-  public void tell(String trouble) {
-    this.trouble = trouble;
-  }
-
-  /** Whether the authority has said that its history lacks this node's mark. */
+  /**
+   * Whether the authority has said that its history lacks this node's mark. Any thread may call.
+   */
   boolean forgotten() {
     return forgotten;
   }
 
-  private List<Member> everyMember() {
+  private void regroupSoon() {
+    if (!regrouping.getAndSet(true)) {
+      loop.schedule(GATHER_COPIES, this::regroup);
+    }
+  }
+
+  /** Gives up the open calls, and makes those that today's copies, members and level need. */
+  private void regroup() {
+    regrouping.set(false);
+    grouping++;
     membersVersion = link.membersVersion();
-    return IntStream.range(0, link.members()).mapToObj(Member::new).toList();
+    together = atLevel6.getAsBoolean();
+    List<Seat> all = List.copyOf(seats.values());
+    List<List<Seat>> groups =
+        together && !all.isEmpty() ? List.of(all) : all.stream().map(List::of).toList();
+    for (List<Seat> group : groups) {
+      for (int member = 0; member < link.members(); member++) {
+        new Call(member, group).ask();
+      }
+    }
   }
 
   private void load() {
-    saver.call(files::load, this::hold, error -> retry(error, this::load));
+    saver.call(
+        files::load,
+        mark -> {
+          saved = mark;
+          regroup();
+        },
+        error -> retry(error, this::load));
   }
 
-  private void save(Mark mark) {
+  private void save(Mark mark, Identity copy) {
     saving = true;
-    saver.run(() -> files.save(mark), () -> hold(mark), error -> retry(error, () -> save(mark)));
+    Identity oldReleaseReads = atLevel6.getAsBoolean() ? null : copy;
+    saver.run(
+        () -> files.save(mark, oldReleaseReads),
+        () -> hold(mark),
+        error -> retry(error, () -> save(mark, copy)));
   }
 
   private void retry(Exception error, Runnable again) {
@@ -108,73 +185,90 @@ public final class Witness {
     loop.checkOnLoop();
     saved = mark;
     saving = false;
-    List<Member> waiting = List.copyOf(deferred);
+    List<Call> waiting = List.copyOf(deferred);
     deferred.clear();
-    waiting.forEach(Member::ask);
+    waiting.forEach(Call::ask);
   }
 
-  private void judged(Mark shown, AttestReply reply) {
+  private void judged(Attestation shown, AttestReply reply, Identity copy) {
     loop.checkOnLoop();
     // Only an answer about the saved mark counts, since an older mark may be from another history.
-    if (saving || !shown.equals(saved)) {
+    if (saving || !shown.getMark().equals(saved)) {
       return;
     }
     forgotten = reply.getForgotten();
     if (reply.getNewest().getNumber() > saved.getNumber()) {
-      save(reply.getNewest());
+      save(reply.getNewest(), copy);
     }
   }
 
-  /** Keeps one call open to a member at all times, until the members are numbered anew. */
-  private final class Member {
-    private final int number;
-    private final long numberedIn = membersVersion;
-    private long challenge;
+  /** Is kept open to one member at all times, for some copies, until the next regrouping. */
+  private final class Call {
+    private final int member;
+    private final List<Seat> copies;
+    private final Seat first;
+    private final long madeIn = grouping;
     private long calls;
 
-    Member(int number) {
-      this.number = number;
+    Call(int member, List<Seat> copies) {
+      this.member = member;
+      this.copies = copies;
+      first = copies.get(0);
     }
 
     void ask() {
       long call = ++calls;
-      if (membersVersion != link.membersVersion()) {
-        everyMember().forEach(Member::ask);
+      if (madeIn != grouping) {
+        return;
       }
-      if (numberedIn != membersVersion) {
+      // The link may have no other caller that would tell it of a new member list.
+      link.follow(MemberList.getDefaultInstance());
+      if (membersVersion != link.membersVersion() || together != atLevel6.getAsBoolean()) {
+        regroup();
         return;
       }
       if (saving) {
         deferred.add(this);
         return;
       }
-      Mark shown = saved;
-      Attestation request =
-          Attestation.newBuilder()
-              .setClusterId(identity.clusterId())
-              .setNode(identity.node())
-              .setShard(identity.shard())
-              .setBootId(bootId)
-              .setCondition(condition.get().name().toLowerCase(Locale.ROOT))
-              .setTrouble(trouble)
-              .setMark(shown)
-              .setChallenge(challenge)
-              .build();
+      Attestation request = attestation();
       loop.schedule(PATIENCE, () -> replace(call));
-      link.attest(number, request)
+      link.attest(member, request)
           .whenComplete(
               (reply, error) -> {
                 if (error == null) {
-                  loop.execute(() -> answered(call, shown, reply));
+                  loop.execute(() -> answered(call, request, reply));
                 } else {
                   loop.schedule(AFTER_FAILURE, () -> replace(call));
                 }
               });
     }
 
-    private void answered(long call, Mark shown, AttestReply reply) {
-      challenge = reply.getChallenge();
-      judged(shown, reply);
+    private Attestation attestation() {
+      Attestation.Builder request =
+          Attestation.newBuilder()
+              .setClusterId(first.identity.clusterId())
+              .setNode(first.identity.node())
+              .setShard(first.identity.shard())
+              .setBootId(first.bootId)
+              .setCondition(first.condition())
+              .setTrouble(first.trouble)
+              .setMark(saved)
+              .setChallenge(challenges.getOrDefault(member, 0L));
+      for (Seat other : copies.subList(1, copies.size())) {
+        request
+            .addOtherCopiesBuilder()
+            .setShard(other.identity.shard())
+            .setBootId(other.bootId)
+            .setCondition(other.condition())
+            .setTrouble(other.trouble);
+      }
+      return request.build();
+    }
+
+    private void answered(long call, Attestation request, AttestReply reply) {
+      challenges.put(member, reply.getChallenge());
+      judged(request, reply, first.identity);
       if (reply.getForgotten()) {
         loop.schedule(WHILE_FORGOTTEN, () -> replace(call));
       } else {

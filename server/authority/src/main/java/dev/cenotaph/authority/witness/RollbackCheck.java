@@ -292,8 +292,8 @@ public final class RollbackCheck {
     copies.forEach(copy -> vouching.add(copy.node()));
     boolean isNew = Electorate.isNew(view);
     for (CopyId copy : copies) {
-      // Each copy keeps its own mark, and any one may be what made its node a witness. One with no
-      // mark has lost it, and with it whatever it witnessed.
+      // In 0.5.0 each copy keeps its own mark, and any one may have made its node a witness. One
+      // with no mark has lost it, and with it whatever it witnessed.
       if (!agreeing.contains(copy) && !(isNew && blank.contains(copy))) {
         vouching.remove(copy.node());
       }

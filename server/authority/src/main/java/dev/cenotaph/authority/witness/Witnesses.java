@@ -29,6 +29,7 @@ import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.Mark;
 import dev.cenotaph.protocol.v1.Standing;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -45,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * Has the store nodes remember this history, and judges what they remember. Each command has a
  * {@link Mark}, and each node keeps the newest that it has been given. A mark that the history
  * lacks proves that the authority's disks were put back, if it has the {@linkplain SealKey seal}.
- * One without may be made up. It only closes its own copy, which then vouches for nothing.
+ * One without may be made up. It only closes its own node, which then vouches for nothing.
  *
  * <p>An erasure, or any other change by an operator, waits until the archive has it and a
  * {@linkplain Quorums quorum} of the store nodes has synced its mark. It does not wait for nodes
@@ -73,7 +74,9 @@ public final class Witnesses {
     long holds;
     long silentAt;
 
-    /** By the caller's boot id, since a node's copies and its standby each keep a call open. */
+    /**
+     * By the caller's boot id, since a standby, and each copy below level 6, has a call of its own.
+     */
     final Map<Long, Call> open = new TreeMap<>();
 
     Node(long silentAt) {
@@ -156,8 +159,11 @@ public final class Witnesses {
   /** Any thread may call, having made sure that the node speaks as itself. */
   public CompletableFuture<AttestReply> attest(Attestation request) {
     checkArgument(request.getMark().getNumber() >= 0, "A mark's number is out of range");
-    checkArgument(CONDITION.matcher(request.getCondition()).matches(), "A condition is one word");
-    return CompletableFuture.supplyAsync(() -> judge(request), loop).thenCompose(reply -> reply);
+    List<Attestation> copies = ofEachCopy(request);
+    for (Attestation copy : copies) {
+      checkArgument(CONDITION.matcher(copy.getCondition()).matches(), "A condition is one word");
+    }
+    return CompletableFuture.supplyAsync(() -> judge(copies), loop).thenCompose(reply -> reply);
   }
 
   /**
@@ -273,38 +279,59 @@ public final class Witnesses {
     }
   }
 
-  private CompletableFuture<AttestReply> judge(Attestation request) {
+  /** The calls that a node's copies would make one by one. */
+  private static List<Attestation> ofEachCopy(Attestation request) {
+    Attestation first = request.toBuilder().clearOtherCopies().build();
+    List<Attestation> copies = new ArrayList<>(List.of(first));
+    for (Attestation.OtherCopy other : request.getOtherCopiesList()) {
+      copies.add(
+          first.toBuilder()
+              .setShard(other.getShard())
+              .setBootId(other.getBootId())
+              .setCondition(other.getCondition())
+              .setTrouble(other.getTrouble())
+              .build());
+    }
+    return copies;
+  }
+
+  /** A node that is retired while it runs can witness that itself. */
+  private boolean isInService(Attestation request, View view) {
+    CopyId copy = CopyId.of(request);
+    Incarnation from = Incarnation.newBuilder().setNode(copy.node()).setShard(copy.shard()).build();
+    return request.getClusterId().equals(clusterId)
+        && (view.standing(from) != Standing.UNREGISTERED
+            || check.rolls(view).departed().contains(copy.node()));
+  }
+
+  /** They differ only in what each says of its own copy. */
+  private CompletableFuture<AttestReply> judge(List<Attestation> calling) {
     Access ready = access;
     View view = replica.read(now -> now).orElse(null);
     if (ready == null || view == null) {
       throw new UnavailableException("This authority node is not ready");
     }
-    CopyId copy = CopyId.of(request);
-    Incarnation from = Incarnation.newBuilder().setNode(copy.node()).setShard(copy.shard()).build();
-    // A node that is retired while it runs can witness that itself.
-    if (!request.getClusterId().equals(clusterId)
-        || (view.standing(from) == Standing.UNREGISTERED
-            && !check.rolls(view).departed().contains(copy.node()))) {
-      throw new ConflictException(request.getNode() + " is not in service in this cluster");
+    List<Attestation> copies = calling.stream().filter(copy -> isInService(copy, view)).toList();
+    if (copies.isEmpty()) {
+      throw new ConflictException(calling.get(0).getNode() + " is not in service in this cluster");
     }
-    presence.attested(request);
+    copies.forEach(presence::attested);
     if (view.controls().holds().rollback().isPresent()) {
       // Every node is told, since one with no newer mark cannot know, and may be waiting to start.
       return CompletableFuture.completedFuture(oldDisks());
     }
-    Mark mark = request.getMark();
+    Mark mark = copies.get(0).getMark();
     if (mark.getNumber() == 0) {
-      return isCurrent(ready)
-          .thenComposeAsync(current -> remembered(request, current, ready), loop);
+      return isCurrent(ready).thenComposeAsync(current -> remembered(copies, current, ready), loop);
     }
     if (replica.read(now -> now.controls().remembers(mark)).orElse(false)) {
-      return remembered(request, true, ready);
+      return remembered(copies, true, ready);
     }
     // The node may only be ahead of this member.
     return ready
         .readUnchecked(latest -> latest.controls().remembers(mark))
         .thenComposeAsync(
-            known -> known ? remembered(request, true, ready) : forgotten(request, ready), loop);
+            known -> known ? remembered(copies, true, ready) : forgotten(copies, ready), loop);
   }
 
   /**
@@ -318,7 +345,8 @@ public final class Witnesses {
   }
 
   private CompletableFuture<AttestReply> remembered(
-      Attestation request, boolean mayGive, Access ready) {
+      List<Attestation> copies, boolean mayGive, Access ready) {
+    Attestation request = copies.get(0);
     Node node = nodes.computeIfAbsent(request.getNode(), name -> new Node(contactDueAt));
     Call call = new Call(request.getMark(), mayGive, new CompletableFuture<>());
     node.open.values().removeIf(old -> old.reply.isDone());
@@ -334,8 +362,7 @@ public final class Witnesses {
       node.silentAt = loop.nanos() + SILENCE.toNanos();
     }
     if (request.getChallenge() == challenge) {
-      check.heard(CopyId.of(request), counted);
-
+      copies.forEach(copy -> check.heard(CopyId.of(copy), counted));
       loop.schedule(POLL, () -> answer(call));
     } else {
       answer(call);
@@ -354,10 +381,14 @@ public final class Witnesses {
     }
   }
 
-  private CompletableFuture<AttestReply> forgotten(Attestation request, Access ready) {
+  private CompletableFuture<AttestReply> forgotten(List<Attestation> copies, Access ready) {
+    Attestation request = copies.get(0);
     nodes.remove(request.getNode());
     AttestReply reply = oldDisks();
-    boolean news = check.contradicted(CopyId.of(request));
+    boolean news = false;
+    for (Attestation copy : copies) {
+      news |= check.contradicted(CopyId.of(copy));
+    }
     if (!replica.read(view -> view.controls().sealKey().issued(request.getMark())).orElse(false)) {
       if (news) {
         LOG.error(

@@ -438,6 +438,28 @@ class WitnessesTest extends AuthorityFixture {
   }
 
   @Test
+  void aCallThatBeginsWithACopyWhichTheseDisksDoNotKnowCountsForTheOthers() {
+    Mark mark = restartWithElectors();
+    CompletableFuture<?> read = authority.stores();
+    cluster.vouch(mark, "search-0");
+    cluster.vouch(besideUnknownCopy(mark));
+    loop.pass(Duration.ofSeconds(3));
+    assertThat(read).isCompleted();
+
+    cluster.vouch(besideUnknownCopy(cluster.configuredKey.sealed(MADE_UP)));
+    loop.pass(Duration.ofSeconds(1));
+    assertThat(greet("search-0", mark).getForgotten()).isTrue();
+  }
+
+  private static Attestation.Builder besideUnknownCopy(Mark mark) {
+    return Attestation.newBuilder()
+        .setNode("ledger-1")
+        .setShard(0)
+        .addOtherCopies(Attestation.OtherCopy.newBuilder().setShard(1))
+        .setMark(mark);
+  }
+
+  @Test
   void aMarkThatNoAuthorityIssuedStopsNoErasure() {
     Mark real = enrol();
 
