@@ -97,6 +97,11 @@ public final class LogMarks {
     barrier.commits().note(mark, soon);
   }
 
+  /** Whether {@link #committed} may be given a mark that says how far the log is written. */
+  public boolean membersKeepWritten() {
+    return barrier.commits().membersKeepWritten();
+  }
+
   /** Completes once a majority has synced what is {@link #committed} so far, which may be never. */
   public CompletableFuture<Void> commitsHeard() {
     CompletableFuture<Void> heard = new CompletableFuture<>();

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogMarksTest extends Scenario {
   /** A log from before the marks is judged by the incarnation, and 0 would let any log pass. */
@@ -98,9 +98,31 @@ class LogMarksTest extends Scenario {
     assertThat(heard).isDone();
   }
 
+  @Test
+  void membersThatWillTellOfTheirSyncsAreNotAskedAgain() {
+    authority.tellsOfSyncs = true;
+    authority.syncedOnlyTo.putAll(Map.of(0, 5L, 1, 5L, 2, 5L));
+    node.logMarks().committed(LogMark.newBuilder().setOffset(5).setWritten(6).build(), false);
+    CompletableFuture<Void> heard = node.logMarks().commitsHeard();
+    pass(2);
+    long barriers = authority.barriersToMembers;
+    pass(20);
+    List<Runnable> notices = List.copyOf(authority.syncNotices.values());
+
+    notices.get(0).run();
+    pass(1);
+    assertThat(heard).isNotDone();
+    notices.get(1).run();
+    pass(1);
+
+    assertThat(heard).isDone();
+    assertThat(authority.barriersToMembers).isEqualTo(barriers);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void oneMembersHungDiskHoldsNoCommitForLong(int member) {
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void oneMembersHungDiskHoldsNoCommitForLong(int member, boolean othersTell) {
+    authority.tellsOfSyncs = othersTell;
     authority.syncedOnlyTo.put(member, 0L);
 
     node.logMarks().committed(LogMark.newBuilder().setOffset(6).build(), false);

@@ -6,6 +6,7 @@ import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.Endorser;
+import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
@@ -34,6 +35,7 @@ import dev.cenotaph.protocol.v1.Standing;
 import dev.cenotaph.protocol.v1.StartReply;
 import dev.cenotaph.protocol.v1.StartRequest;
 import dev.cenotaph.protocol.v1.SweepReport;
+import dev.cenotaph.protocol.v1.SyncedMark;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -61,6 +63,11 @@ final class ScriptedAuthority implements AuthorityLink {
 
   /** For each member whose disk lags, the offset up to which it has synced the node's commits. */
   final Map<Integer, Long> syncedOnlyTo = new HashMap<>();
+
+  /** For each of those, the notice that it sends once it has caught up. */
+  final Map<Integer, Runnable> syncNotices = new HashMap<>();
+
+  boolean tellsOfSyncs;
 
   /** What each member has of an earlier incarnation's commits. */
   final Map<Integer, LogMark> marks = new HashMap<>();
@@ -166,6 +173,13 @@ final class ScriptedAuthority implements AuthorityLink {
     long through = Math.min(applied[member], request.getPosition() + request.getMaxFences());
     BarrierReply.Builder answer = BarrierReply.newBuilder();
     Optional.ofNullable(syncedOnlyTo.get(member)).ifPresent(answer::setSyncedOnlyTo);
+    if (tellsOfSyncs && request.getAwaitsSync() && answer.hasSyncedOnlyTo()) {
+      answer.setWillTellSynced(true);
+      var synced =
+          SyncedMark.newBuilder().setRound(request.getRound()).setOffset(Marks.reach(committed));
+      BarrierReply notice = BarrierReply.newBuilder().setSynced(synced).build();
+      syncNotices.put(member, () -> listener.accept(notice, member));
+    }
     reportedLost = request.getReportedLostList();
     if (request.getWantsCommitted()) {
       Optional.ofNullable(marks.get(member)).ifPresent(answer::addCommitsHeard);

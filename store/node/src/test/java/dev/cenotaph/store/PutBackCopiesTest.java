@@ -115,6 +115,21 @@ class PutBackCopiesTest {
   }
 
   @Test
+  void theMarkThatWentAheadOfTheWriteIsEnoughForAnAlert() throws Exception {
+    LogMark ahead = told.toBuilder().setOffset(5).setWritten(6).build();
+    shard.nodes.forEach(node -> node.record.committed = List.of(ahead));
+    startThePairOnOldDisks();
+
+    TestNode primary = shard.primary();
+    primary.put("bob", 0, 1);
+
+    assertThat(primary.alerts()).contains("WRITES_LOST", "offset 6 that may have been confirmed");
+    assertThat(primary.record.losses).containsOnlyKeys(ahead);
+    primary.store().recall(told);
+    assertThat(primary.alerts()).contains("A writer knows of confirmed writes");
+  }
+
+  @Test
   void threeCopiesConfirmNoWriteThatTheAuthorityHasNotHeardOf() throws Exception {
     shard.start(shard.nodes.toArray(TestNode[]::new));
     shard.nodes.forEach(node -> node.record.commitsHeard = CompletableFuture::new);

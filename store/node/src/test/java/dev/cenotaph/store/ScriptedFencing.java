@@ -56,6 +56,7 @@ final class ScriptedFencing implements Fencing, Gate {
     volatile Supplier<CompletableFuture<Void>> commitsHeard =
         () -> CompletableFuture.completedFuture(null);
 
+    volatile boolean keepsWritten = true;
     volatile List<LogMark> ofLateMember = List.of();
     volatile CompletableFuture<Void> marksGathered = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> lossReported = CompletableFuture.completedFuture(null);
@@ -191,6 +192,11 @@ final class ScriptedFencing implements Fencing, Gate {
   @Override
   public void committed(LogMark mark, boolean soon) {
     record.committed = List.of(mark);
+  }
+
+  @Override
+  public boolean membersKeepWritten() {
+    return record.keepsWritten;
   }
 
   @Override

@@ -91,6 +91,11 @@ public final class UngatedStoreMain {
     public void committed(LogMark mark, boolean soon) {}
 
     @Override
+    public boolean membersKeepWritten() {
+      return false;
+    }
+
+    @Override
     public CompletableFuture<Void> commitsHeard() {
       return CompletableFuture.completedFuture(null);
     }

@@ -14,6 +14,7 @@ import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.SyncedMark;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -257,7 +258,7 @@ public final class Barrier {
     return commits.awaitingSync(passed, loop.nanos()).orElse(Duration.ZERO);
   }
 
-  /** A member answers without waiting for its disk, so a later round must ask about the sync. */
+  /** A member answers without waiting for its disk. A notice or a later round tells of the sync. */
   private void settleCommits() {
     commits.release(passed, link.members());
     if (passed == sent) {
@@ -267,6 +268,9 @@ public final class Barrier {
 
   private void askAgain(Duration waited) {
     long pause = Math.max(SOONEST_ASKING_NANOS, waited.toNanos() / 2);
+    if (commits.awaitsNotices(sent)) {
+      pause = Math.max(pause, SLOW_SYNC.minus(waited).toNanos());
+    }
     requestAt(loop.nanos() + Math.min(pause, LATEST_ASKING_NANOS));
   }
 
@@ -360,7 +364,7 @@ public final class Barrier {
       // A copy that stays out never compares, but its repair reports how far the log had gone.
       marks.askIn(request, loop.nanos());
     }
-    if (waitedForSync().compareTo(SLOW_SYNC) > 0) {
+    if (waitedForSync().compareTo(SLOW_SYNC) >= 0) {
       router.sendNextToAll();
     }
     lease.sending(request);
@@ -379,6 +383,9 @@ public final class Barrier {
       long known = followsMajority ? appliedByMajority() : fences.position();
       if (reply.getApplied() > known || reply.getShardsChanged()) {
         requestOfAll();
+      }
+      if (reply.hasSynced()) {
+        receiveSynced(number, reply.getSynced());
       }
       return;
     }
@@ -406,6 +413,13 @@ public final class Barrier {
       }
       case SUPERSEDED, UNREGISTERED -> listener.turnedAway(reply.getStanding());
       default -> {}
+    }
+  }
+
+  private void receiveSynced(int number, SyncedMark synced) {
+    if (membersVersion == link.membersVersion() && synced.getRound() >= eraRound) {
+      commits.heard(number, synced);
+      commits.release(passed, link.members());
     }
   }
 

@@ -1,21 +1,25 @@
 package dev.cenotaph.participant.barrier;
 
+import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Endorsement;
 import dev.cenotaph.protocol.v1.LogMark;
+import dev.cenotaph.protocol.v1.SyncedMark;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has each barrier say how far the store's log is committed, so that a disk which is put back by
- * less than the authority's durable record is noticed too. A commit is <em>heard</em> once a
- * majority has synced that. Gate loop only, except where it says otherwise.
+ * Has each barrier say how far the store's log has got, so that a disk which is put back by less
+ * than the authority's durable record is noticed too. A mark is <em>heard</em> once a majority has
+ * synced it. Gate loop only, except where it says otherwise.
  */
 public final class CommitNews {
   /** No caller waits this long. Barriers can pass for ever while the members' disks hang. */
@@ -32,10 +36,18 @@ public final class CommitNews {
     }
   }
 
+  /** A notice may overtake the answer to its round. */
+  private static final Comparator<Synced> LATEST =
+      Comparator.comparingLong(Synced::round).thenComparingLong(Synced::offset);
+
   private final Map<Integer, Synced> byMember = new HashMap<>();
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private volatile @Nullable LogMark newest;
   private volatile boolean owed;
+  private volatile boolean keepWritten;
+
+  /** The last round in which a member had yet to sync, and would not say when it had. */
+  private long askAfterRound = -1;
 
   /**
    * Any thread may call.
@@ -49,6 +61,11 @@ public final class CommitNews {
     }
   }
 
+  /** Whether a mark may say how far the log is written. Any thread may call. */
+  public boolean membersKeepWritten() {
+    return keepWritten;
+  }
+
   boolean needsRound() {
     return owed;
   }
@@ -57,28 +74,44 @@ public final class CommitNews {
     owed = false;
     LogMark committed = newest;
     if (committed != null) {
-      request.setCommitted(committed);
+      request.setCommitted(committed).setAwaitsSync(!waiting.isEmpty());
     }
   }
 
   void heard(int member, BarrierReply reply) {
     count(member, reply.getRound(), reply.hasSyncedOnlyTo() ? reply.getSyncedOnlyTo() : ALL);
+    if (reply.hasSyncedOnlyTo() && !reply.getWillTellSynced()) {
+      askAfterRound = Math.max(askAfterRound, reply.getRound());
+    }
+    if (reply.getKeepsWritten() && !keepWritten) {
+      keepWritten = true;
+    }
+  }
+
+  void heard(int member, SyncedMark notice) {
+    count(member, notice.getRound(), notice.getOffset());
+  }
+
+  /** Whether the members that have yet to sync this round's mark will say when they have. */
+  boolean awaitsNotices(long round) {
+    return askAfterRound < round;
   }
 
   void heardRelayed(BarrierReply reply) {
+    askAfterRound = Math.max(askAfterRound, reply.getRound());
     for (Endorsement one : reply.getEndorsementsList()) {
       count(one.getMember(), reply.getRound(), one.hasSyncedOnlyTo() ? one.getSyncedOnlyTo() : ALL);
     }
   }
 
   private void count(int member, long round, long offset) {
-    byMember.merge(
-        member, new Synced(round, offset), (old, next) -> next.round >= old.round ? next : old);
+    byMember.merge(member, new Synced(round, offset), BinaryOperator.maxBy(LATEST));
   }
 
   /** For when the members are numbered anew, or have been recovered. */
   void forgetAnswers() {
     byMember.clear();
+    keepWritten = false;
   }
 
   /** Runs a step once the commits so far, which this round is the first to carry, are heard. */
@@ -92,7 +125,7 @@ public final class CommitNews {
       waiting.addFirst(oldest);
     }
     LogMark committed = newest;
-    waiting.add(new Waiting(round, committed == null ? 0 : committed.getOffset(), nowNanos, then));
+    waiting.add(new Waiting(round, committed == null ? 0 : Marks.reach(committed), nowNanos, then));
   }
 
   /** Runs the steps whose round has passed, and whose commits most of these members have synced. */

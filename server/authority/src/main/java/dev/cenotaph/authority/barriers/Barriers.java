@@ -9,6 +9,7 @@ import dev.cenotaph.authority.stores.CopyId;
 import dev.cenotaph.authority.witness.RollbackCheck;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.protocol.Endorser;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
@@ -18,6 +19,7 @@ import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Rider;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.Standing;
+import dev.cenotaph.protocol.v1.SyncedMark;
 import dev.cenotaph.protocol.v1.TokenList;
 import java.util.List;
 import java.util.Optional;
@@ -74,6 +76,28 @@ public final class Barriers {
   /** Call it before the first barrier. */
   public void keepCommitsIn(CommitFile file) {
     commits.keepIn(file);
+  }
+
+  /**
+   * Answers on a stream, and later sends a notice there if the request waits for a sync.
+   *
+   * @param notices must not block
+   */
+  public Optional<BarrierReply> answer(BarrierRequest request, Consumer<BarrierReply> notices) {
+    Optional<BarrierReply> answer = answer(request);
+    if (!request.getAwaitsSync() || answer.isEmpty() || !answer.get().hasSyncedOnlyTo()) {
+      return answer;
+    }
+    long round = request.getRound();
+    commits.tellWhenSynced(
+        request.getFrom(),
+        request.getCommitted(),
+        answer.get().getSyncedOnlyTo(),
+        offset -> {
+          SyncedMark.Builder synced = SyncedMark.newBuilder().setRound(round).setOffset(offset);
+          notices.accept(BarrierReply.newBuilder().setSynced(synced).build());
+        });
+    return Optional.of(answer.get().toBuilder().setWillTellSynced(true).build());
   }
 
   /** Empty if this node must stay silent. */
@@ -212,6 +236,7 @@ public final class Barriers {
         commits.newest(request.getFrom()).ifPresent(reply::setCommittedBefore);
         reply.addAllCommitsHeard(commits.ofShard(request.getFrom()));
       }
+      reply.setKeepsWritten(view.controls().level() >= Levels.OF_0_6);
       if (request.hasCommitted()) {
         commits.note(request.getFrom(), request.getCommitted());
         commits

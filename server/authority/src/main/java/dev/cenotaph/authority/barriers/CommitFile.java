@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -28,6 +30,7 @@ public final class CommitFile implements AutoCloseable {
   static final String NAME = "heard-commits-1";
 
   private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
+  private static final Duration LATE_WRITE_AFTER = Duration.ofMillis(100);
   private static final int SECTOR_BYTES = 512;
   private static final int LENGTH_AT = 4;
   private static final int RECORD_AT = 8;
@@ -39,6 +42,8 @@ public final class CommitFile implements AutoCloseable {
   private final Map<CopyId, HeardCommits> unsynced = new ConcurrentHashMap<>();
   private final Map<CopyId, HeardCommits> synced = new ConcurrentHashMap<>();
   private final Map<CopyId, Long> sectors = new HashMap<>();
+  private final AtomicBoolean lateWriteIsDue = new AtomicBoolean();
+  private volatile Consumer<CopyId> syncListener = copy -> {};
   private long nextSector;
   private boolean retryIsDue;
   private boolean warned;
@@ -68,10 +73,28 @@ public final class CommitFile implements AutoCloseable {
     return atStart;
   }
 
-  /** Any thread may call. */
-  void save(CopyId copy, HeardCommits heard) {
+  /** Sets the one listener, which hears of each copy whose record has just been synced. */
+  void onSync(Consumer<CopyId> listener) {
+    syncListener = listener;
+  }
+
+  /**
+   * Any thread may call.
+   *
+   * @param atOnce whether writes may be waiting. If not, a sync now would only be in their way.
+   */
+  void save(CopyId copy, HeardCommits heard, boolean atOnce) {
     unsynced.put(copy, heard);
-    writeSoon.run();
+    if (atOnce) {
+      writeSoon.run();
+    } else if (!lateWriteIsDue.getAndSet(true)) {
+      writes.schedule(
+          LATE_WRITE_AFTER,
+          () -> {
+            lateWriteIsDue.set(false);
+            write();
+          });
+    }
   }
 
   /** The copy's last record that this process has synced. Any thread may call. */
@@ -89,6 +112,7 @@ public final class CommitFile implements AutoCloseable {
       file.sync();
       synced.putAll(batch);
       batch.forEach(unsynced::remove);
+      batch.keySet().forEach(syncListener);
     } catch (UncheckedIOException e) {
       retryLater(e);
     }
@@ -118,6 +142,7 @@ public final class CommitFile implements AutoCloseable {
 
   @Override
   public void close() {
+    writes.execute(this::write);
     writes.close();
     file.close();
   }

@@ -1,7 +1,11 @@
 package dev.cenotaph.authority.barriers;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import dev.cenotaph.authority.rpc.v1.HeardCommits;
 import dev.cenotaph.authority.stores.CopyId;
+import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogMark;
 import java.util.ArrayList;
@@ -10,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,28 +29,35 @@ final class CommitMemory {
   /** So many marks fit a sector, beside the longest name. */
   static final int EPOCHS_KEPT = 8;
 
+  private record Owed(LogMark mark, long told, LongConsumer tell) {}
+
   private final Map<CopyId, HeardCommits> copies = new ConcurrentHashMap<>();
+  private final Map<CopyId, Owed> owed = new ConcurrentHashMap<>();
   private volatile @Nullable CommitFile file;
 
   void keepIn(CommitFile kept) {
     kept.atStart().forEach(heard -> copies.put(CopyId.of(heard.getFrom()), heard));
     // The last process may have written these and died before its sync.
-    copies.forEach(kept::save);
+    copies.forEach((copy, heard) -> kept.save(copy, heard, true));
     file = kept;
+    kept.onSync(this::tellSynced);
   }
 
-  void note(Incarnation from, LogMark committed) {
+  void note(Incarnation from, LogMark told) {
     copies.compute(
         CopyId.of(from),
         (copy, old) -> {
           // A relayed barrier can come after a later one.
-          if (committed.getOffset() <= reach(old, committed)) {
+          LogMark known = ofEpoch(old, told);
+          LogMark joined = Marks.joined(known, told);
+          boolean reachesFurther = Marks.reach(joined) > Marks.reach(known);
+          if (!reachesFurther && joined.getOffset() == known.getOffset()) {
             return old;
           }
           List<LogMark> marks = marks(old);
-          marks.removeIf(mark -> mark.getEpochId() == committed.getEpochId());
-          marks.add(bounded(committed));
-          return save(copy, from.getNumber(), marks);
+          marks.remove(known);
+          marks.add(joined);
+          return save(copy, from.getNumber(), marks, reachesFurther);
         });
   }
 
@@ -56,12 +68,12 @@ final class CommitMemory {
           each,
           (copy, old) -> {
             List<LogMark> marks = marks(old);
-            return marks.removeAll(lost) ? save(copy, old.getFrom().getNumber(), marks) : old;
+            return marks.removeAll(lost) ? save(copy, old.getFrom().getNumber(), marks, true) : old;
           });
     }
   }
 
-  private HeardCommits save(CopyId copy, long incarnation, List<LogMark> marks) {
+  private HeardCommits save(CopyId copy, long incarnation, List<LogMark> marks, boolean atOnce) {
     HeardCommits.Builder next = HeardCommits.newBuilder();
     next.getFromBuilder().setNode(copy.node()).setShard(copy.shard()).setNumber(incarnation);
     if (!marks.isEmpty()) {
@@ -70,17 +82,8 @@ final class CommitMemory {
           .setOwn(marks.get(newest));
     }
     HeardCommits heard = next.build();
-    Optional.ofNullable(file).ifPresent(kept -> kept.save(copy, heard));
+    Optional.ofNullable(file).ifPresent(kept -> kept.save(copy, heard, atOnce));
     return heard;
-  }
-
-  /** Leaves out any fields of a later release, so that the record fits its sector. */
-  private static LogMark bounded(LogMark mark) {
-    return LogMark.newBuilder()
-        .setEpochId(mark.getEpochId())
-        .setEpoch(mark.getEpoch())
-        .setOffset(mark.getOffset())
-        .build();
   }
 
   /** The last offset of a mark's epoch that would outlast a power cut, unless the mark would. */
@@ -89,8 +92,39 @@ final class CommitMemory {
     if (kept == null) {
       return OptionalLong.empty();
     }
-    long offset = reach(kept.synced(CopyId.of(from)).orElse(null), committed);
-    return offset < committed.getOffset() ? OptionalLong.of(offset) : OptionalLong.empty();
+    long offset = syncedReach(kept, CopyId.of(from), committed);
+    return offset < Marks.reach(committed) ? OptionalLong.of(offset) : OptionalLong.empty();
+  }
+
+  private static long syncedReach(CommitFile kept, CopyId copy, LogMark of) {
+    return Marks.reach(ofEpoch(kept.synced(copy).orElse(null), of));
+  }
+
+  /**
+   * Says how far a mark's epoch is synced whenever that rises, until it covers the mark. A later
+   * call for the same copy replaces this one.
+   *
+   * @param told what the copy has heard so far
+   */
+  void tellWhenSynced(Incarnation from, LogMark mark, long told, LongConsumer tell) {
+    CopyId copy = CopyId.of(from);
+    owed.put(copy, new Owed(mark, told, tell));
+    // The sync may have ended since the caller looked.
+    tellSynced(copy);
+  }
+
+  private void tellSynced(CopyId copy) {
+    Owed next = owed.get(copy);
+    if (next == null) {
+      return;
+    }
+    long offset = syncedReach(requireNonNull(file), copy, next.mark);
+    if (offset >= Marks.reach(next.mark)) {
+      owed.remove(copy, next);
+    }
+    if (offset > next.told) {
+      next.tell.accept(offset);
+    }
   }
 
   Optional<LogMark> newest(Incarnation from) {
@@ -114,15 +148,14 @@ final class CommitMemory {
         .toList();
   }
 
-  /** The furthest offset that a record has of this mark's epoch, or 0. */
-  private static long reach(@Nullable HeardCommits heard, LogMark of) {
-    long offset = 0;
-    for (LogMark mark : marks(heard)) {
+  /** What a record has of this mark's epoch, which may be an empty mark. */
+  private static LogMark ofEpoch(@Nullable HeardCommits heard, LogMark of) {
+    for (LogMark mark : Lists.reverse(marks(heard))) {
       if (mark.getEpochId() == of.getEpochId()) {
-        offset = Math.max(offset, mark.getOffset());
+        return mark;
       }
     }
-    return offset;
+    return LogMark.getDefaultInstance();
   }
 
   /** A new list, oldest first. */

@@ -44,7 +44,7 @@ final class BarrierStream extends ServedStream<BarrierRequest, BarrierReply> {
     ParticipationService.requireSelf(caller, request.getFrom().getNode());
     listen(CopyId.of(request.getFrom()));
     // Reading fences can take milliseconds, so it stays outside the lock that notices need.
-    send(barriers.answer(request));
+    send(barriers.answer(request, this::offer));
   }
 
   @Override

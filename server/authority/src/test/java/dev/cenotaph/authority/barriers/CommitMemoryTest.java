@@ -12,6 +12,7 @@ import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Rider;
+import dev.cenotaph.protocol.v1.SyncedMark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -88,7 +89,12 @@ class CommitMemoryTest extends AuthorityFixture {
     Incarnation copy = incarnation("s".repeat(128) + "-1000", Long.MAX_VALUE);
     List<LogMark> marks =
         LongStream.rangeClosed(1, 20)
-            .mapToObj(id -> in(id, Long.MAX_VALUE).toBuilder().setEpoch(Long.MAX_VALUE).build())
+            .mapToObj(
+                id ->
+                    in(id, Long.MAX_VALUE - 1).toBuilder()
+                        .setEpoch(-1)
+                        .setWritten(Long.MAX_VALUE)
+                        .build())
             .toList();
     afterRestart(dir, memory -> marks.forEach(mark -> memory.note(copy, mark)));
 
@@ -175,6 +181,54 @@ class CommitMemoryTest extends AuthorityFixture {
       }
       soon().until(() -> !ask(from(relay).addRiders(rider)).getEndorsements(0).hasSyncedOnlyTo());
     }
+  }
+
+  @Test
+  void aCopyThatWaitsIsToldOfTheSyncUnasked(@TempDir Path dir) throws IOException {
+    Incarnation copy = incarnation("ledger-0", start("ledger-0", 1, 0).getIncarnation());
+    BarrierRequest request =
+        from(copy).setRound(3).setCommitted(written(5, 7)).setAwaitsSync(true).build();
+    List<BarrierReply> notices = new CopyOnWriteArrayList<>();
+    Semaphore syncs = new Semaphore(0);
+    try (CommitFile file = syncing(dir, syncs::acquireUninterruptibly)) {
+      node(1).barriers().keepCommitsIn(file);
+      try {
+        BarrierReply reply = node(1).barriers().answer(request, notices::add).orElseThrow();
+
+        assertThat(reply.getWillTellSynced()).isTrue();
+        assertThat(reply.getKeepsWritten()).isTrue();
+        assertThat(notices).isEmpty();
+      } finally {
+        syncs.release(100);
+      }
+      soon().until(() -> !notices.isEmpty());
+      assertThat(notices.get(0).getSynced())
+          .isEqualTo(SyncedMark.newBuilder().setRound(3).setOffset(7).build());
+    }
+  }
+
+  @Test
+  void whatIsWrittenAndWhatIsCommittedEachOnlyRise(@TempDir Path dir) throws IOException {
+    Incarnation copy = incarnation("ledger-0", 1);
+    afterRestart(
+        dir,
+        memory -> {
+          memory.note(copy, written(3, 7));
+          memory.note(copy, at(5));
+          memory.note(copy, written(2, 6));
+        });
+
+    afterRestart(
+        dir,
+        memory -> {
+          assertThat(memory.ofShard(copy)).containsExactly(written(5, 7));
+          memory.note(copy, at(7));
+          assertThat(memory.ofShard(copy)).containsExactly(at(7));
+        });
+  }
+
+  private static LogMark written(long committed, long written) {
+    return at(committed).toBuilder().setWritten(written).build();
   }
 
   @Test

@@ -258,6 +258,12 @@ public final class CopyLog implements FeedSource, AutoCloseable {
     return term == null ? FollowersRoom.NO_FOLLOWER : term.room();
   }
 
+  /** Whether another copy of the in-sync set could vouch for this one's log after a crash. */
+  public boolean hasCompany() {
+    CopyRole now = role;
+    return now != null && now.state().getInSyncCount() > 1;
+  }
+
   /** Whether its own sync commits a write. */
   public boolean isAlone() {
     return role == null && sole != null;

@@ -195,9 +195,9 @@ final class CopyRole implements Election.Owner {
   }
 
   @Override
-  public void won(long claimed) {
-    if (keeper != null && !keeper.isDamaged() && !stopped && claimed > enteredBefore) {
-      term = new LeaderTerm(claimed, keeper, this, this::resign);
+  public void won(Election.Win win) {
+    if (keeper != null && !keeper.isDamaged() && !stopped && win.epoch() > enteredBefore) {
+      term = new LeaderTerm(win, keeper, this, this::resign);
     }
   }
 

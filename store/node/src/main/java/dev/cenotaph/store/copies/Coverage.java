@@ -3,6 +3,7 @@ package dev.cenotaph.store.copies;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.ShardState;
 import dev.cenotaph.protocol.v1.SplitPhase;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * log is not heard at all.
  */
 record Coverage(ShardState state, Collection<CopyProcess> heard) {
+  private record Pair(CopyProcess one, CopyProcess other) {}
+
   boolean isComplete() {
     return gap() == null;
   }
@@ -35,17 +38,40 @@ record Coverage(ShardState state, Collection<CopyProcess> heard) {
         && set.stream().allMatch(member -> member.getLogId() == 0 && answers(member))) {
       return null;
     }
+    return pairsOfRestarted().stream()
+        .filter(pair -> !(hasLog(pair.one) && hasLog(pair.other)))
+        .map(
+            pair ->
+                "Confirmed writes may be only with %s, which %s, and %s, which %s"
+                    .formatted(
+                        pair.one.getNode(), fate(pair.one), pair.other.getNode(), fate(pair.other)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether it is complete by members that have not restarted, and so relies on no disk. */
+  boolean isVouchedFor() {
+    List<CopyProcess> set = state.getInSyncList();
+    if (set.size() <= 1 || (state.getAnyPair() && set.size() == 2)) {
+      return !set.isEmpty() && heard.containsAll(set);
+    }
+    return pairsOfRestarted().isEmpty();
+  }
+
+  /** The pairs that may have committed a frame, and of which neither process is heard. */
+  private List<Pair> pairsOfRestarted() {
+    List<CopyProcess> set = state.getInSyncList();
+    List<Pair> pairs = new ArrayList<>();
     int firsts = state.getAnyPair() ? set.size() : Math.min(1, set.size());
     for (int i = 0; i < firsts; i++) {
       CopyProcess one = set.get(i);
       for (CopyProcess other : set.subList(i + 1, set.size())) {
-        if (!heard.contains(one) && !heard.contains(other) && !(hasLog(one) && hasLog(other))) {
-          return "Confirmed writes may be only with %s, which %s, and %s, which %s"
-              .formatted(one.getNode(), fate(one), other.getNode(), fate(other));
+        if (!heard.contains(one) && !heard.contains(other)) {
+          pairs.add(new Pair(one, other));
         }
       }
     }
-    return null;
+    return pairs;
   }
 
   /** An only copy was moving. The lost state may have let either of the two commit alone. */

@@ -58,8 +58,11 @@ final class Election {
     /** Completes on the control loop, once {@link #state} shows the outcome. */
     CompletableFuture<Void> change(ShardChange.Builder change);
 
-    void won(long epoch);
+    void won(Win win);
   }
+
+  /** See {@link Coverage#isVouchedFor}. */
+  record Win(long epoch, boolean vouched) {}
 
   private record Answer(CopyProcess from, Stance stance, long atNanos) {}
 
@@ -85,6 +88,9 @@ final class Election {
    * restarted.
    */
   private long wonAtVersion;
+
+  /** Whether that win was vouched for. */
+  private boolean vouched;
 
   private boolean acceptsLoss;
   private boolean reporting;
@@ -225,8 +231,10 @@ final class Election {
     if (wins(own, seals.values())) {
       stage = Stage.IDLE;
       rest();
+      boolean stillVouched = vouched && wonAtVersion == owner.state().getVersion();
+      vouched = stillVouched || coverage(noBetterThan(own, seals.values())).isVouchedFor();
       wonAtVersion = owner.state().getVersion();
-      owner.won(claimed);
+      owner.won(new Win(claimed, vouched));
     } else {
       handOverIfBeaten();
     }
@@ -266,9 +274,13 @@ final class Election {
 
   /** Whether a copy's log is as good as those of enough others to hold all that is committed. */
   private boolean holdsAll(Answer own, Collection<Answer> answers) {
-    List<Answer> noBetter =
-        answers.stream().filter(each -> BY_LOG.compare(each.stance(), own.stance()) <= 0).toList();
-    return coverage(noBetter).isComplete() && shortfall(own, answers) == null;
+    return coverage(noBetterThan(own, answers)).isComplete() && shortfall(own, answers) == null;
+  }
+
+  private static List<Answer> noBetterThan(Answer own, Collection<Answer> answers) {
+    return answers.stream()
+        .filter(each -> BY_LOG.compare(each.stance(), own.stance()) <= 0)
+        .toList();
   }
 
   /**

@@ -53,7 +53,8 @@ final class Leader {
   private long replicated;
 
   /** Starts the epoch in the log, on the writer's loop. */
-  Leader(Messenger peers, long epoch, WriteLog log, ChangeSink sink, CopyLoops loops) {
+  Leader(Messenger peers, Election.Win win, WriteLog log, ChangeSink sink, CopyLoops loops) {
+    long epoch = win.epoch();
     this.peers = peers;
     this.log = log;
     clock = loops.control();
@@ -62,7 +63,7 @@ final class Leader {
     rule = new CommitRule(List.of(), null);
     source =
         new Feed.Source(this, peers, epoch, log, new RecentFrames(opening), loops.feed(), clock);
-    writer = log.lead(epoch, this::publish, sink, loops.log());
+    writer = log.lead(epoch, win.vouched(), this::publish, sink, loops.log());
   }
 
   /** The log's end when the epoch began. */

@@ -44,21 +44,21 @@ final class LeaderTerm {
   private boolean steppingDown;
   private long ticks;
 
-  LeaderTerm(long epoch, LogKeeper keeper, Election.Owner copy, Runnable resign) {
-    this.epoch = epoch;
+  LeaderTerm(Election.Win win, LogKeeper keeper, Election.Owner copy, Runnable resign) {
+    epoch = win.epoch();
     this.keeper = keeper;
     this.copy = copy;
     this.resign = resign;
     peers = keeper.context.peers();
     loop = keeper.context.loops().control();
-    keeper.context.loops().log().writer().execute(this::enterEpoch);
+    keeper.context.loops().log().writer().execute(() -> enterEpoch(win));
   }
 
   /** On the log's loop, where a later epoch's primary may already have been at work. */
-  private void enterEpoch() {
+  private void enterEpoch(Election.Win win) {
     if (copy.epoch() == epoch) {
       CopyRole.Context context = keeper.context;
-      var made = new Leader(peers, epoch, keeper.log, context.target().sink(), context.loops());
+      var made = new Leader(peers, win, keeper.log, context.target().sink(), context.loops());
       loop.execute(() -> lead(made));
     }
   }

@@ -60,6 +60,9 @@ public interface Fencing extends LogRegistry, AutoCloseable {
   /** See {@link LogMarks#committed}. */
   void committed(LogMark mark, boolean soon);
 
+  /** See {@link LogMarks#membersKeepWritten}. */
+  boolean membersKeepWritten();
+
   /** See {@link LogMarks#commitsHeard}. */
   CompletableFuture<Void> commitsHeard();
 
@@ -131,6 +134,11 @@ public interface Fencing extends LogRegistry, AutoCloseable {
       @Override
       public void committed(LogMark mark, boolean soon) {
         live.participant().logMarks().committed(mark, soon);
+      }
+
+      @Override
+      public boolean membersKeepWritten() {
+        return live.participant().logMarks().membersKeepWritten();
       }
 
       @Override

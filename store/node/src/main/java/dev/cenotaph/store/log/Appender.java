@@ -92,9 +92,10 @@ final class Appender implements AutoCloseable {
   }
 
   /** Writes frames that continue this log, with one sync for them all. */
-  synchronized void append(List<Frame> frames) {
+  synchronized void append(List<Frame> frames, Runnable beforeSync) {
     rollIfFull();
     int bytes = file.write(frames, position, buffer);
+    beforeSync.run();
     sync(position + bytes, frames.get(frames.size() - 1).last());
   }
 

@@ -33,6 +33,7 @@ public final class GroupCommit {
   private final ValueFiles files;
   private final CommitQueue commits;
   private final Consumer<Frame> followers;
+  private final LongConsumer written;
   private final LongConsumer syncNanos;
   private final Loop rounds;
   private final Loop writer;
@@ -59,10 +60,12 @@ public final class GroupCommit {
       ValueFiles files,
       CommitQueue commits,
       @Nullable Consumer<Frame> followers,
+      LongConsumer written,
       LogEnvironment env) {
     this.appender = appender;
     this.files = files;
     this.commits = commits;
+    this.written = written;
     this.followers = followers == null ? frame -> {} : followers;
     if (followers == null) {
       commits.replicated(Long.MAX_VALUE);
@@ -243,7 +246,7 @@ public final class GroupCommit {
       unpublished.decrementAndGet();
     }
     long began = writer.nanos();
-    appender.append(List.of(made));
+    appender.append(List.of(made), () -> written.accept(offset));
     syncNanos.accept(writer.nanos() - began);
     commits.synced(offset);
   }

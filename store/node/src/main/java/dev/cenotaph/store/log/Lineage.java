@@ -10,6 +10,7 @@ import dev.cenotaph.protocol.Formats;
 import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.store.v1.EpochSpan;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +33,21 @@ public record Lineage(int format, List<Span> spans) {
    *
    * @param number the authority's; 0 in a shard that has only had one copy
    */
-  public record Span(long epochId, long after, long last, long number) {}
+  public record Span(long epochId, long after, long last, long number) {
+    /** A new epoch, whose id is drawn as an odd number. */
+    static Span begun(long oddId, boolean vouched, long after, long number) {
+      return new Span(vouched ? 2 * oddId : oddId, after, Long.MAX_VALUE, number);
+    }
+
+    /**
+     * Whether copies that had kept running showed, as this epoch began, that nothing past {@link
+     * #after} had been confirmed. Only such an epoch has an even id, so the fact goes wherever the
+     * lineage does, even through a node of an earlier release.
+     */
+    public boolean vouchedFor() {
+      return epochId % 2 == 0;
+    }
+  }
 
   public Lineage {
     Formats.check(format, FORMAT);
@@ -93,14 +108,29 @@ public record Lineage(int format, List<Span> spans) {
    * were put back can cause that. A lineage that is merely behind the mark does not.
    */
   public boolean dropped(LogMark committed) {
-    int next = Lists.transform(spans, Span::epochId).lastIndexOf(committed.getEpochId()) + 1;
-    if (next == 0 && committed.getEpoch() > 0) {
-      next = Iterables.indexOf(spans, span -> span.number() > committed.getEpoch());
+    return cutBy(committed, committed.getOffset()).isPresent();
+  }
+
+  /**
+   * The same for what the mark says was written, unless that later epoch is vouched for. A power
+   * cut during the syncs leaves the same traces as disks that were put back to before them.
+   */
+  public boolean mayHaveDropped(LogMark mark) {
+    return cutBy(mark, mark.getWritten()).filter(next -> !next.vouchedFor()).isPresent();
+  }
+
+  /** The epoch that followed a mark's, if it began short of an offset. */
+  private Optional<Span> cutBy(LogMark mark, long offset) {
+    int next = Lists.transform(spans, Span::epochId).lastIndexOf(mark.getEpochId()) + 1;
+    if (next == 0 && mark.getEpoch() > 0) {
+      next = Iterables.indexOf(spans, span -> span.number() > mark.getEpoch());
     }
-    return next > 0
-        && next < spans.size()
-        && spans.get(next).after() < committed.getOffset()
-        && newest().after() - committed.getOffset() < WriteLog.OFFSETS_SKIPPED / 2;
+    boolean cut =
+        next > 0
+            && next < spans.size()
+            && spans.get(next).after() < offset
+            && newest().after() - offset < WriteLog.OFFSETS_SKIPPED / 2;
+    return cut ? Optional.of(spans.get(next)) : Optional.empty();
   }
 
   /** The lineage of a copy that ends at this offset. */

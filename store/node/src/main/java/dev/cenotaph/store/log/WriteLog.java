@@ -50,6 +50,7 @@ public final class WriteLog implements AutoCloseable {
   private volatile @Nullable Appender appender;
   private final AtomicLong committed = new AtomicLong();
   private volatile Consumer<LogMark> commitListener = mark -> {};
+  private volatile Consumer<LogMark> writeListener = mark -> {};
 
   /** Opens a log, changing none of its records. */
   public WriteLog(LogFolder place) throws IOException {
@@ -151,21 +152,26 @@ public final class WriteLog implements AutoCloseable {
   /** Starts an epoch in which this copy's own sync commits a record, and hands it to the sink. */
   public GroupCommit begin(ChangeSink sink, LogEnvironment env) throws IOException {
     prepare(env);
-    return lead(epochNumber(), null, sink, env);
+    return lead(epochNumber(), false, null, sink, env);
   }
 
   /**
    * Starts the epoch that the authority gave this number.
    *
+   * @param vouched see {@link Lineage.Span#vouchedFor}
    * @param followers is given each frame just before this copy syncs it
    */
   public GroupCommit lead(
-      long number, @Nullable Consumer<Frame> followers, ChangeSink sink, LogEnvironment env) {
+      long number,
+      boolean vouched,
+      @Nullable Consumer<Frame> followers,
+      ChangeSink sink,
+      LogEnvironment env) {
     long end = durableOffset();
     files.deleteAfter(end);
-    enter(new Lineage.Span(newHistory(end, env.random()).logId(), end, Long.MAX_VALUE, number));
+    enter(Lineage.Span.begun(newId(env.random()), vouched, end, number));
     var commits = new CommitQueue(end, sink, this::commit);
-    return new GroupCommit(appender(), files, commits, followers, env);
+    return new GroupCommit(appender(), files, commits, followers, this::written, env);
   }
 
   /** Durably starts an epoch, which must begin where the log ends. */
@@ -178,7 +184,7 @@ public final class WriteLog implements AutoCloseable {
   /** Syncs frames from the primary, which must continue the log within its newest epoch. */
   public void append(List<Frame> frames) {
     checkArgument(frames.get(0).after() == durableOffset(), "Frames must continue the log");
-    appender().append(frames);
+    appender().append(frames, () -> {});
   }
 
   /** Says that no frame is expected soon. See {@link Appender#markSynced}. */
@@ -227,6 +233,18 @@ public final class WriteLog implements AutoCloseable {
   /** Sets the one listener, which hears of each commit before its writes are answered. */
   public void onCommit(Consumer<LogMark> listener) {
     commitListener = listener;
+  }
+
+  private void written(long offset) {
+    writeListener.accept(lineage.markAt(offset));
+  }
+
+  /**
+   * Sets the one listener for the frames that this copy makes. It hears of each before the sync,
+   * once the end of the process could no longer lose it.
+   */
+  public void onWrite(Consumer<LogMark> listener) {
+    writeListener = listener;
   }
 
   /** How far the log is known, since this process started, to be committed. */

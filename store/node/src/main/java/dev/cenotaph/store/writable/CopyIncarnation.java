@@ -8,6 +8,7 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.participant.Condition;
+import dev.cenotaph.protocol.Marks;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.NetworkThread;
 import dev.cenotaph.protocol.v1.LogMark;
@@ -80,6 +81,9 @@ final class CopyIncarnation implements CopyHost, Closeable {
   private volatile boolean obsolete;
   private volatile boolean compared;
 
+  /** The last frame whose mark went ahead of its commit. */
+  private volatile LogMark written = LogMark.getDefaultInstance();
+
   CopyIncarnation(CopyContext context) throws IOException {
     Recovery.Result recovered =
         Recovery.recover(
@@ -95,6 +99,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
     confirmed = new ConfirmedMark(context.layout().auditSpool(), context.identity().shard());
     if (recovered instanceof Recovery.Ready ready) {
       ready.log().onCommit(mark -> committed(ready.log().lineage(), mark));
+      ready.log().onWrite(this::written);
     }
     LogEnvironment env =
         threads.environment(control, context.tuning().segmentBytes(), context.logSyncNanos());
@@ -136,14 +141,35 @@ final class CopyIncarnation implements CopyHost, Closeable {
       var unused = cleared();
     }
     tellAuthority();
-    answers.committed();
+    answers.committed(mark);
+  }
+
+  /**
+   * A copy that commits alone sends a mark only after the commit. No other could vouch for its log,
+   * so each power cut would look like a loss.
+   */
+  private void written(LogMark end) {
+    if (log.hasCompany() && store.fencing().membersKeepWritten()) {
+      written = end.toBuilder().clearOffset().setWritten(end.getOffset()).build();
+      tellAuthority();
+      answers.written(end);
+    }
   }
 
   /** A copy says nothing before its first comparison, so that no mark displaces the evidence. */
   private synchronized void tellAuthority() {
     if (compared) {
-      store.fencing().committed(confirmed.get(), log.writer() != null);
+      store.fencing().committed(furthest(), log.writer() != null);
     }
+  }
+
+  private LogMark furthest() {
+    LogMark sure = confirmed.get();
+    LogMark ahead = written;
+    if (ahead.getEpochId() == sure.getEpochId()) {
+      return Marks.joined(ahead, sure);
+    }
+    return ahead.getEpoch() > sure.getEpoch() ? ahead : sure;
   }
 
   /** See {@link LostWrites#cleared}. */
@@ -392,7 +418,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
         recorded.isDone(),
         "The node has yet to hear from the authority what it has lost; try again");
     return Stream.concat(recorded.join().stream(), store.fencing().membersMarks().stream())
-        .mapToLong(LogMark::getOffset)
+        .mapToLong(Marks::reach)
         .max()
         .orElse(0);
   }

@@ -1,6 +1,7 @@
 package dev.cenotaph.store.writable;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.protocol.v1.LogMark;
 import dev.cenotaph.protocol.v1.Refused;
 import dev.cenotaph.protocol.v1.TurnedAway;
 import dev.cenotaph.store.Outcomes;
@@ -16,8 +17,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Holds a primary's confirmations until the authority has heard of their commit. No machine might
- * otherwise know of them, if the disks that have them were put back. Thread-safe.
+ * Holds a primary's confirmations until the authority has heard a mark that reaches them. No
+ * machine might otherwise know of them, if the disks that have them were put back. Thread-safe.
  */
 final class HeardAnswers {
   /** As long as a write waits for the barrier before its commit. Its outcome is then unknown. */
@@ -35,22 +36,49 @@ final class HeardAnswers {
       CompletableFuture<Void> heard,
       long sinceNanos) {}
 
+  /** A frame whose mark left before its commit. */
+  private record Ahead(LogMark end, CompletableFuture<Void> heard) {}
+
   private final Loop loop;
   private final Supplier<CompletableFuture<Void>> tell;
   private final Queue<Held> held = new ArrayDeque<>();
+  private final Queue<Ahead> ahead = new ArrayDeque<>();
   private CompletableFuture<Void> heard = CompletableFuture.completedFuture(null);
   private boolean untold = true;
   private boolean looking;
 
-  /** {@code tell} completes once the authority has heard of the commits so far. */
+  /** {@code tell} completes once the authority has heard the marks so far. */
   HeardAnswers(Loop loop, Supplier<CompletableFuture<Void>> tell) {
     this.loop = loop;
     this.tell = tell;
   }
 
+  /** Sends the mark of a frame that is yet to be committed, so that all the syncs overlap. */
+  synchronized void written(LogMark end) {
+    ahead.add(new Ahead(end, tell.get()));
+  }
+
   /** Call it at a commit, before that commit's writes are answered. */
-  synchronized void committed() {
+  synchronized void committed(LogMark end) {
     untold = true;
+    while (!ahead.isEmpty() && !isBeyond(ahead.element().end, end)) {
+      Ahead next = ahead.remove();
+      if (next.end.equals(end)) {
+        await(next.heard);
+      }
+    }
+  }
+
+  private static boolean isBeyond(LogMark one, LogMark other) {
+    return one.getEpochId() == other.getEpochId() && one.getOffset() > other.getOffset();
+  }
+
+  private void await(CompletableFuture<Void> mark) {
+    untold = false;
+    heard = mark;
+    if (!mark.isDone() || !held.isEmpty()) {
+      var unused = mark.thenRunAsync(() -> release(this::isLate), loop);
+    }
   }
 
   Outcomes holding(Outcomes client, BooleanSupplier leads) {
@@ -79,9 +107,7 @@ final class HeardAnswers {
 
   private synchronized void hold(List<Write> writes, Outcomes client, BooleanSupplier leads) {
     if (untold) {
-      untold = false;
-      heard = tell.get();
-      var unused = heard.thenRunAsync(() -> release(this::isLate), loop);
+      await(tell.get());
     }
     held.add(new Held(writes, client, leads, heard, loop.nanos()));
     release(this::isLate);

@@ -27,6 +27,9 @@ final class LostWrites {
   private @Nullable CompletableFuture<Void> compared;
   private long epochId;
 
+  /** Whether a loss is known, and not only feared. */
+  private boolean sure;
+
   /** {@code atStart} is the lineage before this start has added to it. */
   LostWrites(CopyContext context, Fencing fencing, Lineage atStart) {
     this.context = context;
@@ -53,36 +56,59 @@ final class LostWrites {
 
   /** Call it now and then, for the members that answer late. */
   void compareWithMembers(Lineage lineage) {
-    fencing.membersMarks().stream()
-        .filter(lineage::dropped)
-        .forEach(mark -> report(mark, "The authority"));
+    List<LogMark> marks = fencing.membersMarks();
+    marks.stream().filter(lineage::dropped).forEach(mark -> report(mark, "The authority"));
+    marks.stream().filter(lineage::mayHaveDropped).forEach(this::reportDoubt);
   }
 
   /** For a witness that keeps no mark for others, so that one report is enough. */
   synchronized void compare(Lineage lineage, LogMark known, String witness) {
-    if (found.isEmpty() && lineage.dropped(known)) {
+    if (!sure && lineage.dropped(known)) {
       report(known, witness);
     }
   }
 
   private synchronized void report(LogMark lost, String witness) {
-    if (!found.add(lost)) {
-      return;
-    }
-    if (List.of().equals(context.warnings().get())) {
-      String detail =
+    if (!sure) {
+      sure = true;
+      alert(
           String.format(
               Locale.ROOT,
               ("%s knows of confirmed writes up to offset %d, and the shard has gone on without the last"
                   + " of them. Its disks were put back. Have the apps repeat their writes from just"
                   + " before that, and restart this node to end the alert"),
               witness,
-              lost.getOffset());
-      LoggerFactory.getLogger(LostWrites.class).error("Writes are lost. {}", detail);
-      StoreFault.Builder fault = StoreFault.newBuilder().setKind(StoreFault.Kind.WRITES_LOST);
-      fault.setName("shard " + context.identity().shard()).setDetail(detail);
-      context.warnings().set(List.of(fault.build()));
+              lost.getOffset()));
     }
-    reported = CompletableFuture.allOf(reported, fencing.reportLoss(lost, atStart.dropped(lost)));
+    record(lost);
+  }
+
+  private synchronized void reportDoubt(LogMark written) {
+    if (found.isEmpty()) {
+      alert(
+          String.format(
+              Locale.ROOT,
+              ("The authority knows of writes up to offset %d that may have been confirmed, and the"
+                  + " shard has gone on without the last of them. If two of its copies lost power"
+                  + " together and no disk was put back, none of those was confirmed. Otherwise have"
+                  + " the apps repeat their last writes. Restart this node to end the alert"),
+              written.getWritten()));
+    }
+    record(written);
+  }
+
+  private void alert(String detail) {
+    LoggerFactory.getLogger(LostWrites.class)
+        .error("Writes {} lost. {}", sure ? "are" : "may be", detail);
+    StoreFault.Builder fault = StoreFault.newBuilder().setKind(StoreFault.Kind.WRITES_LOST);
+    fault.setName("shard " + context.identity().shard()).setDetail(detail);
+    context.warnings().set(List.of(fault.build()));
+  }
+
+  private void record(LogMark lost) {
+    if (found.add(lost)) {
+      boolean before = atStart.dropped(lost) || atStart.mayHaveDropped(lost);
+      reported = CompletableFuture.allOf(reported, fencing.reportLoss(lost, before));
+    }
   }
 }

@@ -75,7 +75,11 @@ class GroupCommitTest {
     log.prepare(env);
     writer =
         log.lead(
-            1, published::add, (changes, through) -> CompletableFuture.completedFuture(null), env);
+            1,
+            false,
+            published::add,
+            (changes, through) -> CompletableFuture.completedFuture(null),
+            env);
   }
 
   @AfterEach
