@@ -2,8 +2,9 @@ package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Positions;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * What the saga needs of a store, apart from its {@link Verifier}.
@@ -14,6 +15,9 @@ import java.util.List;
  * transaction that deletes.
  *
  * <p>If another process keeps the rows, implement {@link RemoteEngine}.
+ *
+ * <p>The node learns an engine's optional parts only from the methods that begin with {@code as}.
+ * Implementing a part's interface declares it. An engine that wraps another passes them on.
  */
 public interface Engine {
   /**
@@ -25,20 +29,30 @@ public interface Engine {
   long[] sweep(List<Target> targets, int limit) throws IOException;
 
   /**
-   * Takes back that claim for a target of the sweep that has just returned. It lets an engine end a
-   * call that is spending long on other things than removing rows. The target is swept again, and
-   * each call must get further.
+   * Sweeps, and says of each target whether it is done, has more or is waiting. The node calls only
+   * this. Override it if a count cannot say that, as when a call ends early because it spent long
+   * on other things than removing rows. {@link #sweep} then gives its {@link Swept#rows}.
    */
-  default boolean stoppedShort(Target target) {
-    return false;
+  default List<Swept> step(List<Target> targets, int limit) throws IOException {
+    long[] removed = sweep(targets, limit);
+    return IntStream.range(0, removed.length)
+        .mapToObj(
+            i ->
+                stoppedShort(targets.get(i))
+                    ? Swept.more(removed[i])
+                    : Swept.ofCount(removed[i], limit))
+        .toList();
   }
 
   /**
-   * How long to leave a target alone after the sweep has {@link #stoppedShort} of it, because the
-   * store is waiting for something. That is no failure, and holds up no other target.
+   * Whether the sweep that has just returned has more to do for a target, whatever its count.
+   *
+   * @deprecated Override {@link #step}, and answer {@link Swept#more}.
    */
-  default Duration pauseFor(Target target) {
-    return Duration.ZERO;
+  @Deprecated(since = "0.6.0")
+  @SuppressWarnings("InlineMeSuggester") // Engines override it, and nothing else calls it.
+  default boolean stoppedShort(Target target) {
+    return false;
   }
 
   /**
@@ -57,4 +71,20 @@ public interface Engine {
 
   /** The progress that belongs to the rows now present; none for a new store. */
   Positions progress() throws IOException;
+
+  default Optional<RemoteEngine> asRemote() {
+    return Optional.empty();
+  }
+
+  default Optional<RememberedEngine> asRemembered() {
+    return Optional.empty();
+  }
+
+  default Optional<RetainingEngine> asRetaining() {
+    return Optional.empty();
+  }
+
+  default Optional<MirroredEngine> asMirrored() {
+    return Optional.empty();
+  }
 }

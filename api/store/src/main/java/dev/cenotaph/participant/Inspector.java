@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.v1.SubjectPreview;
 import dev.cenotaph.protocol.v1.Survey;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The verifier of a store that has more to say than a count: which tables it covers, what is wrong
@@ -38,4 +39,9 @@ public interface Inspector extends Verifier {
 
   /** What erasing the subject now would do. It changes nothing. */
   SubjectPreview preview(String subject) throws IOException;
+
+  @Override
+  default Optional<Inspector> asInspector() {
+    return Optional.of(this);
+  }
 }

@@ -6,6 +6,7 @@ import dev.cenotaph.protocol.v1.MirrorPage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -59,4 +60,9 @@ public interface MirroredEngine extends Engine {
 
   /** Ends any lease now. */
   void revoke() throws IOException;
+
+  @Override
+  default Optional<MirroredEngine> asMirrored() {
+    return Optional.of(this);
+  }
 }

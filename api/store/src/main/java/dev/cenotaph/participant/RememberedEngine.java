@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,4 +26,9 @@ public interface RememberedEngine extends RemoteEngine {
 
   /** Precedes every sweep and lease, and the call of {@link #mayHaveLostRows}. */
   void inherit(ByteString history, Keeper keeper) throws IOException;
+
+  @Override
+  default Optional<RememberedEngine> asRemembered() {
+    return Optional.of(this);
+  }
 }

@@ -1,6 +1,7 @@
 package dev.cenotaph.participant;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * An engine whose rows are kept by another process, such as a database server.
@@ -34,11 +35,8 @@ public interface RemoteEngine extends Engine {
     return false;
   }
 
-  /**
-   * Whether the sweep that has just returned may lead to more of a target's rows going than it
-   * said.
-   */
-  default boolean removedUncounted(Target target) {
-    return false;
+  @Override
+  default Optional<RemoteEngine> asRemote() {
+    return Optional.of(this);
   }
 }

@@ -4,6 +4,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.v1.Fence;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * An engine that keeps some of an erased subject's rows for a time, hidden from its clients. Its
@@ -33,5 +34,10 @@ public interface RetainingEngine extends Engine {
    */
   default boolean backdate(Map<Fence, Long> erasedAtMs) throws IOException {
     return false;
+  }
+
+  @Override
+  default Optional<RetainingEngine> asRetaining() {
+    return Optional.of(this);
   }
 }

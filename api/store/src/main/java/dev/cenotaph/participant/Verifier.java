@@ -2,6 +2,7 @@ package dev.cenotaph.participant;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The independent check of a store. It reads the stored records beneath any read filter, and takes
@@ -17,5 +18,10 @@ public interface Verifier {
   /** Counts for an operator's recheck. A store that cannot count this target afresh throws. */
   default long recount(Target target) throws IOException {
     return count(List.of(target))[0];
+  }
+
+  /** Declares that it has more to say than a count. Implementing {@link Inspector} does so. */
+  default Optional<Inspector> asInspector() {
+    return Optional.empty();
   }
 }

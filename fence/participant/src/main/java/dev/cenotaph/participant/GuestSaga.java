@@ -170,7 +170,8 @@ public final class GuestSaga {
   }
 
   private void inherit(StartReply record, Runnable then) {
-    if (!blind && guest.engine() instanceof RememberedEngine remembered) {
+    RememberedEngine remembered = guest.engine().asRemembered().orElse(null);
+    if (!blind && remembered != null) {
       tools
           .engineWorker()
           .run(

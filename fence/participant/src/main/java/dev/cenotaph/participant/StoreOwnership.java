@@ -4,6 +4,7 @@ import dev.cenotaph.participant.calls.Worker;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,12 +18,16 @@ final class StoreOwnership {
 
   final KeptHistory history;
   private final Engine engine;
+  private final @Nullable RemoteEngine remote;
+  private final @Nullable RememberedEngine remembered;
   private final Worker worker;
   private final CompletableFuture<Void> firstAttempt = new CompletableFuture<>();
   private boolean taken;
 
   StoreOwnership(Engine engine, Worker worker) {
     this.engine = engine;
+    remote = engine.asRemote().orElse(null);
+    remembered = engine.asRemembered().orElse(null);
     this.worker = worker;
     history = new KeptHistory(worker.home());
   }
@@ -43,7 +48,7 @@ final class StoreOwnership {
           firstAttempt.complete(null);
           then.run();
         };
-    if (engine instanceof RemoteEngine remote) {
+    if (remote != null) {
       worker.run(remote::shutOutEarlierWriters, owned, error -> retry(error, () -> take(then)));
     } else {
       owned.run();
@@ -56,11 +61,11 @@ final class StoreOwnership {
    * must one that has reached a copy which the store has left behind.
    */
   void ifStillHeld(StartReply record, Runnable then) {
-    if (engine instanceof RemoteEngine) {
+    if (remote != null) {
       worker.run(
           () -> {
             engine.commit(engine.progress());
-            if (engine instanceof RememberedEngine remembered) {
+            if (remembered != null) {
               remembered.requireHeir(record.getCustody().getHistory());
             }
           },
@@ -73,7 +78,7 @@ final class StoreOwnership {
 
   /** Gives the engine its history, if it has one, and then runs {@code then}. */
   void inherit(StartReply record, Runnable then) {
-    if (engine instanceof RememberedEngine remembered) {
+    if (remembered != null) {
       worker.run(
           () -> remembered.inherit(record.getCustody().getHistory(), history),
           then,

@@ -84,7 +84,8 @@ final class Wiring {
     shard = new ShardView(identity, env, this);
     orders = new OrderMemory(loop, identity, env);
     relay = new Relay(barrier, fences, env.metrics());
-    if (storage.engine() instanceof MirroredEngine mirrored) {
+    MirroredEngine mirrored = storage.engine().asMirrored().orElse(null);
+    if (mirrored != null) {
       Worker installer = new Worker(env.loops().apply("mirror"), loop);
       mirror = new Mirror(mirrored, installer, fences, lease, barrier::request);
 

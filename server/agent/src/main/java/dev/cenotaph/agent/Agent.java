@@ -14,7 +14,6 @@ import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.Participant;
-import dev.cenotaph.participant.RemoteEngine;
 import dev.cenotaph.participant.rpc.FenceCopyService;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreKind;
@@ -168,7 +167,8 @@ public final class Agent {
       while (true) {
         try (AgentIncarnation opened = open()) {
           fences.follow(opened.participant());
-          if (paired && opened.store() instanceof SharedStore shared) {
+          SharedStore shared = opened.store().asShared().orElse(null);
+          if (paired && shared != null) {
             standBy(shared, opened.participant());
           }
           opened.takeCharge();
@@ -191,8 +191,8 @@ public final class Agent {
 
   private AgentIncarnation open() throws IOException {
     ExternalStore store = opener.open();
-    boolean shared = store instanceof SharedStore;
-    if (shared ? !(store.engine() instanceof RemoteEngine) : node.config().self().standby()) {
+    boolean shared = store.asShared().isPresent();
+    if (shared ? store.engine().asRemote().isEmpty() : node.config().self().standby()) {
       Fatal.halt(
           "Stopping",
           new IllegalStateException(
@@ -271,7 +271,7 @@ public final class Agent {
           rest(idlePolls++ < BRISK_POLLS ? BRISK_POLL : POLL);
         }
       }
-      if (!paired || !(opened.store() instanceof SharedStore)) {
+      if (!paired || opened.store().asShared().isEmpty()) {
         Fatal.halt("Stopping", new IllegalStateException("Another agent has started as this node"));
       }
       // A successor shuts this agent out before it starts, so on the same store this throws.

@@ -71,12 +71,12 @@ final class AgentIncarnation implements Closeable {
     } catch (ExecutionException e) {
       throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
     }
-    if (standby && store instanceof SharedStore shared) {
-      parts.register(new Heartbeat(shared, participant));
+    if (standby) {
+      store.asShared().ifPresent(shared -> parts.register(new Heartbeat(shared, participant)));
     }
-    if (store instanceof BarrierRequests requests) {
-      parts.register(new BarrierAnswerer(requests, this::barrier));
-    }
+    store
+        .asBarrierRequests()
+        .ifPresent(requests -> parts.register(new BarrierAnswerer(requests, this::barrier)));
   }
 
   /** Completes once the store itself holds every erasure acknowledged before the call. */

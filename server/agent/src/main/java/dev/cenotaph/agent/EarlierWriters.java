@@ -1,8 +1,6 @@
 package dev.cenotaph.agent;
 
 import dev.cenotaph.participant.Engine;
-import dev.cenotaph.participant.MirroredEngine;
-import dev.cenotaph.participant.RemoteEngine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +15,7 @@ final class EarlierWriters {
    * it arrives, and one in the node's data folder has no writer but the process that locks it.
    */
   static void requireShutOut(Engine engine, Path dataFolder) throws IOException {
-    if (engine instanceof RemoteEngine || engine instanceof MirroredEngine || hasFile(dataFolder)) {
+    if (engine.asRemote().isPresent() || engine.asMirrored().isPresent() || hasFile(dataFolder)) {
       return;
     }
     // The progress is kept with the rows, so saving it shows where they are.

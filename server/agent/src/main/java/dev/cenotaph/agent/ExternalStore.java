@@ -77,4 +77,14 @@ public interface ExternalStore extends Closeable {
    * record, because a restore of the store would have lost them.
    */
   void forget(RefusalBatch shipped) throws IOException;
+
+  /** Declares that two agents can serve it. Implementing {@link SharedStore} does so. */
+  default Optional<SharedStore> asShared() {
+    return Optional.empty();
+  }
+
+  /** Declares that its apps can ask for barriers. Implementing {@link BarrierRequests} does so. */
+  default Optional<BarrierRequests> asBarrierRequests() {
+    return this instanceof BarrierRequests requests ? Optional.of(requests) : Optional.empty();
+  }
 }

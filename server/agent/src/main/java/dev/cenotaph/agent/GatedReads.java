@@ -110,16 +110,16 @@ final class GatedReads implements Closeable {
   private static CountReply preview(ExternalStore store, String subject, long rows)
       throws IOException {
     CountReply.Builder reply = CountReply.newBuilder().setRows(rows);
-    if (store.verifier() instanceof Inspector inspector) {
+    Inspector inspector = store.verifier().asInspector().orElse(null);
+    if (inspector != null) {
       reply.setPreview(inspector.preview(subject)).addAllFaults(faults(store));
     }
     return reply.build();
   }
 
   private static List<StoreFault> faults(ExternalStore store) throws IOException {
-    return store.verifier() instanceof Inspector inspector
-        ? inspector.survey().getFaultsList()
-        : List.of();
+    Inspector inspector = store.verifier().asInspector().orElse(null);
+    return inspector != null ? inspector.survey().getFaultsList() : List.of();
   }
 
   CompletableFuture<Long> barrier() {

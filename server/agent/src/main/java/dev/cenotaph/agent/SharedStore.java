@@ -1,6 +1,7 @@
 package dev.cenotaph.agent;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * An external store that two agents can serve, one in charge and one standing by. Its engine is a
@@ -28,4 +29,9 @@ public interface SharedStore extends ExternalStore {
    * agent takes over only at an address where it has seen the first one's heartbeat.
    */
   String address();
+
+  @Override
+  default Optional<SharedStore> asShared() {
+    return Optional.of(this);
+  }
 }

@@ -17,6 +17,7 @@ import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.RememberedEngine;
 import dev.cenotaph.participant.RetainingEngine;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.HostedStore;
 import dev.cenotaph.protocol.v1.Hosting;
@@ -121,16 +122,6 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
   }
 
   @Override
-  public boolean stoppedShort(Target target) {
-    return !pauseFor(target).isZero();
-  }
-
-  @Override
-  public Duration pauseFor(Target target) {
-    return turns.pauseFor(target.subject());
-  }
-
-  @Override
   public void shutOutEarlierWriters() throws StoreFailure {
     store.take();
   }
@@ -166,6 +157,11 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
+    return Swept.rows(step(targets, limit));
+  }
+
+  @Override
+  public List<Swept> step(List<Target> targets, int limit) throws IOException {
     HostedStore listed = setting.listed.get();
     List<Erased> all = setting.standing(targets.stream().map(Target::subject));
     Hosting hosting = listed.getHosting();
@@ -215,9 +211,13 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
             one.subject(), subject -> requireNonNull(look(List.of(one)).get(subject)).rows());
       }
     }
-    return targets.stream()
-        .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
-        .toArray();
+    List<Swept> answers = new ArrayList<>();
+    for (Target one : targets) {
+      long rows = requireNonNullElse(removed.remove(one.subject()), 0L);
+      Duration pause = turns.pauseFor(one.subject());
+      answers.add(pause.isZero() ? Swept.ofCount(rows, limit) : Swept.waiting(rows, pause));
+    }
+    return answers;
   }
 
   /**

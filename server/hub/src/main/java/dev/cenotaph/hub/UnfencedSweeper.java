@@ -12,6 +12,7 @@ import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.connector.UnfencedStore;
 import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Generations;
 import dev.cenotaph.protocol.StoreLevel;
@@ -21,6 +22,7 @@ import dev.cenotaph.protocol.v1.StoreCalls;
 import dev.cenotaph.protocol.v1.Testimony;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -106,6 +108,11 @@ final class UnfencedSweeper implements StoreWork {
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
+    return Swept.rows(step(targets, limit));
+  }
+
+  @Override
+  public List<Swept> step(List<Target> targets, int limit) throws IOException {
     uncounted.clear();
     Map<String, Long> removed = new HashMap<>();
     for (List<Erased> batch :
@@ -119,24 +126,19 @@ final class UnfencedSweeper implements StoreWork {
                 return true;
               });
     }
-    return targets.stream()
-        .mapToLong(one -> requireNonNullElse(removed.remove(one.subject()), 0L))
-        .toArray();
-  }
-
-  @Override
-  public boolean stoppedShort(Target target) {
-    return unfinished.containsKey(target.subject());
-  }
-
-  @Override
-  public Duration pauseFor(Target target) {
-    return unfinished.getOrDefault(target.subject(), Duration.ZERO);
-  }
-
-  @Override
-  public boolean removedUncounted(Target target) {
-    return !counts || uncounted.contains(target.subject());
+    List<Swept> answers = new ArrayList<>();
+    for (Target one : targets) {
+      long rows = requireNonNullElse(removed.remove(one.subject()), 0L);
+      Duration pause = unfinished.get(one.subject());
+      Swept answer;
+      if (pause == null) {
+        answer = Swept.ofCount(rows, limit);
+      } else {
+        answer = pause.isZero() ? Swept.more(rows) : Swept.waiting(rows, pause);
+      }
+      answers.add(counts && !uncounted.contains(one.subject()) ? answer : answer.uncounted());
+    }
+    return answers;
   }
 
   private void sweepBatch(List<Erased> batch, int limit, Map<String, Long> removed)

@@ -8,6 +8,7 @@ import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.hub.connector.Connector;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.hub.connector.UnfencedStore;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.v1.Fence;
 import dev.cenotaph.protocol.v1.HostedStore;
@@ -139,11 +140,11 @@ class UnfencedSweeperTest {
 
   @Test
   void rowsThatGoOutsideACallLeaveTheCountInexact() throws IOException {
-    sweeper.sweep(ANN, 10);
-    assertThat(sweeper.removedUncounted(ANN.get(0))).isFalse();
+    assertThat(sweeper.step(ANN, 10).get(0).counted()).isTrue();
 
     status = UnfencedStore.Status.WAITING;
-    sweeper.sweep(ANN, 10);
-    assertThat(sweeper.removedUncounted(ANN.get(0))).isTrue();
+    Swept waiting = sweeper.step(ANN, 10).get(0);
+    assertThat(waiting.status()).isEqualTo(Swept.Status.WAITING);
+    assertThat(waiting.counted()).isFalse();
   }
 }

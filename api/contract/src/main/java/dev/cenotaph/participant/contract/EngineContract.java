@@ -3,6 +3,7 @@ package dev.cenotaph.participant.contract;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cenotaph.core.Positions;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.contract.StoreFixture.Row;
 import java.io.IOException;
@@ -270,9 +271,9 @@ public abstract class EngineContract {
   final long sweep(Target target) throws IOException {
     long total = 0;
     for (int i = 0; i < MAX_CHUNKS; i++) {
-      long removed = store.engine().sweep(List.of(target), CHUNK)[0];
-      total += removed;
-      if (removed < CHUNK && !store.engine().stoppedShort(target)) {
+      Swept swept = store.engine().step(List.of(target), CHUNK).get(0);
+      total += swept.removed();
+      if (swept.isDone()) {
         return total;
       }
     }

@@ -26,7 +26,8 @@ public abstract class ExternalFixture implements CustodyFixture, RemoteFixture {
 
   private static ExternalStore takeCharge(ExternalStore.Opener opener) throws IOException {
     ExternalStore opened = opener.open();
-    if (opened.engine() instanceof RemoteEngine remote) {
+    RemoteEngine remote = opened.engine().asRemote().orElse(null);
+    if (remote != null) {
       remote.shutOutEarlierWriters();
     }
     return opened;

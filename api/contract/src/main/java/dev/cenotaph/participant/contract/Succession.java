@@ -29,17 +29,17 @@ final class Succession {
   private Succession(RemoteFixture store) throws Exception {
     this.store = store;
     earlier = store.engine();
-    later = (RemoteEngine) store.openSuccessor();
+    later = store.openSuccessor().asRemote().orElseThrow();
   }
 
   /** Skips the test if no write can outlast an incarnation of this store unjudged. */
   static Succession of(StoreFixture store) throws Exception {
     Engine engine = store.engine();
     assumeTrue(
-        engine instanceof RemoteEngine
-            || (store instanceof RemoteFixture && !(engine instanceof MirroredEngine)),
+        engine.asRemote().isPresent()
+            || (store instanceof RemoteFixture && engine.asMirrored().isEmpty()),
         "The engine has no earlier writers to shut out");
-    assertThat(engine).as("the engine of a store in a server").isInstanceOf(RemoteEngine.class);
+    assertThat(engine.asRemote()).as("the RemoteEngine of a store in a server").isPresent();
     assertThat(store).as("the fixture of a RemoteEngine").isInstanceOf(RemoteFixture.class);
     return new Succession((RemoteFixture) store);
   }
@@ -54,7 +54,8 @@ final class Succession {
     assertThat(later.progress()).isEqualTo(Positions.of(1));
     assertThatIOException().isThrownBy(() -> earlier.commit(Positions.of(1, 2)));
     assertThatIOException().isThrownBy(() -> earlier.sweep(ANN, CHUNK));
-    if (earlier instanceof MirroredEngine mirrored) {
+    MirroredEngine mirrored = earlier.asMirrored().orElse(null);
+    if (mirrored != null) {
       Fence fence = Fence.newBuilder().setSubject("bo").setGeneration(2).build();
       LogHead head = LogHead.newBuilder().setPosition(1).build();
       assertThatIOException().isThrownBy(() -> mirrored.install(List.of(fence), head));
@@ -66,7 +67,7 @@ final class Succession {
   }
 
   void checkLateWriteCannotFollowTheSweep() throws Exception {
-    assumeTrue(!(earlier instanceof MirroredEngine), "The store judges each write itself");
+    assumeTrue(earlier.asMirrored().isEmpty(), "The store judges each write itself");
     RemoteFixture.LateWrite late = store.beginWrite(new Row("ann", 1, "late"));
 
     // On a thread of its own, so that one which waits for the earlier process fails the test.

@@ -37,7 +37,7 @@ public final class Reminders {
   private Positions overdue = Positions.NONE;
 
   public Reminders(SweepPass.Tools tools) {
-    engine = tools.engine() instanceof RetainingEngine retaining ? retaining : null;
+    engine = tools.engine().asRetaining().orElse(null);
     worker = tools.engineWorker();
   }
 

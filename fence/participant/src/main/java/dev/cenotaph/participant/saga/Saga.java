@@ -144,7 +144,7 @@ public final class Saga {
         };
     if (record.getCustody().hasRestoring()
         || (own.isEmpty() && incarnation > 1)
-        || (tools.engine() instanceof RemoteEngine remote && remote.mayHaveLostRows())) {
+        || tools.engine().asRemote().filter(RemoteEngine::mayHaveLostRows).isPresent()) {
       receipts.observe(Observation.newBuilder().setLossAccepted(true), mark);
     } else {
       mark.run();

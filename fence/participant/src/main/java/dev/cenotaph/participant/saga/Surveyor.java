@@ -31,7 +31,7 @@ public final class Surveyor {
 
   public Surveyor(Verifier verifier) {
     this.verifier = verifier;
-    inspector = verifier instanceof Inspector capable ? capable : null;
+    inspector = verifier.asInspector().orElse(null);
   }
 
   public @Nullable Inspector inspector() {

@@ -192,7 +192,8 @@ public final class SweepCounts {
    * keeps.
    */
   private long[] rowsToRemove(List<Target> targets) throws IOException {
-    return verifier instanceof Inspector inspector
+    Inspector inspector = verifier.asInspector().orElse(null);
+    return inspector != null
         ? inspector.inspect(targets).stream().mapToLong(Finding::getRows).toArray()
         : verifier.count(targets);
   }

@@ -6,7 +6,7 @@ import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.participant.Engine;
-import dev.cenotaph.participant.RemoteEngine;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.participant.calls.Worker;
@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -53,14 +52,7 @@ public final class SweepPass {
     }
   }
 
-  @SuppressWarnings("ArrayRecordComponent") // It only carries a result between two loops.
-  private record Swept(
-      long[] removed,
-      BitSet stoppedShort,
-      BitSet uncounted,
-      List<Duration> pauses,
-      long nanos,
-      long atMs) {}
+  private record Step(List<Swept> answers, long nanos, long atMs) {}
 
   /** Rows that the verifier found after a sweep. */
   private record Left(Sweep sweep, long rows, boolean onlyNewer) {}
@@ -137,29 +129,22 @@ public final class SweepPass {
           // table to the subject, or feed a copy of the data.
           long atMs = tools.surveyor.requireSweepable().getNowMs();
           long began = loop.nanos();
-          List<Target> targets = deletable(part);
-          long[] removed = checked(tools.engine.sweep(targets, limit), part);
-          BitSet stoppedShort = new BitSet();
-          BitSet uncounted = new BitSet();
-          for (int i = 0; i < removed.length; i++) {
-            stoppedShort.set(i, tools.engine.stoppedShort(targets.get(i)));
-            uncounted.set(
-                i,
-                tools.engine instanceof RemoteEngine remote
-                    && remote.removedUncounted(targets.get(i)));
-          }
-          List<Duration> pauses = targets.stream().map(tools.engine::pauseFor).toList();
-          return new Swept(removed, stoppedShort, uncounted, pauses, loop.nanos() - began, atMs);
+          List<Swept> answers = tools.engine.step(deletable(part), limit);
+          checked(Swept.rows(answers), part);
+          return new Step(answers, loop.nanos() - began, atMs);
         },
         swept -> {
-          long[] removed = swept.removed;
+          long[] removed = Swept.rows(swept.answers);
           tools.budget.removed(LongStream.of(removed).sum());
           for (int i = 0; i < removed.length; i++) {
-            part.get(i).claimsDone = removed[i] < limit && !swept.stoppedShort.get(i);
+            Swept answer = swept.answers.get(i);
+            part.get(i).claimsDone = answer.isDone();
             part.get(i).sweptAtMs = swept.atMs;
-            part.get(i).pause = swept.pauses.get(i);
+            part.get(i).pause = answer.pause();
+            if (!answer.counted()) {
+              tools.counts.uncounted(part.get(i));
+            }
           }
-          swept.uncounted.stream().mapToObj(part::get).forEach(tools.counts::uncounted);
           tools.counts.swept(part, removed, receipts);
           if (tools.budget.idle()) {
             tools.counts.countRest(part, this::deletable, receipts);
