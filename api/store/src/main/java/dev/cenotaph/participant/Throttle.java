@@ -13,13 +13,8 @@ public interface Throttle {
    */
   void rest();
 
-  /** Says how much the work has written, so that the next rest can spare the disk. */
+  /** Says how much the work has written. It may sleep, to spare the disk. */
   default void wrote(long bytes) {}
-
-  /** How fast to write during a step that is too large to be one burst. */
-  default long bytesPerSecond() {
-    return Long.MAX_VALUE;
-  }
 
   /** The same pace, with a check before each rest that may throw to stop the work. */
   default Throttle after(Runnable check) {
@@ -34,11 +29,6 @@ public interface Throttle {
       @Override
       public void wrote(long bytes) {
         pace.wrote(bytes);
-      }
-
-      @Override
-      public long bytesPerSecond() {
-        return pace.bytesPerSecond();
       }
     };
   }

@@ -1,178 +1,205 @@
 package dev.cenotaph.core;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
- * How much background work may ask of a disk at once. Every write waits for a sync of its store's
- * log, and stores can share a disk, so two kinds of burst are spread out here:
+ * The one budget on which all of a node's background work draws for the disk. Every write waits for
+ * a sync of a log, so the budget shrinks when the node's syncs are slow ({@link SpareRate}). Work
+ * that cannot be put off for ever says how much it {@link #owe}s.
  *
- * <ul>
- *   <li>A new file is synced as it grows, because one sync of a large file fills the disk's queue.
- *   <li>An old file is freed a step at a time with rests between, because on a disk that is mounted
- *       with {@code discard} every sync waits while blocks are freed.
- * </ul>
- *
- * <p>An instance counts the bytes that one thread has freed since its last rest. RocksDB does its
- * own I/O, and is given the same rate of freeing. The measurements are in journal/sync-bursts.md.
+ * <p>There is one rate for the whole node, set by its largest debt. So urgent work is never held up
+ * by gentle work whose lock or thread it needs. Thread-safe.
  */
 public final class DiskBudget {
-  /** A disk takes this much in a millisecond or two. */
-  public static final int SYNC_BYTES = 2 << 20;
+  /** Background work sends this much to the device at a time, which takes about a millisecond. */
+  public static final int STEP_BYTES = 512 << 10;
 
-  public static final long FREE_STEP_BYTES = 4 << 20;
-  private static final Duration FREE_REST = Duration.ofMillis(40);
-  public static final long FREE_BYTES_PER_S = FREE_STEP_BYTES * 1000 / FREE_REST.toMillis();
+  /** On a disk that is mounted with {@code discard}, syncs also wait while blocks are freed. */
+  public static final int FREED_BYTES_PER_BYTE = 4;
 
-  private long freedBytes;
+  /** A waiting thread notices a new rate or debt within this time. */
+  private static final long LONGEST_NAP_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** Creates a file that is synced as it grows, and when it is closed. */
-  public static OutputStream create(Path file) throws IOException {
-    return new SyncingStream(FileChannel.open(file, CREATE_NEW, WRITE));
+  /** Work that does not wait can hold up the rest for this long at most. */
+  private static final double LONGEST_OVERDRAFT_S = 0.25;
+
+  private static final DiskBudget NODE =
+      new DiskBudget(
+          System::nanoTime,
+          nanos -> Uninterruptibles.sleepUninterruptibly(nanos, TimeUnit.NANOSECONDS));
+
+  private final LongSupplier clock;
+  private final LongConsumer sleeper;
+  private final Set<Debt> debts = ConcurrentHashMap.newKeySet();
+
+  /** Held by the thread that is next to draw. */
+  private final ReentrantLock turn = new ReentrantLock(true);
+
+  // All guarded by this.
+  private final SpareRate rate = new SpareRate();
+  private boolean enforced;
+  private double balanceBytes;
+  private long filledAtNanos;
+  private long windowStartNanos;
+  private long windowBytes;
+  private long totalBytes;
+
+  DiskBudget(LongSupplier clock, LongConsumer sleeper) {
+    this.clock = clock;
+    this.sleeper = sleeper;
+    filledAtNanos = clock.getAsLong();
+    windowStartNanos = filledAtNanos;
   }
 
-  /** Copies a file to a new one, as {@link #create} writes it. */
-  public static void copy(Path from, Path to) throws IOException {
-    try (InputStream in = Files.newInputStream(from);
-        OutputStream out = new BufferedOutputStream(create(to), SYNC_BYTES / 8)) {
-      in.transferTo(out);
+  /** This process's budget. */
+  public static DiskBudget node() {
+    return NODE;
+  }
+
+  /** Until this call nobody waits, so that offline tools and a node's start go at full speed. */
+  public synchronized void enforce() {
+    enforced = true;
+  }
+
+  /** Runs a sync of so many new bytes, and learns from its time. */
+  public void timeSync(long bytes, Io.Action sync) throws IOException {
+    long beganNanos = clock.getAsLong();
+    sync.run();
+    synced(bytes, clock.getAsLong() - beganNanos);
+  }
+
+  public synchronized void synced(long bytes, long nanos) {
+    rate.synced(bytes, nanos);
+    advance();
+  }
+
+  /** Waits until these bytes may go to the device. It is not for a thread that callers wait for. */
+  public void draw(long bytes) {
+    for (long left = bytes; left > 0; left -= STEP_BYTES) {
+      turn.lock();
+      try {
+        for (long nanos; (nanos = takeOrWait(Math.min(left, STEP_BYTES))) > 0; ) {
+          sleeper.accept(Math.min(nanos, LONGEST_NAP_NANOS));
+        }
+      } finally {
+        turn.unlock();
+      }
     }
   }
 
-  /**
-   * Deletes a folder, if it is there. Returns false if the time ran out first, and a later call can
-   * then continue.
-   *
-   * @param mayBeOpen whether a reader may still hold one of the files, as a download of a blob can.
-   *     They are then deleted whole, and not cut short.
-   * @param untilNanos when to stop, by {@link System#nanoTime}
-   */
-  public boolean deleteFolder(Path folder, boolean mayBeOpen, long untilNanos) throws IOException {
-    if (!Files.exists(folder)) {
-      return true;
+  /** For bytes that need not be written at all. It takes them unless syncs have been slow. */
+  public synchronized boolean spares(long bytes) {
+    advance();
+    if (enforced && rate.isCut()) {
+      return false;
     }
-    for (Path path : Lists.reverse(FileTrees.walk(folder))) {
-      do {
-        if (mayBeOpen) {
-          unlink(path);
-        } else {
-          step(path);
-        }
-        if (System.nanoTime() - untilNanos > 0) {
-          return false;
-        }
-      } while (Files.exists(path, NOFOLLOW_LINKS));
-    }
+    take(bytes);
     return true;
   }
 
-  /** Deletes a file that nothing has open, if it is there. */
-  public void delete(Path file) throws IOException {
-    while (Files.exists(file, NOFOLLOW_LINKS)) {
-      step(file);
-    }
-  }
-
-  /** Cuts the end off a file that nothing has open, or deletes what is left of it. */
-  public void step(Path file) throws IOException {
-    long bytes = ownBytes(file);
-    if (bytes <= FREE_STEP_BYTES) {
-      unlink(file);
-      return;
-    }
-    try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      channel.truncate(bytes - FREE_STEP_BYTES);
-    }
-    freed(FREE_STEP_BYTES);
-  }
-
-  /** Deletes a file whole, so that whoever has it open can still read it. */
-  public void unlink(Path file) throws IOException {
-    if (Files.isSymbolicLink(file)) {
-      throw FileTrees.linkRefused(file);
-    }
-    long bytes = ownBytes(file);
-    Files.delete(file);
-    freed(bytes);
+  /**
+   * For a library that paces itself. It takes the bytes that were written since the last call, and
+   * gives the rate until the next.
+   */
+  public synchronized long settle(long writtenBytes) {
+    advance();
+    take(writtenBytes);
+    return (long) (bytesPerSecond() / (turn.isLocked() ? 2 : 1));
   }
 
   /**
-   * Gradually frees the blocks of a file that another is renamed over. A reader that still has the
-   * old file open sees it truncated.
+   * Declares work that may be put off only so far, until the result is closed. From 0 to a half,
+   * the node may use ever more of what the disk spares. From there it takes ever more whatever the
+   * syncs' times, and from 1 it goes at full speed.
    *
-   * @param replacing does the rename, and returns whether it has durably replaced the file
+   * @param share how much of its bound the work has used up. It must take no lock.
    */
-  public void replaced(Path file, Io.Call<Boolean> replacing) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      long bytes = ownBytes(file);
-      if (replacing.call()) {
-        for (bytes -= FREE_STEP_BYTES; bytes > 0; bytes -= FREE_STEP_BYTES) {
-          channel.truncate(bytes);
-          freed(FREE_STEP_BYTES);
-        }
+  public Debt owe(DoubleSupplier share) {
+    Debt debt = new Debt(share);
+    debts.add(debt);
+    return debt;
+  }
+
+  /** A debt that grows with time, and reaches its bound after this long. */
+  public Debt dueIn(Duration time) {
+    long fromNanos = clock.getAsLong();
+    return owe(() -> (double) (clock.getAsLong() - fromNanos) / time.toNanos());
+  }
+
+  /** Lifts the budget while someone waits for background work. */
+  public synchronized Debt hurry() {
+    rate.owe(1);
+    return owe(() -> 1);
+  }
+
+  public synchronized double bytesPerSecond() {
+    return enforced ? rate.bytesPerSecond() : SpareRate.FULL_BYTES_PER_S;
+  }
+
+  /** The largest debt, from 0 to 1. */
+  public synchronized double debt() {
+    return rate.debt();
+  }
+
+  /** All that has been drawn. */
+  public synchronized long totalBytes() {
+    return totalBytes;
+  }
+
+  /** Takes the bytes and gives 0, or else gives the nanoseconds until it could. */
+  private synchronized long takeOrWait(long bytes) {
+    advance();
+    if (enforced && balanceBytes < 0) {
+      return (long) Math.ceil(-balanceBytes * 1e9 / bytesPerSecond());
+    }
+    take(bytes);
+    return 0;
+  }
+
+  private void take(long bytes) {
+    double lowest = -STEP_BYTES - bytesPerSecond() * LONGEST_OVERDRAFT_S;
+    balanceBytes = Math.max(lowest, balanceBytes - bytes);
+    windowBytes += bytes;
+    totalBytes += bytes;
+  }
+
+  private void advance() {
+    long now = clock.getAsLong();
+    double earnedBytes = bytesPerSecond() * (now - filledAtNanos) / 1e9;
+    balanceBytes = Math.min(STEP_BYTES, balanceBytes + earnedBytes);
+    filledAtNanos = now;
+    if (now - windowStartNanos >= SpareRate.WINDOW.toNanos()) {
+      double mostOwed = 0;
+      for (Debt debt : debts) {
+        mostOwed = Math.max(mostOwed, debt.share.getAsDouble());
       }
+      rate.owe(mostOwed);
+      rate.endWindow((now - windowStartNanos) / 1e9, windowBytes);
+      windowStartNanos = now;
+      windowBytes = 0;
     }
   }
 
-  /** The bytes that deleting the file would free, which is none while it has another hard link. */
-  private static long ownBytes(Path file) throws IOException {
-    boolean onlyName = (int) Files.getAttribute(file, "unix:nlink", NOFOLLOW_LINKS) == 1;
-    return onlyName && Files.isRegularFile(file, NOFOLLOW_LINKS) ? Files.size(file) : 0;
-  }
+  /** See {@link #owe}. */
+  public final class Debt implements AutoCloseable {
+    private final DoubleSupplier share;
 
-  private void freed(long bytes) {
-    freedBytes += bytes;
-    Uninterruptibles.sleepUninterruptibly(FREE_REST.multipliedBy(freedBytes / FREE_STEP_BYTES));
-    freedBytes %= FREE_STEP_BYTES;
-  }
-
-  private static final class SyncingStream extends OutputStream {
-    private final FileChannel channel;
-    private int unsyncedBytes;
-
-    SyncingStream(FileChannel channel) {
-      this.channel = channel;
+    private Debt(DoubleSupplier share) {
+      this.share = share;
     }
 
     @Override
-    public void write(int b) throws IOException {
-      write(new byte[] {(byte) b}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      for (int done = 0; done < length; ) {
-        int room = Math.min(length - done, SYNC_BYTES - unsyncedBytes);
-        int written = channel.write(ByteBuffer.wrap(bytes, offset + done, room));
-        done += written;
-        unsyncedBytes += written;
-        if (unsyncedBytes == SYNC_BYTES) {
-          channel.force(false);
-          unsyncedBytes = 0;
-        }
-      }
-    }
-
-    @Override
-    public void close() throws IOException {
-      if (channel.isOpen()) {
-        try (channel) {
-          channel.force(true);
-        }
-      }
+    public void close() {
+      debts.remove(this);
     }
   }
 }

@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +116,12 @@ public final class FolderDisk implements Disk {
 
   @Override
   public void freeAfter(String name, BooleanSupplier replacing) {
-    Io.run(() -> new DiskBudget().replaced(folder.resolve(name), replacing::getAsBoolean));
+    Io.run(() -> BulkFiles.replaced(folder.resolve(name), replacing::getAsBoolean));
+  }
+
+  @Override
+  public boolean spares(long bytes) {
+    return DiskBudget.node().spares(bytes);
   }
 
   @Override
@@ -128,6 +134,7 @@ public final class FolderDisk implements Disk {
     private static final int MOST_READ_AT_ONCE = 128 << 10;
 
     private final FileChannel channel;
+    private final AtomicLong unsyncedBytes = new AtomicLong();
     private volatile long size;
 
     ChannelFile(FileChannel channel) throws IOException {
@@ -151,6 +158,7 @@ public final class FolderDisk implements Disk {
         throw new UncheckedIOException(e);
       }
       size = Math.max(size, end);
+      unsyncedBytes.addAndGet(end - offset);
     }
 
     @Override
@@ -185,7 +193,12 @@ public final class FolderDisk implements Disk {
 
     @Override
     public void sync() {
-      Io.run(() -> channel.force(false));
+      long bytes = unsyncedBytes.getAndSet(0);
+      if (bytes == 0) {
+        Io.run(() -> channel.force(false));
+      } else {
+        Io.run(() -> DiskBudget.node().timeSync(bytes, () -> channel.force(false)));
+      }
     }
 
     @Override

@@ -1,85 +1,145 @@
 package dev.cenotaph.core;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
-import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.util.Random;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
+/** Time passes only while the work waits, and the log syncs at each wait. */
 class DiskBudgetTest {
-  private static final int BYTES = (int) (2 * DiskBudget.FREE_STEP_BYTES + 1);
+  private static final long MS = 1_000_000;
+  private static final double MIB = 1 << 20;
+
+  private final DiskBudget budget = new DiskBudget(() -> this.nanos, this::pass);
+  private long nanos;
+  private long syncNanos = MS;
+
+  @BeforeEach
+  void serveOnAQuickDisk() {
+    budget.enforce();
+    mibPerSecondFor(90);
+  }
 
   @Test
-  void fileIsCutShortOnlyOnceItIsReplaced(@TempDir Path folder) throws IOException {
-    Path file = Files.write(folder.resolve("file"), new byte[BYTES]);
-    Path draft = Files.writeString(folder.resolve("draft"), "new");
-    try (FileChannel reader = FileChannel.open(file)) {
-      new DiskBudget().replaced(file, () -> false);
-      assertThat(reader.size()).isEqualTo(BYTES);
+  void workThatOwesNothingKeepsACalmPace() {
+    assertThat(mibPerSecondFor(5)).isCloseTo(32, withinPercentage(5));
+  }
 
-      new DiskBudget().replaced(file, () -> Files.move(draft, file, ATOMIC_MOVE).equals(file));
-      assertThat(reader.size()).isEqualTo(1);
-      assertThat(file).hasContent("new");
+  @Test
+  void slowSyncsCutItAtOnceAndItRecoversGradually() {
+    syncNanos = 20 * MS;
+    mibPerSecondFor(0.3);
+    assertThat(mibPerSecondFor(10)).isLessThan(1.2);
+    assertThat(budget.spares(1)).isFalse();
+
+    syncNanos = MS;
+    assertThat(mibPerSecondFor(1)).isLessThan(8);
+    mibPerSecondFor(1);
+    assertThat(mibPerSecondFor(1)).isGreaterThan(30);
+    assertThat(budget.spares(1)).isTrue();
+  }
+
+  @Test
+  void aDiskThatStaysSlowDoesNotStarveTheWork() {
+    syncNanos = 20 * MS;
+    mibPerSecondFor(65);
+    assertThat(mibPerSecondFor(5)).isGreaterThan(30);
+  }
+
+  @Test
+  void aSmallDebtTakesOnlyWhatTheDiskSpares() {
+    try (var unused = budget.owe(() -> 0.5)) {
+      mibPerSecondFor(10);
+      assertThat(mibPerSecondFor(1)).isBetween(300.0, 400.0);
+      syncNanos = 20 * MS;
+      mibPerSecondFor(0.7);
+      assertThat(mibPerSecondFor(10)).isLessThan(1.2);
     }
   }
 
   @Test
-  void onlyAFilesLastNameIsCutShort(@TempDir Path folder) throws IOException {
-    Path file = Files.write(folder.resolve("file"), new byte[BYTES]);
-    DiskBudget budget = new DiskBudget();
-
-    budget.delete(Files.createLink(folder.resolve("hard"), file));
-    Path soft = Files.createSymbolicLink(folder.resolve("soft"), file);
-    assertThatThrownBy(() -> budget.delete(soft)).hasMessageContaining("is a symbolic link");
-    Files.delete(soft);
-    assertThat(file).hasSize(BYTES);
-
-    budget.step(file);
-    assertThat(file).hasSize(BYTES - DiskBudget.FREE_STEP_BYTES);
-
-    budget.delete(file);
-    assertThat(folder).isEmptyDirectory();
-  }
-
-  @Test
-  void aFolderThatOutlastsItsTimeIsFinishedByALaterCall(@TempDir Path root) throws IOException {
-    Path folder = Files.createDirectory(root.resolve("backup"));
-    Path file = Files.write(folder.resolve("file"), new byte[BYTES]);
-    DiskBudget budget = new DiskBudget();
-
-    assertThat(budget.deleteFolder(folder, false, System.nanoTime())).isFalse();
-    assertThat(file).hasSize(BYTES - DiskBudget.FREE_STEP_BYTES);
-
-    assertThat(budget.deleteFolder(folder, false, System.nanoTime() + Long.MAX_VALUE / 2)).isTrue();
-    assertThat(root).isEmptyDirectory();
-  }
-
-  @Test
-  void writesAndCopiesKeepEveryByteAcrossSyncs(@TempDir Path folder) throws IOException {
-    byte[] bytes = new byte[2 * DiskBudget.SYNC_BYTES + 7];
-    new Random(1).nextBytes(bytes);
-    try (OutputStream out = DiskBudget.create(folder.resolve("a"))) {
-      out.write(bytes[0]);
-      out.write(bytes, 1, bytes.length - 1);
+  void workWithADeadlineIsDoneOnASlowDiskToo() {
+    syncNanos = 20 * MS;
+    long fromNanos = nanos;
+    try (var unused = budget.dueIn(Duration.ofSeconds(20))) {
+      budget.draw(1 << 30);
     }
-    DiskBudget.copy(folder.resolve("a"), folder.resolve("b"));
-
-    assertThat(Files.readAllBytes(folder.resolve("b"))).isEqualTo(bytes);
+    assertThat(Duration.ofNanos(nanos - fromNanos).toSeconds()).isBetween(15L, 20L);
+    mibPerSecondFor(0.2);
+    assertThat(mibPerSecondFor(5)).isLessThan(1.2);
   }
 
-  /** A backup goes on without a blob that has just been deleted, and must not gain an empty one. */
   @Test
-  void copyOfAMissingFileLeavesNothing(@TempDir Path folder) {
-    assertThatThrownBy(() -> DiskBudget.copy(folder.resolve("a"), folder.resolve("b")))
-        .isInstanceOf(NoSuchFileException.class);
-    assertThat(folder).isEmptyDirectory();
+  void aHurryLiftsItAtOnce() {
+    syncNanos = 20 * MS;
+    mibPerSecondFor(1);
+    try (var unused = budget.hurry()) {
+      assertThat(mibPerSecondFor(0.05)).isGreaterThan(900);
+    }
+  }
+
+  @Test
+  void aLibrarysBytesComeOutOfTheSameBudget() {
+    long fromNanos = nanos;
+    budget.settle(4 << 20);
+    budget.draw(1);
+    assertThat(Duration.ofNanos(nanos - fromNanos).toMillis()).isBetween(110L, 145L);
+  }
+
+  @Test
+  void aProcessThatServesNothingNeverWaits() {
+    long fromNanos = nanos;
+    new DiskBudget(() -> nanos, this::pass).draw(1L << 32);
+    assertThat(nanos).isEqualTo(fromNanos);
+  }
+
+  /** The disk spares 300 MiB/s, and each node would take it all. They begin at different times. */
+  @Test
+  void fortyNodesShareOneDiskWithoutKnowingIt() {
+    List<SpareRate> nodes = Stream.generate(SpareRate::new).limit(40).toList();
+    double[] mib = new double[nodes.size()];
+    double queuedMib = 0;
+    int slowTicks = 0;
+    int ticks = 6000;
+    for (int tick = -1000; tick < ticks; tick++) {
+      for (int i = 0; i < nodes.size(); i++) {
+        SpareRate node = nodes.get(i);
+        double wanted = tick < -900 + 20 * i ? 0 : node.bytesPerSecond() / 100 / MIB;
+        // A node has one step at the device at a time.
+        double sent = queuedMib > 20 ? Math.min(wanted, 3.0 / nodes.size()) : wanted;
+        queuedMib += sent;
+        mib[i] += tick < 0 ? 0 : sent;
+        node.owe(0.5);
+        if ((tick + i) % 10 == 0) {
+          node.endWindow(0.1, (long) (10 * sent * MIB));
+        }
+      }
+      queuedMib = Math.max(0, queuedMib - 3);
+      long waitNanos = MS + (long) (queuedMib / 300 * 1e9);
+      nodes.forEach(node -> node.synced(0, waitNanos));
+      slowTicks += tick >= 0 && waitNanos > 25 * MS ? 1 : 0;
+    }
+    assertThat(slowTicks).isLessThan(ticks / 20);
+    assertThat(Arrays.stream(mib).sum() / 60).isGreaterThan(120);
+    assertThat(Arrays.stream(mib).min().orElseThrow() / 60).isGreaterThan(1.5);
+  }
+
+  private double mibPerSecondFor(double seconds) {
+    long fromNanos = nanos;
+    long fromBytes = budget.totalBytes();
+    while (nanos - fromNanos < seconds * 1e9) {
+      budget.draw(64 << 10);
+    }
+    return (budget.totalBytes() - fromBytes) / MIB / ((nanos - fromNanos) / 1e9);
+  }
+
+  private void pass(long waitNanos) {
+    nanos += waitNanos;
+    budget.synced(0, syncNanos);
   }
 }

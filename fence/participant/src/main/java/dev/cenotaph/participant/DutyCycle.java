@@ -2,29 +2,27 @@ package dev.cenotaph.participant;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.DiskBudget;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Lets one piece of work run for a share of the time. Waiting for a busy disk or processor counts
- * as work, so it backs off as the node gets busier. Writing to the page cache takes almost no time,
- * so a step that wrote counts as at least the time that a slow disk would need.
+ * as work, so it backs off as the node gets busier. What it writes is drawn from the {@link
+ * DiskBudget}.
  */
 public final class DutyCycle implements Throttle {
   /** The share for work that is in no hurry. */
   public static final double GENTLE = 0.1;
 
-  /**
-   * The least time that a written byte counts as. At the gentle share that makes 5 MB/s, which is
-   * low because many nodes may purge on one disk at once.
-   */
-  private static final long NANOS_PER_BYTE = 20;
+  /** The budget may have held a step up for long, and the disk may have recovered since. */
+  private static final long LONGEST_REST_NANOS = SECONDS.toNanos(10);
 
   private static final long SHORTEST_STINT_NANOS = MILLISECONDS.toNanos(2);
   private static final long LONGEST_NAP_NANOS = MILLISECONDS.toNanos(50);
@@ -34,7 +32,6 @@ public final class DutyCycle implements Throttle {
   private final DoubleSupplier stretches;
   private volatile boolean cancelled;
   private volatile long stintStartNanos;
-  private final AtomicLong stintBytes = new AtomicLong();
 
   /**
    * Starts the clock.
@@ -64,36 +61,29 @@ public final class DutyCycle implements Throttle {
     return Math.pow(GENTLE, 1 - Doubles.constrainToRange(urgency, 0, 1));
   }
 
-  /** The least time that writing this much counts as. */
-  public static long nanosFor(long bytes) {
-    return bytes * NANOS_PER_BYTE;
+  /** The share of the time that the work may have now. */
+  public double share() {
+    return share.getAsDouble();
   }
 
   @Override
   public void wrote(long bytes) {
-    stintBytes.addAndGet(bytes);
-  }
-
-  /** About a slow disk's rate at the gentle share, rising to unlimited as the share reaches 1. */
-  @Override
-  public long bytesPerSecond() {
-    return (long) (1e9 / NANOS_PER_BYTE / (1 - share.getAsDouble()));
+    DiskBudget.node().draw(bytes);
   }
 
   @Override
   public void rest() {
     long startNanos = nanos.getAsLong();
-    long workedNanos = Math.max(startNanos - stintStartNanos, nanosFor(stintBytes.get()));
+    long workedNanos = startNanos - stintStartNanos;
     double stretch = stretches.getAsDouble();
     while (!cancelled) {
       if (workedNanos < SHORTEST_STINT_NANOS) {
         return;
       }
       long owedNanos = (long) (stretch * workedNanos * (1 / share.getAsDouble() - 1));
-      long leftNanos = owedNanos - (nanos.getAsLong() - startNanos);
+      long leftNanos = Math.min(owedNanos, LONGEST_REST_NANOS) - (nanos.getAsLong() - startNanos);
       if (leftNanos <= 0) {
         stintStartNanos = nanos.getAsLong();
-        stintBytes.set(0);
         return;
       }
       Uninterruptibles.sleepUninterruptibly(Math.min(leftNanos, LONGEST_NAP_NANOS), NANOSECONDS);

@@ -10,16 +10,16 @@ class DutyCycleTest {
   private long nanos;
 
   @Test
-  void bytesWrittenAreRestedForOnceThoughTheyTookNoTime() {
+  void workIsRestedForOnce() {
     // Time passes only when a rest asks for the share.
     Throttle cycle = new DutyCycle(() -> nanos, this::halfAndTenMsLater, () -> 1).after(() -> {});
 
-    cycle.wrote(2_000_000);
+    nanos += MILLISECONDS.toNanos(40);
     cycle.rest();
     long rested = nanos;
     cycle.rest();
 
-    assertThat(rested).isEqualTo(MILLISECONDS.toNanos(40));
+    assertThat(rested).isEqualTo(MILLISECONDS.toNanos(80));
     assertThat(nanos).isEqualTo(rested);
   }
 
@@ -27,17 +27,20 @@ class DutyCycleTest {
   void aRestIsStretched() {
     Throttle cycle = new DutyCycle(() -> nanos, this::halfAndTenMsLater, () -> 1.5);
 
-    cycle.wrote(2_000_000);
+    nanos += MILLISECONDS.toNanos(40);
     cycle.rest();
 
-    assertThat(nanos).isEqualTo(MILLISECONDS.toNanos(60));
+    assertThat(nanos).isEqualTo(MILLISECONDS.toNanos(100));
   }
 
   @Test
-  void aLargeStepIsSlowedUntilTheRestsEnd() {
-    assertThat(new DutyCycle(() -> 0, () -> 0.5).after(() -> {}).bytesPerSecond())
-        .isEqualTo(100_000_000);
-    assertThat(new DutyCycle(() -> 0, () -> 1).bytesPerSecond()).isEqualTo(Long.MAX_VALUE);
+  void aStepThatWasHeldUpForLongIsNotRestedForInFull() {
+    Throttle cycle = new DutyCycle(() -> nanos, this::halfAndTenMsLater, () -> 1);
+
+    nanos += MILLISECONDS.toNanos(60_000);
+    cycle.rest();
+
+    assertThat(nanos).isEqualTo(MILLISECONDS.toNanos(70_000));
   }
 
   @Test

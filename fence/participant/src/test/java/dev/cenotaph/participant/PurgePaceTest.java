@@ -9,23 +9,22 @@ import org.junit.jupiter.api.Test;
 
 /** The deadline is an hour. */
 class PurgePaceTest extends Scenario {
-  private final List<Long> bytesPerSecondOfEachPurge = new ArrayList<>();
+  private final List<Double> shareOfEachPurge = new ArrayList<>();
 
   @Test
   void aStoreThatNeedsTheWholeHourIsPurgedAtOnceAndWithNoRests() {
     eraseInStoreOf(100L << 30);
-    assertThat(bytesPerSecondOfEachPurge).containsExactly(Long.MAX_VALUE);
+    assertThat(shareOfEachPurge).containsExactly(1.0);
   }
 
   @Test
   void aSmallStoreWaitsForMoreErasures() {
     eraseInStoreOf(1L << 30);
-    assertThat(bytesPerSecondOfEachPurge).isEmpty();
+    assertThat(shareOfEachPurge).isEmpty();
   }
 
   private void eraseInStoreOf(long bytes) {
-    custody =
-        new Custody(new EmptyScan(), new SizedPurger(bytes, bytesPerSecondOfEachPurge), List::of);
+    custody = new Custody(new EmptyScan(), new SizedPurger(bytes, shareOfEachPurge), List::of);
     restart();
     pass(200);
     long erasure = authority.fence("ann");
@@ -33,10 +32,10 @@ class PurgePaceTest extends Scenario {
     assertThat(authority.confirmed.contains(erasure)).isTrue();
   }
 
-  private record SizedPurger(long bytes, List<Long> rates) implements Purger {
+  private record SizedPurger(long bytes, List<Double> shares) implements Purger {
     @Override
     public void purge(Positions swept, Tombstones tombstones, Throttle throttle) {
-      rates.add(throttle.bytesPerSecond());
+      shares.add(((DutyCycle) throttle).share());
     }
 
     @Override

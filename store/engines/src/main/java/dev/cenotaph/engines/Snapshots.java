@@ -1,6 +1,6 @@
 package dev.cenotaph.engines;
 
-import dev.cenotaph.core.DiskBudget;
+import dev.cenotaph.core.BulkFiles;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -23,7 +23,7 @@ public final class Snapshots {
     try {
       Files.createLink(shared, file);
     } catch (FileSystemException cannotLink) {
-      DiskBudget.copy(file, shared);
+      BulkFiles.copy(file, shared);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.cenotaph.participant.maintenance;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
@@ -33,6 +34,7 @@ final class Purging {
   private static final Logger LOG = LoggerFactory.getLogger(Purging.class);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(5);
   private static final int SEARCH_BATCH = 4096;
+  private static final long SLOW_DISK_NANOS_PER_BYTE = 20;
 
   private final MaintenanceContext context;
   private final Loop loop;
@@ -156,6 +158,11 @@ final class Purging {
     return Math.max(least, DutyCycle.shareAt(2 - 2.0 * leftNanos() / lead()));
   }
 
+  /** A purge that may no longer rest does not give way on the disk either. */
+  private double debt() {
+    return (share() - DutyCycle.GENTLE) / (1 - DutyCycle.GENTLE);
+  }
+
   private long leftNanos() {
     return cleanAt + deadlineNanos - loop.nanos();
   }
@@ -172,7 +179,7 @@ final class Purging {
           Identity unsplit = context.identity().holding(context.identity().store().shards());
           Positions own = Sweep.positionsOf(Sweep.owedBy(unsplit, context.fences(), positions));
           if (!own.isEmpty()) {
-            workNanos = DutyCycle.nanosFor(purger.bytes());
+            workNanos = purger.bytes() * SLOW_DISK_NANOS_PER_BYTE;
           }
           return own;
         },
@@ -196,8 +203,10 @@ final class Purging {
     worker.run(
         () -> {
           context.fences().sync();
-          purger.purge(
-              HistoryTag.tagged(swept, context.fences()), Tombstones.of(context.fences()), cycle);
+          try (var unused = DiskBudget.node().owe(this::debt)) {
+            purger.purge(
+                HistoryTag.tagged(swept, context.fences()), Tombstones.of(context.fences()), cycle);
+          }
         },
         () -> {
           long tookNanos = loop.nanos() - beganAt;

@@ -3,8 +3,8 @@ package dev.cenotaph.engines.appendlog;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.primitives.ImmutableIntArray;
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Checksum;
-import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.engines.HashFilter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -122,7 +122,7 @@ final class DiskIndex implements Index, Closeable {
       addChecksum(out, partStarts[part] * Long.BYTES, partStarts[part + 1] * Long.BYTES);
     }
     out.putInt(FileHeader.BYTES, Checksum.of(out, Head.SIZES_AT, head.bytes()));
-    try (OutputStream file = DiskBudget.create(path)) {
+    try (OutputStream file = BulkFiles.create(path)) {
       file.write(out.array());
     }
   }

@@ -2,8 +2,8 @@ package dev.cenotaph.engines.appendlog;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Checksum;
-import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -66,7 +66,7 @@ final class DiskKeyIndex implements KeyIndex, Closeable {
     Checksum.put(head, 0, head.limit(), CHECKSUM_AT);
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     Files.deleteIfExists(draft);
-    try (OutputStream out = new BufferedOutputStream(DiskBudget.create(draft), 64 * BLOCK_BYTES)) {
+    try (OutputStream out = new BufferedOutputStream(BulkFiles.create(draft), 64 * BLOCK_BYTES)) {
       out.write(head.array());
       ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
       long[] places = new long[BLOCK_ENTRIES];

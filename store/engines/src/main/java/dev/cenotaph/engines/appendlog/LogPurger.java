@@ -106,9 +106,9 @@ final class LogPurger {
       if (unwritten.remaining() < RecordReader.MAX_BYTES
           || Place.ordinal(at) % RECORDS_PER_REST == 0) {
         write(copy);
-        if (Place.position(copy.end()) - syncedBytes >= DiskBudget.SYNC_BYTES) {
-          copy.sync();
+        if (Place.position(copy.end()) - syncedBytes >= DiskBudget.STEP_BYTES) {
           purge.throttle().wrote(Place.position(copy.end()) - syncedBytes);
+          copy.sync();
           syncedBytes = Place.position(copy.end());
         }
         purge.throttle().rest();

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.cenotaph.core.DiskBudget;
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.Snapshots;
 import java.io.Closeable;
@@ -157,6 +157,10 @@ final class Segment implements Closeable {
     return create(folder, new Name(name.firstOffset(), name.revision() + 1), maxRows);
   }
 
+  Path recordsFile() {
+    return file.path();
+  }
+
   long firstOffset() {
     return name.firstOffset();
   }
@@ -280,15 +284,14 @@ final class Segment implements Closeable {
 
   /** The copy may run past the end that its manifest gives; opening it cuts that off. */
   void copyInto(Path other) throws IOException {
-    DiskBudget.copy(file.path(), other.resolve(name.records()));
+    BulkFiles.copy(file.path(), other.resolve(name.records()));
   }
 
   /** Closes the segment and deletes its files. */
   void discard() throws IOException {
     close();
-    DiskBudget budget = new DiskBudget();
     for (String part : name.files()) {
-      budget.delete(folder.resolve(part));
+      BulkFiles.delete(folder.resolve(part));
     }
   }
 

@@ -7,12 +7,11 @@ import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
-import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.ScratchCopy;
+import dev.cenotaph.engines.WriteBehind;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -25,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -49,10 +47,9 @@ final class SegmentFolder implements Closeable {
   private final Path folder;
   private final int maxRows;
   private final HeapShare heap;
-  private final ThreadLoop sealer = new ThreadLoop("append-log-sealer");
+  private final WriteBehind behind;
   private final ByteBuffer unwritten = ByteBuffer.allocate(WRITE_BYTES + RecordReader.MAX_BYTES);
-  private final AtomicBoolean syncing = new AtomicBoolean();
-  private long unsyncedBytes;
+  private WriteBehind.@Nullable Tail tail;
   private final Lock writer = new ReentrantLock();
 
   /** A purge puts a new lock here and waits on the old, so that no reader waits for a slow one. */
@@ -97,6 +94,7 @@ final class SegmentFolder implements Closeable {
       Manifest.write(folder, List.of());
     }
     heap = new HeapShare();
+    behind = new WriteBehind(folder);
     try {
       open(Manifest.read(folder));
     } catch (IOException e) {
@@ -136,25 +134,12 @@ final class SegmentFolder implements Closeable {
 
   void publish() throws IOException {
     if (unwritten.position() > 0) {
-      unsyncedBytes += unwritten.position();
-      last().write(unwritten);
-      trickle();
-    }
-  }
-
-  /**
-   * Syncs the segment as it grows, so that a flush has little left to sync; see {@link
-   * OutputStream}. A failure halts the process.
-   */
-  private void trickle() {
-    if (unsyncedBytes >= DiskBudget.SYNC_BYTES && syncing.compareAndSet(false, true)) {
-      unsyncedBytes = 0;
-      Segment growing = last();
-      sealer.execute(
-          () -> {
-            orHalt(growing::sync);
-            syncing.set(false);
-          });
+      Segment last = last();
+      if (tail == null) {
+        tail = behind.follow(last.recordsFile(), Place.position(last.end()));
+      }
+      last.write(unwritten);
+      tail.grewTo(Place.position(last.end()));
     }
   }
 
@@ -224,11 +209,13 @@ final class SegmentFolder implements Closeable {
   }
 
   synchronized void flush() throws IOException {
+    behind.catchUp();
     save(view);
   }
 
   /** Flushes first, or a crash could reopen a linked segment as the last one and cut it short. */
   synchronized void snapshot(Path copy) throws IOException {
+    behind.catchUp();
     View saved = rollIf(last -> Place.position(last.end()) >= MAX_COPIED_BYTES);
     List<Segment.State> states = save(saved);
     DurableFiles.createFolder(copy);
@@ -245,7 +232,7 @@ final class SegmentFolder implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     heap.close();
-    sealer.close();
+    behind.close();
     try (Closer closer = Closer.create()) {
       all().forEach(closer::register);
       replaced.forEach(closer::register);
@@ -334,13 +321,16 @@ final class SegmentFolder implements Closeable {
   /** Waiting for the previous seal keeps at most two segments' indexes in memory. */
   private void roll(long firstOffset) throws IOException {
     publish();
-    view.awaitSealed();
+    try (var unused = view.sealed().isDone() ? null : DiskBudget.node().hurry()) {
+      view.awaitSealed();
+    }
     Segment fresh = Segment.create(folder, new Segment.Name(firstOffset, 0), maxRows);
     CompletableFuture<?> sealed = view.sealed();
     if (!all().isEmpty()) {
       Segment full = last();
-      sealed = CompletableFuture.runAsync(() -> orHalt(full::seal), sealer);
+      sealed = CompletableFuture.runAsync(() -> orHalt(full::seal), behind::execute);
     }
     view = view.plus(fresh, sealed);
+    tail = null;
   }
 }

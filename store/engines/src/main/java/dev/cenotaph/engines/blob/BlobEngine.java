@@ -7,6 +7,7 @@ import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.WorkBudget;
+import dev.cenotaph.engines.WriteBehind;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
@@ -30,6 +31,7 @@ public final class BlobEngine implements RowEngine {
 
   private final Packs packs;
   private final RowEngine index;
+  private final WriteBehind behind;
   private final IndexedPacks indexedPacks;
   private final Collector collector;
   private final Reclaimer reclaimer;
@@ -45,7 +47,8 @@ public final class BlobEngine implements RowEngine {
   BlobEngine(Path folder, LongSupplier freeBytes) throws IOException {
     packs = new Packs(folder);
     index = new KeyValueEngine(folder.resolve(INDEX));
-    indexedPacks = new IndexedPacks(index, packs);
+    behind = new WriteBehind(folder);
+    indexedPacks = new IndexedPacks(index, packs, behind);
     collector = new Collector(index, packs, indexedPacks, freeBytes);
     reclaimer = new Reclaimer(collector);
   }
@@ -129,6 +132,7 @@ public final class BlobEngine implements RowEngine {
   @Override
   public void close() throws IOException {
     reclaimer.close();
+    behind.close();
     indexedPacks.seal();
     index.close();
   }

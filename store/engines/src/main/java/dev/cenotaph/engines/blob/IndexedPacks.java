@@ -4,6 +4,7 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.engines.WriteBehind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,13 +23,15 @@ final class IndexedPacks {
 
   private final RowEngine index;
   private final Packs packs;
+  private final WriteBehind behind;
   private final Packs.Writer writer;
   private final Lock turn = new ReentrantLock(true);
 
-  IndexedPacks(RowEngine index, Packs packs) {
+  IndexedPacks(RowEngine index, Packs packs, WriteBehind behind) {
+    this.behind = behind;
     this.index = index;
     this.packs = packs;
-    writer = packs.new Writer();
+    writer = packs.new Writer(behind);
   }
 
   void apply(List<Change> changes) throws IOException {
@@ -73,10 +76,9 @@ final class IndexedPacks {
         });
   }
 
-  /**
-   * SealKey every blob so far, and gives the sealed packs, in which no write will land any more.
-   */
+  /** Seals every blob so far, and gives the sealed packs, in which no write will land any more. */
   Map<Long, Long> seal() throws IOException {
+    behind.catchUp();
     return inTurn(
         () -> {
           writer.seal();

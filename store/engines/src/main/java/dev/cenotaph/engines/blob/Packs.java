@@ -6,13 +6,14 @@ import com.google.common.io.ByteStreams;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Checksum;
-import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.Value;
+import dev.cenotaph.engines.WriteBehind;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.protocol.Limits;
 import java.io.BufferedInputStream;
@@ -32,6 +33,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -97,11 +99,10 @@ final class Packs {
 
   /** Slowly, and for one thread at a time. A reader that has a pack open can finish. */
   void delete(Collection<Long> packs, Throttle throttle) throws IOException {
-    DiskBudget budget = new DiskBudget();
     for (long pack : packs) {
       long size = withdraw(pack);
       try {
-        budget.unlink(file(pack));
+        BulkFiles.unlink(file(pack));
       } catch (IOException e) {
         sealedSizes.put(pack, size);
         throw e;
@@ -151,18 +152,40 @@ final class Packs {
     return Checksum.of(bytes.asReadOnlyByteBuffer());
   }
 
+  /** Makes a pack's file, and decides how its bytes reach the device. */
+  interface Creator {
+    OutputStream create(Path file) throws IOException;
+  }
+
   /** Fills one pack after another, for one thread at a time. What it adds can be read at once. */
   final class Writer implements AutoCloseable {
     private @Nullable OutputStream out;
     private long pack;
     private int size;
+    private final Creator creator;
+    private final BooleanSupplier sealsQuickly;
+
+    /** For a thread that may wait for the disk's budget. */
+    Writer() {
+      this(BulkFiles::create, () -> true);
+    }
+
+    /** For the engine loop. */
+    Writer(WriteBehind behind) {
+      this(behind::create, behind::isCaughtUp);
+    }
+
+    private Writer(Creator creator, BooleanSupplier sealsQuickly) {
+      this.creator = creator;
+      this.sealsQuickly = sealsQuickly;
+    }
 
     Extent add(Value value) throws IOException {
       if (value instanceof Value.InFile large && large.mayBeKept()) {
         return keep(large);
       }
       if (value.size() > Limits.VALUE_BYTES) {
-        try (Writer alone = new Writer();
+        try (Writer alone = new Writer(BulkFiles::createForCaller, () -> true);
             var in = new CheckedInputStream(value.open(), new CRC32C())) {
           return alone.append(in, () -> (int) in.getChecksum().getValue());
         }
@@ -184,6 +207,7 @@ final class Packs {
       if (out != null) {
         try {
           out.close();
+          DurableFiles.sync(file(pack));
           DurableFiles.sync(folder);
           sealedSizes.put(pack, Files.size(file(pack)));
         } catch (IOException e) {
@@ -201,13 +225,13 @@ final class Packs {
     }
 
     private Extent append(InputStream bytes, IntSupplier checksum) throws IOException {
-      if (size >= PACK_BYTES) {
+      if (size >= (sealsQuickly.getAsBoolean() ? PACK_BYTES : 4 * PACK_BYTES)) {
         seal();
       }
       if (out == null) {
         pack = names.nextLong();
         size = 0;
-        out = DiskBudget.create(file(pack));
+        out = creator.create(file(pack));
       }
       int start = size;
       size += Math.toIntExact(bytes.transferTo(out));

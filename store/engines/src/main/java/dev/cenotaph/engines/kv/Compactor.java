@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites a whole table at a throttle's pace, by resting that compaction's thread before each
- * file. Between those rests, the {@link RocksRateLimiter} allows it the throttle's rate.
+ * file. Between those rests, the {@link RocksBudget} paces it.
  *
  * <p>It gives up before a file that may not fit. A compaction that fills the disk leaves RocksDB
  * with an error that fails every flush until much room is free, and the Java binding cannot clear
@@ -61,13 +61,11 @@ final class Compactor extends AbstractEventListener {
     }
   }
 
-  private final RocksRateLimiter pace;
   private volatile @Nullable Job job;
   private volatile int jobId = -1;
 
-  Compactor(RocksRateLimiter pace) {
+  Compactor() {
     super(ON_COMPACTION_BEGIN, ON_TABLE_FILE_CREATION_STARTED, ON_TABLE_FILE_CREATED);
-    this.pace = pace;
   }
 
   /** One thread at a time may call. */
@@ -81,9 +79,8 @@ final class Compactor extends AbstractEventListener {
       Job current = new Job(table, options, throttle, freeBytes);
       job = current;
       try {
-        pace.allowRewrite(throttle.bytesPerSecond());
         // It can begin only while no merge runs, and paced merges may follow each other for ever.
-        if (pace.follows(table)) {
+        if (table.layout == Rocks.Layout.STAGED) {
           table.abortMerges();
         }
         table.compact(options);
@@ -98,7 +95,6 @@ final class Compactor extends AbstractEventListener {
       } finally {
         job = null;
         current.room.release();
-        pace.allowRewrite(0);
         resumeMerges(table);
       }
     }
@@ -121,14 +117,12 @@ final class Compactor extends AbstractEventListener {
   public void onTableFileCreationStarted(TableFileCreationBriefInfo file) {
     Job current = job;
     if (current != null && file.getJobId() == jobId) {
-      pace.allowRewrite(0);
       try {
         current.throttle.rest();
       } catch (CancellationException e) {
         current.options.setCanceled(true);
       }
       current.cancelUnlessAFileFits();
-      pace.allowRewrite(current.throttle.bytesPerSecond());
     }
   }
 
@@ -138,12 +132,11 @@ final class Compactor extends AbstractEventListener {
     if (current != null && file.getJobId() == jobId) {
       current.room.release();
       current.unwrittenBytes.addAndGet(-file.getFileSize());
-      current.throttle.wrote(file.getFileSize());
     }
   }
 
-  private void resumeMerges(Table table) throws RocksDBException {
-    if (pace.follows(table)) {
+  private static void resumeMerges(Table table) throws RocksDBException {
+    if (table.layout == Rocks.Layout.STAGED) {
       table.resumeMerges();
     }
   }

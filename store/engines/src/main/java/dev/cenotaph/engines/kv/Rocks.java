@@ -80,14 +80,12 @@ public final class Rocks implements AutoCloseable {
       tuning.close();
       throw new IOException("Cannot open " + folder + ": " + e.getMessage(), e);
     }
-    if (families.get(0).layout() == Layout.STAGED) {
-      tuning.pace.follow(table(families.get(0)));
-    }
+    tuning.pace.follow(families.stream().map(this::table).toList());
   }
 
   /** The table, for use inside {@link #call}. */
   public Table table(Family family) {
-    return new Table(db, handles.get(families.indexOf(family)), tuning);
+    return new Table(db, handles.get(families.indexOf(family)), family.layout(), tuning);
   }
 
   /** A batch to fill and write, as often as needed, on one thread and inside {@link #call}. */
@@ -184,7 +182,7 @@ public final class Rocks implements AutoCloseable {
     try {
       if (!closed) {
         closed = true;
-        tuning.pace.follow(null);
+        tuning.pace.follow(List.of());
         handles.forEach(ColumnFamilyHandle::close);
         db.close();
         tuning.close();

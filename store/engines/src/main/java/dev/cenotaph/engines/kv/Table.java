@@ -16,10 +16,12 @@ import org.rocksdb.Status;
 /** One table of a {@link Rocks} database. */
 public final class Table {
   final ColumnFamilyHandle handle;
+  final Rocks.Layout layout;
   private final RocksDB db;
   private final Tuning tuning;
 
-  Table(RocksDB db, ColumnFamilyHandle handle, Tuning tuning) {
+  Table(RocksDB db, ColumnFamilyHandle handle, Rocks.Layout layout, Tuning tuning) {
+    this.layout = layout;
     this.db = db;
     this.handle = handle;
     this.tuning = tuning;
@@ -44,11 +46,12 @@ public final class Table {
     return db.getColumnFamilyMetaData(handle).size();
   }
 
-  long unflushedBytes() {
+  /** How many memtables are full and not yet flushed. */
+  long fullMemtables() {
     try {
-      return db.getLongProperty(handle, "rocksdb.cur-size-all-mem-tables");
+      return db.getLongProperty(handle, "rocksdb.num-immutable-mem-table");
     } catch (RocksDBException e) {
-      throw new IllegalStateException("RocksDB does not report the size of its memtables", e);
+      throw new IllegalStateException("RocksDB does not report its memtables", e);
     }
   }
 

@@ -16,13 +16,10 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -53,24 +50,27 @@ final class Tuning implements AutoCloseable {
    */
   private static final int LZ4_ACCELERATION = 8;
 
-  /** The trash's largest share of all the files' bytes, its own included. */
-  private static final double MAX_TRASH_SHARE = 0.75;
+  /** Merging starts at this many runs, and takes this many at a time. */
+  static final int MERGED_RUNS = 10;
+
+  /** RocksDB slows writes at this many runs. */
+  static final int MOST_RUNS = 64;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final Cache cache = own(new LRUCache(CACHE_BYTES, 4));
 
-  final RocksRateLimiter pace = own(new RocksRateLimiter());
-  final Compactor compactor = own(new Compactor(pace));
+  final RocksBudget pace = own(new RocksBudget());
+  final Compactor compactor = own(new Compactor());
 
   final DBOptions database =
       own(withFreshManifests())
           .setCreateIfMissing(true)
           .setCreateMissingColumnFamilies(true)
           .setListeners(List.of(pace, compactor, own(new FailedWrites())))
-          .setRateLimiter(own(pace.limiter))
+          .setRateLimiter(RocksBudget.LIMITER)
           // The usual default, which a limiter's rate would otherwise replace.
           .setDelayedWriteRate(16 * MIB)
-          .setSstFileManager(own(slowDeletion()))
+          .setSstFileManager(pace.trash)
           .setAtomicFlush(true)
           .setAvoidFlushDuringShutdown(true)
           .setAllowConcurrentMemtableWrite(false)
@@ -78,8 +78,8 @@ final class Tuning implements AutoCloseable {
           .setEnableWriteThreadAdaptiveYield(false)
           .setMaxBackgroundJobs(8)
           // A steady trickle, so that the write log's syncs never queue behind a whole table file.
-          .setBytesPerSync(MIB / 2)
-          .setWritableFileMaxBufferSize(MIB / 2)
+          .setBytesPerSync(DiskBudget.STEP_BYTES)
+          .setWritableFileMaxBufferSize(DiskBudget.STEP_BYTES)
           // Otherwise each step is only queued, and on a slow disk they pile up.
           .setStrictBytesPerSync(true)
           .setAllowFAllocate(false)
@@ -103,13 +103,18 @@ final class Tuning implements AutoCloseable {
         : new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
   }
 
+  /** RocksDB stops writes once this many are full. */
+  static int memtables(Rocks.Layout layout) {
+    return layout == Rocks.Layout.STAGED ? STAGED_MEMTABLES : MEMTABLES;
+  }
+
   ColumnFamilyOptions table(Rocks.Layout layout) {
     ColumnFamilyOptions options =
         own(withInsertHints())
             .setWriteBufferSize(MEMTABLE_BYTES)
-            .setMaxWriteBufferNumber(MEMTABLES)
+            .setMaxWriteBufferNumber(memtables(layout))
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setLevel0SlowdownWritesTrigger(64)
+            .setLevel0SlowdownWritesTrigger(MOST_RUNS)
             .setLevel0StopWritesTrigger(96);
     BlockBasedTableConfig blocks =
         new BlockBasedTableConfig()
@@ -117,9 +122,9 @@ final class Tuning implements AutoCloseable {
             .setBlockCache(cache)
             .setIndexType(IndexType.kTwoLevelIndexSearch);
     if (layout == Rocks.Layout.STAGED) {
-      options.setWriteBufferSize(STAGED_MEMTABLE_BYTES).setMaxWriteBufferNumber(STAGED_MEMTABLES);
+      options.setWriteBufferSize(STAGED_MEMTABLE_BYTES);
       options.setCompactionOptionsUniversal(wideMerges());
-      options.setLevel0FileNumCompactionTrigger(RocksRateLimiter.MERGED_RUNS);
+      options.setLevel0FileNumCompactionTrigger(MERGED_RUNS);
     }
     if (layout == Rocks.Layout.BY_SUBJECT) {
       options.setMemtablePrefixBloomSizeRatio(0.02);
@@ -152,9 +157,7 @@ final class Tuning implements AutoCloseable {
 
   /** A row is rewritten about once each time that the table grows tenfold. */
   private CompactionOptionsUniversal wideMerges() {
-    return merges()
-        .setMinMergeWidth(RocksRateLimiter.MERGED_RUNS)
-        .setMaxMergeWidth(RocksRateLimiter.MERGED_RUNS);
+    return merges().setMinMergeWidth(MERGED_RUNS).setMaxMergeWidth(MERGED_RUNS);
   }
 
   /**
@@ -175,20 +178,6 @@ final class Tuning implements AutoCloseable {
     Properties properties = new Properties();
     properties.setProperty("memtable_insert_with_hint_prefix_extractor", "fixed:1");
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
-  }
-
-  /** Frees old files as {@link DiskBudget} does, unless too many are waiting. */
-  private static SstFileManager slowDeletion() {
-    try {
-      return new SstFileManager(
-          Env.getDefault(),
-          null,
-          DiskBudget.FREE_BYTES_PER_S,
-          MAX_TRASH_SHARE,
-          DiskBudget.FREE_STEP_BYTES);
-    } catch (RocksDBException e) {
-      throw new IllegalStateException("Cannot set up RocksDB", e);
-    }
   }
 
   private <T extends AbstractNativeReference> T own(T object) {

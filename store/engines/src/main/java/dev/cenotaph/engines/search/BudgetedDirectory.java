@@ -1,12 +1,16 @@
 package dev.cenotaph.engines.search;
 
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
+import dev.cenotaph.engines.WriteBehind;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collection;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FilterDirectory;
 import org.apache.lucene.store.IOContext;
@@ -25,7 +29,7 @@ final class BudgetedDirectory extends FilterDirectory {
 
   private final Path folder;
   private final ThreadLoop thread = new ThreadLoop("search-trash");
-  private final DiskBudget budget = new DiskBudget();
+  private final WriteBehind behind;
   private volatile boolean closed;
 
   BudgetedDirectory(Directory files, Path folder) throws IOException {
@@ -36,6 +40,7 @@ final class BudgetedDirectory extends FilterDirectory {
         Files.delete(folder.resolve(name));
       }
     }
+    behind = new WriteBehind(folder);
   }
 
   /** The name that a file had before it was deleted. */
@@ -43,18 +48,24 @@ final class BudgetedDirectory extends FilterDirectory {
     return name.startsWith(TRASH) ? name.substring(TRASH.length()) : name;
   }
 
+  /** Only a merge may wait for the budget. The rest is written under locks that writes need. */
   @Override
   public IndexOutput createOutput(String name, IOContext context) throws IOException {
-    return context.mergeInfo != null || context.flushInfo != null
-        ? new OutputStreamIndexOutput(
-            name, name, DiskBudget.create(folder.resolve(name)), WRITE_BUFFER_BYTES)
-        : super.createOutput(name, context);
+    Path file = folder.resolve(name);
+    OutputStream out = context.mergeInfo == null ? behind.create(file) : BulkFiles.create(file);
+    return new OutputStreamIndexOutput(name, name, out, WRITE_BUFFER_BYTES);
+  }
+
+  @Override
+  public void sync(Collection<String> names) throws IOException {
+    behind.catchUp();
+    super.sync(names);
   }
 
   /** Lucene deletes a file only once no reader of the whole index has it open. */
   @Override
   public void deleteFile(String name) throws IOException {
-    if (fileLength(name) < DiskBudget.FREE_STEP_BYTES / 16) {
+    if (fileLength(name) < BulkFiles.FREE_STEP_BYTES / 16) {
       super.deleteFile(name);
       return;
     }
@@ -67,12 +78,13 @@ final class BudgetedDirectory extends FilterDirectory {
   public void close() throws IOException {
     closed = true;
     thread.close();
+    behind.close();
     super.close();
   }
 
   private void free(Path trash) throws IOException {
     while (!closed && Files.exists(trash)) {
-      budget.step(trash);
+      BulkFiles.step(trash);
     }
   }
 }

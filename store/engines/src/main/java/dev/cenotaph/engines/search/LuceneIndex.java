@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexCommit;
 import org.apache.lucene.index.IndexWriter;
@@ -60,6 +61,9 @@ final class LuceneIndex implements Closeable {
             "%s has format %s; this release reads %s".formatted(folder, format, FORMAT));
       }
     }
+    // The directory paces merges.
+    var merges = new ConcurrentMergeScheduler();
+    merges.disableAutoIOThrottle();
     writer =
         new IndexWriter(
             directory,
@@ -67,6 +71,7 @@ final class LuceneIndex implements Closeable {
                 .setIndexDeletionPolicy(commits)
                 .setCommitOnClose(false)
                 .setMergePolicy(expunger)
+                .setMergeScheduler(merges)
                 .setMaxFullFlushMergeWaitMillis(0));
     writer.setLiveCommitData(Map.of(FORMAT_KEY, FORMAT).entrySet());
     readers = new ReaderManager(writer);

@@ -162,7 +162,7 @@ class KeyValueEngineTest extends RowEngineContract {
   void purgeOvertakesAPacedMergeAndMergesGoOnAfterwards() throws Exception {
     try (RowEngine engine = open(data)) {
       engine.apply(List.of(put(1, "ann", 1, "k", "text")));
-      flushRuns(engine, RocksRateLimiter.MERGED_RUNS, 5000);
+      flushRuns(engine, Tuning.MERGED_RUNS, 5000);
       engine.sweep(everyRowOf("ann"), 10);
       engine.flush();
       Set<Path> before = tableFiles();
@@ -172,8 +172,8 @@ class KeyValueEngineTest extends RowEngineContract {
       assertThat(purged).doesNotContainAnyElementsOf(before);
       assertThat(engine.verifier().count(everyRowOf("bo"))).containsExactly(50_000);
 
-      flushRuns(engine, 3 * RocksRateLimiter.MERGED_RUNS, 1);
-      while (tableFiles().size() >= 3 * RocksRateLimiter.MERGED_RUNS) {
+      flushRuns(engine, 3 * Tuning.MERGED_RUNS, 1);
+      while (tableFiles().size() >= 3 * Tuning.MERGED_RUNS) {
         Thread.sleep(50);
       }
     }

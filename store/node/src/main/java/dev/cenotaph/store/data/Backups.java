@@ -4,7 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cenotaph.core.DiskBudget;
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.FolderDisk;
@@ -405,9 +405,8 @@ public final class Backups implements BackupCatalog {
    */
   public void prune() throws IOException {
     noteRunning();
-    DiskBudget budget = new DiskBudget();
     long untilNanos = System.nanoTime() + PRUNING_TURN.toNanos();
-    Folders.Deleter inTime = folder -> budget.deleteFolder(folder, blobs, untilNanos);
+    Folders.Deleter inTime = folder -> BulkFiles.deleteFolder(folder, blobs, untilNanos);
     for (Backup backup : due()) {
       boolean replaced = !leavesWhole(backup);
       if (!(replaced ? inTime.delete(backup.data()) : Folders.retire(backup.folder(), inTime))) {

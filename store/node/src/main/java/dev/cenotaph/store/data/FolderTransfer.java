@@ -62,7 +62,8 @@ public final class FolderTransfer {
   public static void fetch(
       Channel primary, Position from, DataFolder data, Fencing own, Runnable progress)
       throws IOException {
-    try {
+    // A shard is short of a copy meanwhile, so this may take all that the disk spares.
+    try (var unused = DiskBudget.node().owe(() -> 0.5)) {
       var receiver = new Receiver(data.prepare());
       for (var pieces = ReplicationGrpc.newBlockingStub(primary).seed(from); pieces.hasNext(); ) {
         BackupPiece piece = pieces.next();
@@ -89,9 +90,7 @@ public final class FolderTransfer {
     }
   }
 
-  /**
-   * Writes pieces into a folder. It syncs as it goes, for the reason that {@link DiskBudget} gives.
-   */
+  /** Writes pieces into a folder. It syncs as it goes, within the {@link DiskBudget}. */
   public static final class Receiver {
     private static final int BLOCK_BYTES = 4096;
 
@@ -117,7 +116,8 @@ public final class FolderTransfer {
       }
       unsynced.add(path);
       unsyncedBytes += Math.max(BLOCK_BYTES, piece.getBytes().size());
-      if (unsyncedBytes >= DiskBudget.SYNC_BYTES) {
+      if (unsyncedBytes >= DiskBudget.STEP_BYTES) {
+        DiskBudget.node().draw(unsyncedBytes);
         Folders.sync(unsynced);
         unsynced.clear();
         unsyncedBytes = 0;

@@ -1,5 +1,6 @@
 package dev.cenotaph.store.data;
 
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FileTrees;
 import dev.cenotaph.core.Io;
@@ -53,7 +54,12 @@ public final class Folders {
   static void copy(Path from, Path to) throws IOException {
     List<Path> paths = FileTrees.walk(from);
     for (Path path : paths.subList(1, paths.size())) {
-      Files.copy(path, to.resolve(from.relativize(path)));
+      Path copy = to.resolve(from.relativize(path));
+      if (Files.isDirectory(path)) {
+        Files.copy(path, copy);
+      } else {
+        BulkFiles.copy(path, copy);
+      }
     }
   }
 

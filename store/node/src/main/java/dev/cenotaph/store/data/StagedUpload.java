@@ -1,7 +1,7 @@
 package dev.cenotaph.store.data;
 
 import com.google.protobuf.ByteString;
-import dev.cenotaph.core.DiskBudget;
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Tombstones;
@@ -53,7 +53,7 @@ public final class StagedUpload implements Upload, Staging.Open {
 
   private CheckedOutputStream spill() throws IOException {
     if (file == null) {
-      file = new CheckedOutputStream(DiskBudget.create(path), new CRC32C());
+      file = new CheckedOutputStream(BulkFiles.createForCaller(path), new CRC32C());
     }
     small.writeTo(file);
     return file;

@@ -2,6 +2,7 @@ package dev.cenotaph.store.data;
 
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Fatal;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.ThreadLoop;
@@ -50,6 +51,17 @@ public final class StoreIncarnation implements OpenData, Closeable {
   private static final long JOURNAL_BYTES = 32 << 20;
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(20);
 
+  /** The disk's budget is lifted once records have waited this long for the engine. */
+  private static final Duration LONGEST_STANDSTILL = Duration.ofMillis(400);
+
+  /** And once a checkpoint or a backup has taken this long. */
+  private static final Duration LONGEST_FLUSH = Duration.ofSeconds(40);
+
+  /** And once a start would replay the records of this many checkpoints. */
+  private static final int MOST_CHECKPOINTS_OWED = 3;
+
+  private final DiskBudget disk = DiskBudget.node();
+  private final DiskBudget.Debt debt;
   private final CopyContext context;
   private final JournaledEngine engine;
   private final ThreadLoop engineLoop = new ThreadLoop("engine");
@@ -101,6 +113,16 @@ public final class StoreIncarnation implements OpenData, Closeable {
                     DiskId.of(layout)));
     fencing.authorityTime().thenAccept(context.backups()::heardTime);
     replayer = new Replayer(fencing.gate(), applier, context.counts(), marker.offset());
+    debt = disk.owe(this::owedShare);
+    disk.enforce();
+  }
+
+  private double owedShare() {
+    double checkpoints =
+        (double) (applier.offset() - checkpointOffset()) / context.tuning().checkpointRecords();
+    return Math.max(
+        (checkpoints - 1) / (MOST_CHECKPOINTS_OWED - 1),
+        (double) applier.standstill().toNanos() / LONGEST_STANDSTILL.toNanos());
   }
 
   public Fencing fencing() {
@@ -123,7 +145,9 @@ public final class StoreIncarnation implements OpenData, Closeable {
     if (closed) {
       throw new CancellationException("The node is closing its data");
     }
-    engine.snapshot(folder, marker);
+    try (var unused = disk.dueIn(LONGEST_FLUSH)) {
+      engine.snapshot(folder, marker);
+    }
   }
 
   /** See {@link JobQueue#subjectsOf}. */
@@ -274,7 +298,13 @@ public final class StoreIncarnation implements OpenData, Closeable {
   }
 
   @Override
-  public synchronized void follow(long nextEpochId) {
+  public void follow(long nextEpochId) {
+    try (var unused = nextEpochId == epochId ? null : disk.hurry()) {
+      takeEpoch(nextEpochId);
+    }
+  }
+
+  private synchronized void takeEpoch(long nextEpochId) {
     if (nextEpochId != epochId) {
       epochId = nextEpochId;
       checkpoint();
@@ -316,7 +346,7 @@ public final class StoreIncarnation implements OpenData, Closeable {
 
   @Override
   public synchronized void checkpoint() {
-    try {
+    try (var unused = disk.dueIn(LONGEST_FLUSH)) {
       engine.checkpoint(applier.offset(), this::epochId);
       checkpointNanos = System.nanoTime();
       dueShare = drawDueShare();
@@ -355,7 +385,9 @@ public final class StoreIncarnation implements OpenData, Closeable {
     // Until a split's cutting ends, a child can be filled from its parent again.
     boolean mendable =
         inbound.holdEveryRow() || context.ownership().portion().split() == SplitPhase.CUTTING;
-    return context.backUp(engine, this::applied, mendable);
+    try (var unused = disk.dueIn(LONGEST_FLUSH)) {
+      return context.backUp(engine, this::applied, mendable);
+    }
   }
 
   private void requireOpen() throws IOException {
@@ -387,6 +419,13 @@ public final class StoreIncarnation implements OpenData, Closeable {
   /** Checkpoints every acknowledged write. Whatever feeds the replayer must have stopped. */
   @Override
   public void close() throws IOException {
+    try (debt;
+        var unused = disk.hurry()) {
+      stop();
+    }
+  }
+
+  private void stop() throws IOException {
     closed = true;
     fencing.close();
     purger.stop();

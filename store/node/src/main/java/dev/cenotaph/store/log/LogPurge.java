@@ -1,5 +1,6 @@
 package dev.cenotaph.store.log;
 
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
@@ -17,7 +18,6 @@ import java.util.Set;
  * the new one roll forward alike, and a crash may leave either.
  */
 final class LogPurge {
-  private static final int BYTES_PER_SYNC = 4 << 20;
 
   private final SegmentIndex segments;
   private final Appender appender;
@@ -104,8 +104,8 @@ final class LogPurge {
                 frame.last() > last ? null : RecordCodec.without(frame, tombstones, needed);
             long before = copy.size();
             // Small steps keep the disk's queue short for the syncs that clients wait on.
-            if (copy.append(kept == null ? frame : kept) / BYTES_PER_SYNC
-                != before / BYTES_PER_SYNC) {
+            if (copy.append(kept == null ? frame : kept) / DiskBudget.STEP_BYTES
+                != before / DiskBudget.STEP_BYTES) {
               copy.sync();
             }
             throttle.wrote(copy.size() - before);

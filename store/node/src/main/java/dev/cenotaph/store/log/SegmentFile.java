@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.Disk;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.Framing;
 import dev.cenotaph.core.RecordScan;
 import java.io.IOException;
@@ -55,7 +56,6 @@ final class SegmentFile implements AutoCloseable, Framing {
   private static final int RECORDS_CRC_AT = 32;
   private static final int HEADER_CRC_AT = 36;
   private static final int BLOCK_BYTES = 64 << 10;
-  private static final int ZEROS_PER_SYNC = 1 << 20;
 
   /** A frame header whose checksum holds, and where it is. */
   record Header(long position, int length, long after, long last, long fencePosition, int crc) {
@@ -88,17 +88,23 @@ final class SegmentFile implements AutoCloseable, Framing {
     return parts.matches() ? OptionalLong.of(Long.parseLong(parts.group(1))) : OptionalLong.empty();
   }
 
-  /** Creates a segment of written zeros, so that syncing a frame later changes no metadata. */
+  /**
+   * Creates a segment of written zeros, so that syncing a frame later changes no metadata. On a
+   * slow disk it is left shorter.
+   */
   static void create(Disk folder, long logId, long sequence, long bytes) {
     String draft = "segment.new";
     try (var segment = new SegmentFile(folder, draft, logId, sequence, folder.draft(draft))) {
       ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, bytes));
       for (long at = 0; at < bytes; at += zeros.capacity()) {
-        segment.file.write(zeros.clear(), at);
         // Small steps keep the disk's queue short for the syncs that clients wait on.
-        if (at > 0 && at % ZEROS_PER_SYNC == 0) {
+        if (at > 0 && at % DiskBudget.STEP_BYTES == 0) {
           segment.sync();
+          if (!folder.spares(DiskBudget.STEP_BYTES)) {
+            break;
+          }
         }
+        segment.file.write(zeros.clear(), at);
       }
       segment.writeHeader();
       segment.sync();

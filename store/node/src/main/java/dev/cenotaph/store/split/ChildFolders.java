@@ -1,7 +1,7 @@
 package dev.cenotaph.store.split;
 
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Disk;
-import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.engines.LogMarker;
@@ -108,7 +108,7 @@ public final class ChildFolders {
       Path copy = folder.resolve(name);
       if (!Files.exists(copy) || Files.size(copy) != source.size(name)) {
         Files.deleteIfExists(copy);
-        DiskBudget.copy(parent.layout().fences().resolve(name), copy);
+        BulkFiles.copy(parent.layout().fences().resolve(name), copy);
       }
     }
     DurableFiles.sync(folder);

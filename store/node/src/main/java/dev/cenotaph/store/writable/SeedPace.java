@@ -1,20 +1,17 @@
 package dev.cenotaph.store.writable;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.store.data.Backup;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Slows the backup that rebuilds a copy, so that both machines' disks and links have room for
- * writes. It is for the one thread that sends.
+ * Draws the backup that rebuilds a copy from the sender's {@link DiskBudget}, so that both
+ * machines' disks and links have room for writes. It is for the one thread that sends.
  */
 final class SeedPace {
+  /** Each step asks the followers whether the shard still serves. */
   private static final int STEP_BYTES = 2 << 20;
-
-  /** That makes 40 MiB/s at most. */
-  private static final Duration REST = Duration.ofMillis(50);
 
   /** So that a store of many small files is paced too. */
   private static final int PIECE_OVERHEAD_BYTES = 4096;
@@ -33,10 +30,10 @@ final class SeedPace {
   void sent(int pieceBytes) {
     bytes += pieceBytes + PIECE_OVERHEAD_BYTES;
     if (bytes >= STEP_BYTES) {
-      bytes = 0;
       if (servesWithoutTheCopy() && !logOutrunsIt()) {
-        Uninterruptibles.sleepUninterruptibly(REST);
+        DiskBudget.node().draw(bytes);
       }
+      bytes = 0;
     }
   }
 

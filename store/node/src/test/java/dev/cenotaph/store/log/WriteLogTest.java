@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Disk;
-import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.FolderDisk;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
@@ -189,7 +189,7 @@ class WriteLogTest {
 
   @Test
   void readersSeeNoDamageWhileAPurgeFreesTheSegmentsThatItReplaces() throws IOException {
-    try (Running running = begin(2 * DiskBudget.FREE_STEP_BYTES)) {
+    try (Running running = begin(2 * BulkFiles.FREE_STEP_BYTES)) {
       WriteLog log = running.log();
       for (int i = 0; i < 30; i++) {
         append(running, 1, offset -> put(offset, 200_000));
