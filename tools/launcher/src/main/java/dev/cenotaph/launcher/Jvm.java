@@ -174,6 +174,8 @@ public final class Jvm {
                 // The fence index is in direct buffers, and grows for as long as the cluster lives.
                 "-XX:MaxDirectMemorySize=" + machine.memoryMib() + "m",
                 "-XX:ActiveProcessorCount=" + seen,
+                // A hub rewrites a lake's files on all of them.
+                "-Dcenotaph.cores=" + cores,
                 "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=" + networkThreads,
                 "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=" + networkThreads,
                 "-XX:+UseTransparentHugePages",

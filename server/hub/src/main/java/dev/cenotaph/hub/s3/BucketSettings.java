@@ -1,15 +1,13 @@
 package dev.cenotaph.hub.s3;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.cenotaph.hub.service.ServiceAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bucket's {@code NAME.json}. The keys and the region come from here alone, and never from a
- * metadata service.
+ * A bucket's {@code NAME.json}.
  *
  * @param prefix the folder that holds the subjects' folders. It is empty, or ends with a slash.
  * @param prefixIsRight an operator's word for a prefix that looks wrong
@@ -26,14 +24,8 @@ public record BucketSettings(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean prefixIsRight,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean idsAreEncoded,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String downloadBase) {
-  private static final String USABLE =
-      "must be https, or http to a loopback address, with no user name, query or fragment";
-  private static final String SECRET = "[!-~]{1,256}";
-
   public BucketSettings {
-    checkArgument(endpoint != null && ServiceAddress.isUsable(endpoint), "the endpoint %s", USABLE);
-    region = requireNonNullElse(region, "us-east-1");
-    checkArgument(region.matches("[a-z0-9-]{1,63}"), "the region must be like eu-west-1");
+    region = new S3Access(endpoint, region, accessKey, secretKey).region();
     checkArgument(
         bucket != null && bucket.matches("[a-z0-9][a-z0-9.-]{2,62}"),
         "the bucket's name must be 3 to 63 lower-case letters, digits, dots and hyphens");
@@ -44,13 +36,13 @@ public record BucketSettings(
         "the prefix must be a path of up to 100 characters, like customers/files, or be empty for the whole bucket");
     prefix = prefix.isEmpty() || prefix.endsWith("/") ? prefix : prefix + "/";
     checkArgument(
-        accessKey != null
-            && accessKey.matches(SECRET)
-            && secretKey != null
-            && secretKey.matches(SECRET),
-        "access_key and secret_key must be printable ASCII with no space");
-    checkArgument(
-        downloadBase == null || ServiceAddress.isUsable(downloadBase), "download_base %s", USABLE);
+        downloadBase == null || ServiceAddress.isUsable(downloadBase),
+        "download_base %s",
+        S3Access.USABLE);
+  }
+
+  S3Access access() {
+    return new S3Access(endpoint, region, accessKey, secretKey);
   }
 
   /** Whether a subject's folder in one could hold objects of the other. */

@@ -11,7 +11,6 @@ import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import java.io.FilterInputStream;
 import java.io.InputStream;
-import java.net.URI;
 import java.net.URL;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -28,25 +27,16 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpResponse;
-import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -118,55 +108,19 @@ final class S3Calls {
   private final S3Presigner signer;
 
   S3Calls(BucketSettings settings, SdkHttpClient http, ScheduledExecutorService timers) {
-    // The host's AWS files are for other programs. The library parses them even if given its own.
-    System.setProperty(ProfileFileSystemSetting.AWS_CONFIG_FILE.property(), "/dev/null");
-    System.setProperty(
-        ProfileFileSystemSetting.AWS_SHARED_CREDENTIALS_FILE.property(), "/dev/null");
     bucket = settings.bucket();
     ownPrefix = settings.prefix();
-    URI endpoint = URI.create(settings.endpoint());
-    Region region = Region.of(settings.region());
-    var keys =
-        StaticCredentialsProvider.create(
-            AwsBasicCredentials.create(settings.accessKey(), settings.secretKey()));
-    S3Configuration plain =
-        S3Configuration.builder()
-            .pathStyleAccessEnabled(true)
-            .chunkedEncodingEnabled(false)
-            .build();
+    S3Access access = settings.access();
     s3 =
-        S3Client.builder()
-            .httpClient(http)
-            .endpointOverride(endpoint)
-            .region(region)
-            .credentialsProvider(keys)
-            .fipsEnabled(false)
-            .dualstackEnabled(false)
-            .useArnRegion(false)
-            .disableMultiRegionAccessPoints(true)
-            .disableS3ExpressSessionAuth(true)
-            // Some servers take DeleteObjects only with Content-MD5.
-            .addPlugin(LegacyMd5Plugin.create())
-            .defaultsMode(DefaultsMode.STANDARD)
-            .serviceConfiguration(plain)
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        access
+            .client(http)
             .overrideConfiguration(
                 each ->
                     each.retryStrategy(AwsRetryStrategy.doNotRetry())
                         .apiCallTimeout(TIMEOUT)
                         .scheduledExecutorService(timers))
             .build();
-    signer =
-        S3Presigner.builder()
-            .endpointOverride(endpoint)
-            .region(region)
-            .credentialsProvider(keys)
-            .fipsEnabled(false)
-            .dualstackEnabled(false)
-            .disableS3ExpressSessionAuth(true)
-            .serviceConfiguration(plain)
-            .build();
+    signer = access.signer();
   }
 
   /** HeadBucket needs the right to list the whole bucket, which keys for one prefix lack. */

@@ -7,7 +7,6 @@ import dev.cenotaph.hub.connector.Connector;
 import dev.cenotaph.hub.connector.ReadableStore;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.StoreLevel;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -16,8 +15,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 
 /** The connector for a bucket on an S3 server. */
 public final class S3Connector implements Connector {
@@ -26,15 +23,14 @@ public final class S3Connector implements Connector {
   /** Each subject of a batch takes a thread and a connection. */
   static final int BATCH = 16;
 
-  private static final int MOST_CONNECTIONS = 4096;
-
   private final ThreadFactory named =
       new ThreadFactoryBuilder().setNameFormat("s3-%d").setDaemon(true).build();
   private final ExecutorService threads = Executors.newCachedThreadPool(named);
   private final ScheduledExecutorService timers = Executors.newSingleThreadScheduledExecutor(named);
 
   /** A hub with no bucket never loads the library. */
-  private final Supplier<SdkHttpClient> http = Suppliers.memoize(S3Connector::connect);
+  private final Supplier<SdkHttpClient> http =
+      Suppliers.memoize(() -> S3Access.connect(S3Calls.TIMEOUT.multipliedBy(4)));
 
   @Override
   public String kind() {
@@ -61,22 +57,6 @@ public final class S3Connector implements Connector {
     BucketSettings bucket = Json.parse(settings, BucketSettings.class);
     return new Bucket(
         new S3Calls(bucket, http.get(), timers), bucket, new SideBySide(threads), level, files);
-  }
-
-  /** No request is repeated, so a connection is dropped before a server would close it. */
-  private static SdkHttpClient connect() {
-    return Apache5HttpClient.builder()
-        .maxConnections(MOST_CONNECTIONS)
-        .connectionTimeout(Duration.ofSeconds(3))
-        .socketTimeout(S3Calls.TIMEOUT.multipliedBy(4))
-        .connectionMaxIdleTime(Duration.ofSeconds(3))
-        .expectContinueEnabled(false)
-        .proxyConfiguration(
-            ProxyConfiguration.builder()
-                .useSystemPropertyValues(false)
-                .useEnvironmentVariableValues(false)
-                .build())
-        .build();
   }
 
   @Override
