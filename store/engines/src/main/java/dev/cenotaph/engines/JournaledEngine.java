@@ -7,6 +7,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Engine;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Throttle;
 import dev.cenotaph.participant.Tombstones;
@@ -135,15 +136,15 @@ public final class JournaledEngine implements Engine, Closeable {
 
   @Override
   public long[] sweep(List<Target> targets, int limit) throws IOException {
-    long[] removed = rows.sweep(targets, limit);
-    orHalt(JOURNAL_FAILED, () -> journal.add(targets));
-    sweepsToRedo = true;
-    return removed;
+    return Swept.rows(step(targets, limit));
   }
 
   @Override
-  public boolean stoppedShort(Target target) {
-    return rows.stoppedShort(target);
+  public List<Swept> step(List<Target> targets, int limit) throws IOException {
+    List<Swept> answers = rows.sweep(targets, limit);
+    orHalt(JOURNAL_FAILED, () -> journal.add(targets));
+    sweepsToRedo = true;
+    return answers;
   }
 
   @Override
@@ -268,11 +269,11 @@ public final class JournaledEngine implements Engine, Closeable {
   private static void redo(RowEngine rows, List<Target> targets) throws IOException {
     List<Target> left = targets;
     while (!left.isEmpty()) {
-      long[] removed = rows.sweep(left, REDO_ROWS);
+      List<Swept> answers = rows.sweep(left, REDO_ROWS);
       List<Target> swept = left;
       left =
-          IntStream.range(0, removed.length)
-              .filter(i -> removed[i] >= REDO_ROWS || rows.stoppedShort(swept.get(i)))
+          IntStream.range(0, answers.size())
+              .filter(i -> !answers.get(i).isDone())
               .mapToObj(swept::get)
               .toList();
     }

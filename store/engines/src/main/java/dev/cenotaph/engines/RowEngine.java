@@ -3,6 +3,7 @@ package dev.cenotaph.engines;
 import com.google.common.io.ByteStreams;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Verifier;
 import dev.cenotaph.protocol.Limits;
@@ -48,13 +49,8 @@ public interface RowEngine extends Closeable {
 
   void apply(List<Change> changes) throws IOException;
 
-  /** See {@link dev.cenotaph.participant.Engine#sweep}. */
-  long[] sweep(List<Target> targets, int limit) throws IOException;
-
-  /** See {@link dev.cenotaph.participant.Engine#stoppedShort}. */
-  default boolean stoppedShort(Target target) {
-    return false;
-  }
+  /** See {@link dev.cenotaph.participant.Engine#step}. */
+  List<Swept> sweep(List<Target> targets, int limit) throws IOException;
 
   /** Makes every change and sweep so far durable. */
   void flush() throws IOException;

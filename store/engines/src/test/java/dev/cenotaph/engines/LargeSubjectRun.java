@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.participant.ReadFilter;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -106,11 +107,12 @@ final class LargeSubjectRun {
   private void sweepNothing() throws IOException {
     List<Target> earlier = List.of(new Target("whale", 2), new Target("whale", 2));
     int sweeps = 0;
+    List<Swept> answers;
     do {
-      long[] removed = step("sweep", () -> engine.sweep(earlier, 100));
-      assertThat(removed).containsOnly(0);
+      answers = step("sweep", () -> engine.sweep(earlier, 100));
+      assertThat(Swept.rows(answers)).containsOnly(0);
       assertThat(++sweeps).isLessThan(3 + rows / WorkBudget.STEP_ROWS);
-    } while (engine.stoppedShort(earlier.get(0)));
+    } while (!answers.get(0).isDone());
   }
 
   private void deleteEveryRow() throws IOException {

@@ -15,6 +15,7 @@ import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,8 +63,8 @@ public final class AppendLogEngine implements RowEngine {
   }
 
   @Override
-  public long[] sweep(List<Target> targets, int limit) throws IOException {
-    return segments.writing(() -> sweeper.sweep(targets, limit));
+  public List<Swept> sweep(List<Target> targets, int limit) throws IOException {
+    return Swept.ofCounts(segments.writing(() -> sweeper.sweep(targets, limit)), limit);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.cenotaph.engines.WriteBehind;
 import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 
 /**
  * Blobs' bytes in {@link Packs}, and their rows in a key-value index. A large blob has a file to
@@ -66,15 +66,10 @@ public final class BlobEngine implements RowEngine {
   }
 
   @Override
-  public long[] sweep(List<Target> targets, int limit) throws IOException {
-    long[] removed = indexedPacks.inTurn(() -> index.sweep(targets, limit));
-    reclaimer.removed(LongStream.of(removed).sum());
-    return removed;
-  }
-
-  @Override
-  public boolean stoppedShort(Target target) {
-    return index.stoppedShort(target);
+  public List<Swept> sweep(List<Target> targets, int limit) throws IOException {
+    List<Swept> answers = indexedPacks.inTurn(() -> index.sweep(targets, limit));
+    reclaimer.removed(answers.stream().mapToLong(Swept::removed).sum());
+    return answers;
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,13 +55,8 @@ public final class KeyValueEngine implements RowEngine {
   }
 
   @Override
-  public long[] sweep(List<Target> targets, int limit) throws IOException {
+  public List<Swept> sweep(List<Target> targets, int limit) throws IOException {
     return reading(subjectsOf(targets), () -> sweeper.sweep(targets, limit));
-  }
-
-  @Override
-  public boolean stoppedShort(Target target) {
-    return sweeper.isUnfinished(target);
   }
 
   @Override

@@ -1,11 +1,13 @@
 package dev.cenotaph.engines.kv;
 
 import dev.cenotaph.engines.WorkBudget;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -58,7 +60,7 @@ public final class Sweeper {
     }
   }
 
-  public long[] sweep(List<Target> targets, int limit) throws RocksDBException {
+  public List<Swept> sweep(List<Target> targets, int limit) throws RocksDBException {
     long[] removed = new long[targets.size()];
     Map<String, Bookmark> reached = new HashMap<>();
     Map<String, Long> sweptThrough = new HashMap<>();
@@ -85,12 +87,13 @@ public final class Sweeper {
       bookmarks.clear();
     }
     bookmarks.putAll(reached);
-    return removed;
-  }
-
-  /** Whether the sweep that has just returned may have left entries of this target. */
-  public boolean isUnfinished(Target target) {
-    return bookmarks.containsKey(target.subject());
+    return IntStream.range(0, removed.length)
+        .mapToObj(
+            i ->
+                bookmarks.containsKey(targets.get(i).subject())
+                    ? Swept.more(removed[i])
+                    : Swept.ofCount(removed[i], limit))
+        .toList();
   }
 
   /** The limit bounds the entries that go, and {@code sparing} those that stay. */

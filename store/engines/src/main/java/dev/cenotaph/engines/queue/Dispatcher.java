@@ -11,6 +11,7 @@ import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.engines.kv.Rocks;
 import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.engines.kv.Sweeper;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -157,12 +158,8 @@ final class Dispatcher {
     return found;
   }
 
-  long[] sweep(List<Target> targets, int limit) throws RocksDBException {
+  List<Swept> sweep(List<Target> targets, int limit) throws RocksDBException {
     return sweeper.sweep(targets, limit);
-  }
-
-  boolean isUnfinished(Target target) {
-    return sweeper.isUnfinished(target);
   }
 
   /** Deletes a job, whether or not the index has it. */

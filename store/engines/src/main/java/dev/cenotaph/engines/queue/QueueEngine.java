@@ -20,6 +20,7 @@ import dev.cenotaph.engines.kv.RowKeys;
 import dev.cenotaph.engines.kv.Scanner;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,13 +84,8 @@ public final class QueueEngine implements JobQueue {
   }
 
   @Override
-  public long[] sweep(List<Target> targets, int limit) throws IOException {
+  public List<Swept> sweep(List<Target> targets, int limit) throws IOException {
     return rocks.call(() -> dispatcher.sweep(targets, limit));
-  }
-
-  @Override
-  public boolean stoppedShort(Target target) {
-    return dispatcher.isUnfinished(target);
   }
 
   @Override

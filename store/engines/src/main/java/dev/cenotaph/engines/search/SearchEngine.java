@@ -2,6 +2,7 @@ package dev.cenotaph.engines.search;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Streams;
 import dev.cenotaph.engines.Change;
 import dev.cenotaph.engines.Page;
 import dev.cenotaph.engines.Purge;
@@ -12,6 +13,7 @@ import dev.cenotaph.engines.kv.KeyValueEngine;
 import dev.cenotaph.engines.kv.PageBuilder;
 import dev.cenotaph.participant.ReadFilter;
 import dev.cenotaph.participant.RowScan;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
@@ -35,9 +37,6 @@ public final class SearchEngine implements TextSearch {
   private final KeyValueEngine rows;
   private final TextIndex index;
 
-  /** The targets of the last sweep whose documents were too many for it. */
-  private Set<Target> documentsLeft = Set.of();
-
   public SearchEngine(Path folder) throws IOException {
     rows = new KeyValueEngine(folder.resolve(ROWS));
     try {
@@ -55,16 +54,15 @@ public final class SearchEngine implements TextSearch {
   }
 
   @Override
-  public long[] sweep(List<Target> targets, int limit) throws IOException {
+  public List<Swept> sweep(List<Target> targets, int limit) throws IOException {
     // Each visit to the index passes the documents that earlier ones deleted, so it takes many.
     int documents = Math.max(limit, WorkBudget.STEP_ROWS / Math.max(1, targets.size()));
-    documentsLeft = index.sweep(targets, documents);
-    return rows.sweep(targets, limit);
-  }
-
-  @Override
-  public boolean stoppedShort(Target target) {
-    return documentsLeft.contains(target) || rows.stoppedShort(target);
+    Set<Target> documentsLeft = index.sweep(targets, documents);
+    return Streams.zip(
+            targets.stream(),
+            rows.sweep(targets, limit).stream(),
+            (target, swept) -> documentsLeft.contains(target) ? Swept.more(swept.removed()) : swept)
+        .toList();
   }
 
   @Override

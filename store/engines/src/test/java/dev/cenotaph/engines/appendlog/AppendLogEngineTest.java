@@ -16,6 +16,7 @@ import dev.cenotaph.engines.Room;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
@@ -141,7 +142,7 @@ class AppendLogEngineTest extends RowEngineContract {
     try (RowEngine log = new AppendLogEngine(root, 5000)) {
       assertThat(readAll(700, at -> log.list("whale", at, 700, SHOW_ALL))).hasSize(12_000);
       for (int chunk = 0; chunk < 12; chunk++) {
-        assertThat(log.sweep(everyRowOf("whale"), 1000)).containsExactly(1000);
+        assertThat(Swept.rows(log.sweep(everyRowOf("whale"), 1000))).containsExactly(1000);
       }
       assertThat(log.verifier().count(everyRowOf("whale"))).containsExactly(0);
       List<Target> others =

@@ -21,6 +21,7 @@ import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.engines.WorkBudget;
 import dev.cenotaph.engines.queue.QueueEngine;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import dev.cenotaph.participant.Throttle;
 import java.io.IOException;
@@ -90,7 +91,7 @@ class KeyValueEngineTest extends RowEngineContract {
       engine.apply(changes.subList(3000, 5000));
       long removed = 0;
       for (long chunk = 1000; chunk == 1000; removed += chunk) {
-        chunk = engine.sweep(List.of(new Target("ann", 2)), 1000)[0];
+        chunk = engine.sweep(List.of(new Target("ann", 2)), 1000).get(0).removed();
       }
       assertThat(removed).isEqualTo(5000 - kept.size());
       engine.flush();
@@ -110,7 +111,7 @@ class KeyValueEngineTest extends RowEngineContract {
       engine.sweep(everyRowOf("ann"), 1);
       engine.apply(List.of(put(3, "ann", 1, "a", "")));
 
-      assertThat(engine.sweep(everyRowOf("ann"), 10)).containsExactly(2);
+      assertThat(Swept.rows(engine.sweep(everyRowOf("ann"), 10))).containsExactly(2);
     }
   }
 
@@ -120,7 +121,7 @@ class KeyValueEngineTest extends RowEngineContract {
       engine.apply(List.of(put(1, "ann", 1, "m", ""), put(2, "ann", 3, "a", "")));
       engine.sweep(List.of(new Target("ann", 2)), 1);
 
-      assertThat(engine.sweep(everyRowOf("ann"), 10)).containsExactly(1);
+      assertThat(Swept.rows(engine.sweep(everyRowOf("ann"), 10))).containsExactly(1);
     }
   }
 
@@ -129,7 +130,7 @@ class KeyValueEngineTest extends RowEngineContract {
     try (RowEngine engine = open(data)) {
       engine.apply(List.of(put(1, "ann", 1, "a", ""), put(2, "ann", 3, "b", "")));
 
-      assertThat(engine.sweep(List.of(new Target("ann", 2), new Target("ann", 4)), 10))
+      assertThat(Swept.rows(engine.sweep(List.of(new Target("ann", 2), new Target("ann", 4)), 10)))
           .containsExactly(1, 1);
     }
   }

@@ -13,6 +13,7 @@ import dev.cenotaph.engines.JobQueue;
 import dev.cenotaph.engines.RowEngineContract;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.WorkBudget;
+import dev.cenotaph.participant.Swept;
 import dev.cenotaph.participant.Target;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -152,7 +153,7 @@ class QueueEngineTest extends RowEngineContract {
       assertThat(take(queue, 1)).containsExactly(2L);
       assertThat(queue.verifier().count(everyRowOf("ann"))).containsExactly(3);
 
-      assertThat(queue.sweep(everyRowOf("ann"), 10)).containsExactly(3);
+      assertThat(Swept.rows(queue.sweep(everyRowOf("ann"), 10))).containsExactly(3);
 
       queue.apply(List.of(new Change.Ack(5, 2)));
       nowNanos += VISIBILITY.toNanos();
