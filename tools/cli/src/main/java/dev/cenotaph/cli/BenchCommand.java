@@ -41,6 +41,7 @@ import picocli.CommandLine.Spec;
       "Run a workload's traffic and faults, and check what clients saw against every promise.",
       "Prints a JSON report as its last line, and exits with 1 on any violation or if it gives up."
     },
+    subcommands = HubBenchCommand.class,
     sortOptions = false,
     footerHeading = "%nExamples:%n",
     footer = {
