@@ -1,0 +1,133 @@
+package dev.cenotaph.gate;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks whichever hub answers about one store's writes and reads. No answer may be kept for a later
+ * write or read. Thread-safe, so one serves a whole process.
+ */
+public final class HubGate {
+  /** The most writes and reads in one call. */
+  public static final int MOST_PER_CALL = 10_000;
+
+  private static final int LONGEST_ID = 128;
+
+  /** A write under the generation that its work began with. */
+  public record Write(String subject, long generation) {
+    public Write {
+      checkSubject(subject);
+      if (generation < 0) {
+        throw new IllegalArgumentException("A generation cannot be negative");
+      }
+    }
+  }
+
+  /**
+   * The gate's word on one write.
+   *
+   * @param reason null if it is accepted
+   * @param undated whether rows under a lower guard may be the live subject's
+   */
+  public record Verdict(
+      boolean accepted, @Nullable String reason, long expectedGeneration, boolean undated) {
+    /** Whether the write was refused only because the hub could not tell, and may pass later. */
+    public boolean undecided() {
+      return "unverified".equals(reason) || "audit_pending".equals(reason);
+    }
+  }
+
+  /** Where a subject stands. */
+  public record Reading(long generation, boolean erased, boolean undated) {}
+
+  /**
+   * One verdict for each write and one reading for each read, in order.
+   *
+   * @param stamp for a store that works in the background, the authority's time before the
+   *     verdicts. It is 0 for other stores.
+   * @param closed for such a store, how far the hub has seen late writes refused
+   */
+  public record Answer(List<Verdict> writes, List<Reading> reads, long stamp, String closed) {}
+
+  private final String path;
+  private final Hubs hubs;
+  private final BlockingQueue<Write> unanswered = new LinkedBlockingQueue<>(MOST_PER_CALL);
+
+  /** It trusts the JVM's certificate authorities, and gives up on a call after 30 s. */
+  public HubGate(String store, List<URI> hubs, String token) {
+    this(store, hubs, token, null, Duration.ofSeconds(30));
+  }
+
+  /**
+   * A gate with its own trust and patience.
+   *
+   * @param token a writer's
+   * @param caPem the cluster's certificate authority, or null for the JVM's own
+   */
+  public HubGate(
+      String store, List<URI> hubs, String token, @Nullable String caPem, Duration timeout) {
+    if (!store.matches("[a-z0-9-]+")) {
+      throw new IllegalArgumentException(
+          "A store's name has lower-case letters, digits and hyphens");
+    }
+    path = "/v1/stores/" + store + "/gate";
+    this.hubs = new Hubs(hubs, token, caPem, timeout);
+  }
+
+  /**
+   * Judges up to {@link #MOST_PER_CALL} writes and reads behind one barrier. If no hub answers, the
+   * writes wait in memory for their audit events.
+   *
+   * @throws GateException if there is no verdict
+   */
+  public Answer judge(List<Write> writes, List<String> reads) {
+    reads.forEach(HubGate::checkSubject);
+    Answer answer;
+    try {
+      answer = GateJson.answer(hubs.call(path, GateJson.request(writes, reads)));
+    } catch (GateException e) {
+      if (e.temporary()) {
+        writes.forEach(unanswered::offer);
+      }
+      throw e;
+    }
+    if (answer.writes.size() != writes.size() || answer.reads.size() != reads.size()) {
+      throw new GateException(503, "The gate did not answer for every subject");
+    }
+    handIn();
+    return answer;
+  }
+
+  private void handIn() {
+    List<Write> late = new ArrayList<>();
+    if (unanswered.drainTo(late, MOST_PER_CALL) > 0) {
+      try {
+        hubs.once(path + "?unanswered=true", GateJson.request(late, List.of()));
+      } catch (GateException e) {
+        late.forEach(unanswered::offer);
+      }
+    }
+  }
+
+  /** Whether this is 1 to 128 printable ASCII characters with no space. */
+  public static boolean isSubject(String id) {
+    for (int i = 0; i < id.length(); i++) {
+      if (id.charAt(i) <= ' ' || id.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return !id.isEmpty() && id.length() <= LONGEST_ID;
+  }
+
+  private static void checkSubject(String id) {
+    if (!isSubject(id)) {
+      throw new IllegalArgumentException(
+          "A subject id must be 1 to 128 printable ASCII characters with no space");
+    }
+  }
+}
