@@ -17,6 +17,7 @@
     <module>api/messages</module>
     <module>api/protocol</module>
     <module>api/client</module>
+    <module>api/gate</module>
     <module>api/proof</module>
     <module>api/store</module>
     <module>api/contract</module>
@@ -49,6 +50,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <formatter.version>1.28.0</formatter.version>
     <grpc.version>1.86.0</grpc.version>
+    <kafka.version>4.4.0</kafka.version>
     <lucene.version>9.12.3</lucene.version>
     <micrometer.version>1.18.1</micrometer.version>
     <protobuf.version>4.37.1</protobuf.version>
@@ -109,6 +111,11 @@
         <version>2.59.7</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>${kafka.version}</version>
       </dependency>
       <!-- The hubs' HTTP client and Javalin's server must be of one release. -->
       <dependency>
@@ -485,6 +492,35 @@
                     <arg>--should-stop=ifError=FLOW</arg>
                     <arg>${errorprone} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- A hub's connector under connectors/ ships with its libraries, on a class path of its own. -->
+    <profile>
+      <id>connector</id>
+      <activation>
+        <file>
+          <exists>src/main/resources/META-INF/services/dev.cenotaph.hub.connector.Connector</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>libraries</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
                 </configuration>
               </execution>
             </executions>

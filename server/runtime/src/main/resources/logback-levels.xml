@@ -6,4 +6,6 @@
   <logger name="org.apache.ratis.grpc" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
   <!-- It prints a stack trace for each answer to a caller that has given up. -->
   <logger name="io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
+  <!-- It warns at every attempt to reach a broker. The connector reports failures itself. -->
+  <logger name="org.apache.kafka" level="${CENOTAPH_LIBRARY_LOG:-ERROR}"/>
 </included>

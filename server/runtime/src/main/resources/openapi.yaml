@@ -1095,8 +1095,9 @@ paths:
               additionalProperties: false
               properties:
                 kind: {type: string, description: "The name of the hubs' connector, such as service"}
-                level: {type: string, enum: [fenced, counted, attested]}
+                level: {type: string, enum: [fenced, sealed, counted, attested]}
                 directory: {type: boolean, description: This fenced store tells which subjects have an identifier}
+                check: {type: boolean, description: "Have a hub try its file first. A topic or a table that cannot be covered is then a 409"}
                 needs: {type: array, items: {type: string}, description: The kinds of identifier that this attested store is given}
       responses:
         "201": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
@@ -1117,7 +1118,7 @@ paths:
               required: [level]
               additionalProperties: false
               properties:
-                level: {type: string, enum: [fenced, counted, attested]}
+                level: {type: string, enum: [fenced, sealed, counted, attested]}
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -2227,7 +2228,7 @@ components:
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
         state: {type: string, enum: [partial, settled, complete, held, waiting, cancelled]}
-        weaker_stores: {type: array, items: {type: string}, description: "Counted and attested stores that have confirmed. With any, the erasure is at best settled."}
+        weaker_stores: {type: array, items: {type: string}, description: "Sealed, counted and attested stores that have confirmed. With any, the erasure is at best settled."}
         pending_stores: {type: array, items: {type: string}}
         pending_nodes: {type: array, items: {type: string}, description: "The nodes whose copies have not confirmed"}
         stores: {type: object, additionalProperties: {$ref: "#/components/schemas/Progress"}}
@@ -2348,8 +2349,9 @@ components:
         retired: {type: boolean}
         rows_kept: {type: integer, description: "While there are any, verified_at is null"}
         stored_as: {type: array, items: {type: string}, description: "Other spellings of the id that have rows here, and hold the erasure up"}
-        level: {type: string, enum: [fenced, counted, attested], description: "Below fenced, verified_at is when the store gave its weaker evidence"}
+        level: {type: string, enum: [fenced, sealed, counted, attested], description: "Below fenced, verified_at is when the store gave its weaker evidence"}
         waiting: {type: boolean, description: "The store is at work, and is asked again at retry_at"}
+        waiting_for: {type: string, description: Why a store that works in the background has yet to confirm}
         not_checked: {type: boolean, description: "The store was not asked, because the subject was reopened or had no identifier to ask by"}
         reference: {type: [string, "null"], description: An attestation's}
         attested_by: {type: [string, "null"], description: Null if the store gave the reference itself}
@@ -2362,7 +2364,7 @@ components:
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
         state: {type: string, enum: [partial, settled, complete, held, waiting, cancelled]}
-        weaker_stores: {type: array, items: {type: string}, description: "Counted and attested stores that have confirmed. With any, the erasure is at best settled."}
+        weaker_stores: {type: array, items: {type: string}, description: "Sealed, counted and attested stores that have confirmed. With any, the erasure is at best settled."}
         pending_stores: {type: array, items: {type: string}}
         requested_by: {type: string}
         requested_at: {type: [string, "null"], format: date-time}
@@ -2522,7 +2524,7 @@ components:
       required: [kind, name, detail, may_hold_erased_rows]
       additionalProperties: false
       properties:
-        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following, writes_lost, damaged_rows, disk_full, failed_call]}
+        kind: {type: string, enum: [unclassified_table, broken_fence, copy, unnameable_owner, undated_rows, not_following, writes_lost, damaged_rows, disk_full, failed_call, not_covered]}
         name: {type: string}
         detail: {type: string}
         may_hold_erased_rows: {type: boolean}
@@ -2533,6 +2535,7 @@ components:
       properties:
         as_of: {type: [string, "null"], format: date-time}
         tables: {type: array, items: {$ref: "#/components/schemas/CoveredTable"}}
+        evidence: {type: string, description: "What the confirmation proves and rests on, in the connector's words"}
     CoveredTable:
       type: object
       required: [table, rule, direct, via]
@@ -2610,7 +2613,7 @@ components:
         longest_lease_ms: {type: [integer, "null"], description: The longest lease that a copy has ever claimed}
         name: {type: string}
         kind: {type: [string, "null"]}
-        level: {type: string, enum: [fenced, counted, attested], description: Only for a store that the hubs serve}
+        level: {type: string, enum: [fenced, sealed, counted, attested], description: Only for a store that the hubs serve}
         directory: {type: boolean}
         needs: {type: array, items: {type: string}}
         hub: {type: string, description: "The hub that sweeps it while that is up, if an operator has chosen one"}
@@ -2845,9 +2848,10 @@ components:
           additionalProperties:
             type: object
             properties:
-              status: {type: string, enum: [confirmed, counted, attested, not_checked, retained, retired_unconfirmed]}
-              level: {type: string, enum: [fenced, counted, attested]}
+              status: {type: string, enum: [confirmed, sealed, counted, attested, not_checked, retained, retired_unconfirmed]}
+              level: {type: string, enum: [fenced, sealed, counted, attested]}
               verified: {type: [object, "null"], description: Null unless the store counted zero behind its fence}
+              sealed: {type: object, description: When a store that fences only writes counted zero}
               counted: {type: [object, "null"], description: "When a store with no fence counted zero"}
               attested: {type: [object, "null"], description: "The attestation's time and reference, and the operator who gave it, if any"}
               coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}

@@ -124,6 +124,7 @@ function storeStatus(store) {
       badge("warn", store.lapses ? "◐ Rows came back" : "◐ Pending"),
       muted(some(store.pendingNodes)),
       store.waiting && muted("The store is at work."),
+      store.waiting_for && muted(`Waiting for ${store.waiting_for}.`),
       store.paused && badge("hold", "Sweeps paused"),
     ];
   if (store.rows_kept > 0) return badge("hold", `Keeps ${count(store.rows_kept, "row")}`);
@@ -136,6 +137,7 @@ function storeStatus(store) {
 /** @param {StoreLine} store */
 function weakerEvidence({ level, not_checked, reference, attested_by }) {
   if (not_checked) return badge("warn", "Not checked");
+  if (level === "sealed") return badge("plain", "Counted empty, only writes fenced");
   return level === "counted"
     ? badge("plain", "Counted empty, no fence")
     : [

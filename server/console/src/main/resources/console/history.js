@@ -66,7 +66,7 @@ export function timeline(erasure, trail) {
 /** @param {Erasure["stores"][string]} store */
 function evidence({ level, not_checked }) {
   if (not_checked) return "Not checked";
-  if (level === "counted") return "Counted empty";
+  if (level === "counted" || level === "sealed") return "Counted empty";
   return level === "attested" ? "Attested" : "Verified empty";
 }
 

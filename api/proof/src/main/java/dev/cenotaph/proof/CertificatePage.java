@@ -116,6 +116,7 @@ public final class CertificatePage {
   private static String whyUnverified(JsonNode store) {
     return switch (store.path("status").asText()) {
       case "retained" -> "NO: ROWS ARE KEPT";
+      case "sealed" -> "COUNTED, WITH READS NOT FENCED";
       case "counted" -> "COUNTED, WITH NO FENCE";
       case "attested" -> "NO: ONLY ATTESTED";
       case "not_checked" -> "NOT CHECKED";

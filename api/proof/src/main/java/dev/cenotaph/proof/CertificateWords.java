@@ -116,6 +116,11 @@ public record CertificateWords(JsonNode certificate) {
   }
 
   private static String weaker(String name, JsonNode store) {
+    if (store.hasNonNull("sealed")) {
+      return say(
+          "%s counted zero rows at %s, and keeps later writes out. But it showed the rows until they were removed, and a restore would show them again for a time.",
+          name, store.at("/sealed/at"));
+    }
     if (store.hasNonNull("counted")) {
       return say(
           "%s counted zero rows at %s, but has no fence to keep later writes out.",
@@ -227,7 +232,7 @@ public record CertificateWords(JsonNode certificate) {
     return events;
   }
 
-  /** For each store that names its tables, a line for each rule. */
+  /** For each store that names its tables, a line for each rule, and its own words. */
   public List<String> coverage() {
     List<String> lines = new ArrayList<>();
     for (Map.Entry<String, JsonNode> store : certificate.path("stores").properties()) {
@@ -246,6 +251,9 @@ public record CertificateWords(JsonNode certificate) {
                   say(
                       "Rule %s in %s, as of %s: %s.",
                       rule, store.getKey(), coverage.path("as_of"), String.join(", ", tables))));
+      if (coverage.hasNonNull("evidence")) {
+        lines.add(say("What %s proved: %s", store.getKey(), coverage.path("evidence")));
+      }
     }
     return lines;
   }

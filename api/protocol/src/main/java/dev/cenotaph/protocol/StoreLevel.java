@@ -12,6 +12,10 @@ public enum StoreLevel {
   ATTESTED,
   /** It counted zero rows at one moment, and nothing keeps later writes out. */
   COUNTED,
+  /**
+   * It counted zero rows behind a fence on writes, but shows erased rows until they are removed.
+   */
+  SEALED,
   /** It counted zero rows behind the fence. */
   FENCED;
 
@@ -22,7 +26,9 @@ public enum StoreLevel {
   public static StoreLevel parse(@Nullable String text) {
     return find(text)
         .orElseThrow(
-            () -> new IllegalArgumentException("The level must be fenced, counted or attested"));
+            () ->
+                new IllegalArgumentException(
+                    "The level must be fenced, sealed, counted or attested"));
   }
 
   /** A store with nodes of its own has an empty {@code Hosting}, and is fenced. */

@@ -50,6 +50,15 @@ public interface RowScan {
    */
   long remove(List<Row> rows) throws IOException;
 
+  /**
+   * Whether a pass should begin now. It is asked often, on the gate's loop, and must not block.
+   *
+   * @param scheduled whether the store's schedule or a lapse calls for one
+   */
+  default boolean wantsPass(boolean scheduled) {
+    return scheduled;
+  }
+
   /** A replacement for {@link #remove}; see {@link #removingBy}. */
   interface Remover {
     long remove(List<Row> rows) throws IOException;

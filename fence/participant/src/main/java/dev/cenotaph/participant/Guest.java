@@ -1,6 +1,7 @@
 package dev.cenotaph.participant;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.StoreCalls;
@@ -39,6 +40,14 @@ public interface Guest {
    */
   default boolean keepsNewerRows() {
     return false;
+  }
+
+  /** The start is committed, and the authority has these confirmations on record. */
+  default void begin(Positions confirmed) {}
+
+  /** The last fence that its saga may take for now. It must not block. */
+  default long horizon() {
+    return Long.MAX_VALUE;
   }
 
   /** Gives it the way to announce its calls, before the first sweep. */

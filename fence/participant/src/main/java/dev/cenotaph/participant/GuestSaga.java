@@ -205,7 +205,8 @@ public final class GuestSaga {
     tools.counts().opened();
     work = CopySaga.resume(node, env, setting, own, record);
     history.begin(work.receipts());
-    work.saga().limit(host::horizon, host.backlogs);
+    work.saga().limit(() -> Math.min(host.horizon(), guest.horizon()), host.backlogs);
+    guest.begin(ProgressMark.withoutAny(confirmed));
     tick();
   }
 

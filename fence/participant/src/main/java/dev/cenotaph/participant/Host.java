@@ -36,6 +36,7 @@ public final class Host {
   private Consumer<Directives> listener = directives -> {};
   private Directives directives = Directives.getDefaultInstance();
   private volatile long horizon;
+  private volatile StampClock stamps = StampClock.NONE;
   private boolean serving;
   private long ticks;
 
@@ -60,6 +61,11 @@ public final class Host {
   /** How far a majority of the authority is known to have applied the log. Any thread may call. */
   public long horizon() {
     return horizon;
+  }
+
+  /** Any thread may call. */
+  public StampClock stamps() {
+    return stamps;
   }
 
   /** Sets who hears the node's directives. They are heard before any request passes under them. */
@@ -125,6 +131,7 @@ public final class Host {
       boolean news = newOrders || applied > horizon || nowServing != serving;
       serving = nowServing;
       horizon = Math.max(horizon, applied);
+      stamps = node.barrier.stamps();
       if (newOrders) {
         directives = node.barrier.directives();
         listener.accept(directives);

@@ -3,12 +3,14 @@ package dev.cenotaph.hub;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Ascii;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Exchange;
 import dev.cenotaph.http.Problem;
 import dev.cenotaph.http.Routes;
+import dev.cenotaph.hub.connector.FencePoint;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.GateClosedException;
 import dev.cenotaph.protocol.Generations;
@@ -31,7 +33,13 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
 
   record Reading(long generation, boolean erased, boolean undated) {}
 
-  record Answer(List<GateCall.Verdict> writes, List<Reading> reads) {}
+  /** Only a store that works in the background has the last two. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Answer(
+      List<GateCall.Verdict> writes,
+      List<Reading> reads,
+      @Nullable Long stamp,
+      @Nullable String closed) {}
 
   void addTo(Routes routes) {
     routes.explain(
@@ -63,7 +71,23 @@ record GateRoute(Tenants tenants, Gate gate, FenceLog fences) {
         writes.size() + reads.size() <= Limits.SUBJECTS_PER_CALL,
         "A call takes at most %s writes and reads",
         Limits.SUBJECTS_PER_CALL);
-    answer(context, tenant -> tenant.judge(writes).thenCombine(read(tenant, reads), Answer::new));
+    answer(context, tenant -> judge(tenant, writes, reads));
+  }
+
+  /** The stamp is taken first, since it must not be later than the fences that judge the writes. */
+  private CompletableFuture<Answer> judge(
+      Tenant tenant, List<GateCall.Asked> writes, List<String> reads) {
+    Long stamp = tenant.background().map(store -> store.host().stamps().stampMs()).orElse(null);
+    String closed =
+        tenant
+            .background()
+            .map(store -> store.closed().orElse(FencePoint.START).toString())
+            .orElse(null);
+    return tenant
+        .judge(writes)
+        .thenCombine(
+            read(tenant, reads),
+            (verdicts, readings) -> new Answer(verdicts, readings, stamp, closed));
   }
 
   /** Answers an app's call for the store that its path names. */

@@ -13,7 +13,6 @@ import dev.cenotaph.core.ThreadLoop;
 import dev.cenotaph.http.HttpServer;
 import dev.cenotaph.http.Node;
 import dev.cenotaph.http.NodeProcess;
-import dev.cenotaph.hub.connector.Connector;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.participant.LiveParticipant;
 import dev.cenotaph.participant.Participant;
@@ -27,7 +26,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +49,7 @@ public final class HubMain {
     PrivateFiles.restrict(stores);
 
     Closer parts = Closer.create();
-    StoreFiles files = new StoreFiles(config.name(), stores, ServiceLoader.load(Connector.class));
+    StoreFiles files = new StoreFiles(config.name(), stores, Connectors.installed());
     parts.register(files::close);
     Peers peers = new Peers(config);
     parts.register(peers::close);
@@ -74,7 +72,9 @@ public final class HubMain {
     Executor threads =
         Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("store-%d").setDaemon(true).build());
-    var commons = new Tenant.Commons(config.cluster().id(), participant.host(), files, threads);
+    var commons =
+        new Tenant.Commons(
+            config.cluster().id(), participant.host(), participant.gate(), files, threads);
     Tenants tenants = new Tenants(commons, participant, peers);
     Gauge.builder(
             "cenotaph.hub.stores.swept",
@@ -104,6 +104,7 @@ public final class HubMain {
               var downloads = new DownloadRoute(gate, config.self().http());
               downloads.addTo(routes);
               new ObjectRoutes(gate, downloads).addTo(routes);
+              new ConnectorRoutes(tenants, files.backgroundKinds(), threads).addTo(routes);
               new StatusRoute(participant, tenants).addTo(routes);
             });
     parts.register(http::close);

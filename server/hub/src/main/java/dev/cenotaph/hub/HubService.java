@@ -1,12 +1,16 @@
 package dev.cenotaph.hub;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Throwables;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.ClusterMap;
 import dev.cenotaph.protocol.config.Role;
+import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.rpc.UnaryCalls;
 import dev.cenotaph.protocol.v1.CountReply;
@@ -14,6 +18,7 @@ import dev.cenotaph.protocol.v1.HostedLevel;
 import dev.cenotaph.protocol.v1.HostedName;
 import dev.cenotaph.protocol.v1.HostedPart;
 import dev.cenotaph.protocol.v1.HostedRead;
+import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.HubDone;
 import dev.cenotaph.protocol.v1.HubGrpc;
 import dev.cenotaph.protocol.v1.HubReach;
@@ -41,7 +46,13 @@ final class HubService extends HubGrpc.HubImplBase {
   @Override
   public void list(HostedRead request, StreamObserver<RowPage> reply) {
     String subject = Ids.subject(request.getSubject());
-    answer(request.getStore(), reply, tenant -> tenant.reads().list(subject, request.getCursor()));
+    answer(
+        request.getStore(),
+        reply,
+        tenant ->
+            tenant.background().isPresent()
+                ? CompletableFuture.failedFuture(NoExport.offered())
+                : tenant.reads().list(subject, request.getCursor()));
   }
 
   @Override
@@ -56,7 +67,19 @@ final class HubService extends HubGrpc.HubImplBase {
   @Override
   public void count(HostedRead request, StreamObserver<CountReply> reply) {
     String subject = Ids.subject(request.getSubject());
-    answer(request.getStore(), reply, tenant -> tenant.reads().preview(subject));
+    answer(request.getStore(), reply, tenant -> preview(tenant, subject));
+  }
+
+  private static CompletableFuture<CountReply> preview(Tenant tenant, String subject) {
+    Background background = tenant.background().orElse(null);
+    return background == null
+        ? tenant.reads().preview(subject)
+        : CompletableFuture.supplyAsync(
+            () ->
+                CountReply.newBuilder()
+                    .setRows(Io.call(() -> background.rowsOfErased(subject)))
+                    .build(),
+            background.threads());
   }
 
   @Override
@@ -74,7 +97,16 @@ final class HubService extends HubGrpc.HubImplBase {
   @Override
   public void tryLevel(HostedLevel request, StreamObserver<HubDone> reply) {
     StoreLevel level = StoreLevel.parse(request.getLevel());
-    answer(request.getStore(), reply, tenant -> done(tenant.tryLevel(level)));
+    if (request.getJoiningKind().isEmpty()) {
+      answer(request.getStore(), reply, tenant -> done(tenant.tryLevel(level)));
+      return;
+    }
+    Callers.requireAuthority(cluster);
+    checkArgument(StoreSpec.isName(request.getStore()), "That is no store's name");
+    Hosting joining =
+        Hosting.newBuilder().setKind(request.getJoiningKind()).setLevel(level.text()).build();
+    UnaryCalls.answer(
+        done(tenants.tryJoin(request.getStore(), joining)), reply, HubService::statusOf);
   }
 
   @Override

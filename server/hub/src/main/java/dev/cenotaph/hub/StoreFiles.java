@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import dev.cenotaph.hub.connector.BackgroundStore;
 import dev.cenotaph.hub.connector.Connector;
 import dev.cenotaph.hub.connector.GuardedStore;
 import dev.cenotaph.hub.connector.ObjectStore;
@@ -47,7 +48,14 @@ final class StoreFiles implements AutoCloseable {
 
     /** Throws unless the store answers at the level for which it was opened. */
     void reach(StoreLevel level) throws StoreFailure {
-      if (level != StoreLevel.FENCED) {
+      if (store instanceof BackgroundStore background) {
+        Connectors.within(
+            background,
+            () -> {
+              background.check();
+              return background;
+            });
+      } else if (level != StoreLevel.FENCED) {
         as(UnfencedStore.class).needs();
       } else if (store instanceof ObjectStore objects) {
         objects.check();
@@ -79,23 +87,58 @@ final class StoreFiles implements AutoCloseable {
     this.connectors = Maps.uniqueIndex(connectors, Connector::kind);
   }
 
-  Opened open(String store, Hosting hosting) throws StoreFailure {
-    if (hosting.getKind().equals(Hubs.UNKNOWN_KIND)) {
-      throw new StoreFailure(
-          "a recovery found only its file; add it again with store add, or retire it");
+  boolean worksInBackground(String kind) {
+    return backgroundKinds().contains(kind);
+  }
+
+  List<String> backgroundKinds() {
+    return List.copyOf(Maps.filterValues(connectors, Connector::worksInBackground).keySet());
+  }
+
+  /** Other stores may join while they are down, and before the hubs have their files. */
+  void checkJoin(String store, Hosting hosting) throws StoreFailure {
+    Connector connector = connectorOf(hosting);
+    if (connector.worksInBackground()) {
+      StoreLevel level = StoreLevel.of(hosting);
+      ByteString settings = read(store + ".json");
+      try {
+        new Opened(build(connector, settings, level), connector.capabilities()).reach(level);
+      } catch (IllegalArgumentException e) {
+        throw new StoreFailure("its settings are invalid: " + e.getMessage());
+      }
     }
+  }
+
+  private Connector connectorOf(Hosting hosting) throws StoreFailure {
     Connector connector = connectors.get(hosting.getKind());
     if (connector == null || !connector.capabilities().levels().contains(hosting.getLevel())) {
       throw new StoreFailure(
           hub + " has no connector for a " + hosting.getLevel() + " " + hosting.getKind());
     }
+    return connector;
+  }
+
+  private ReadableStore build(Connector connector, ByteString settings, StoreLevel level) {
+    return Connectors.within(
+        connector, () -> connector.open(settings.toByteArray(), level, everyFile));
+  }
+
+  Opened open(String store, Hosting hosting) throws StoreFailure {
+    if (hosting.getKind().equals(Hubs.UNKNOWN_KIND)) {
+      throw new StoreFailure(
+          "a recovery found only its file; add it again with store add, or retire it");
+    }
+    Connector connector = connectorOf(hosting);
     ByteString settings = connector.takesSettings() ? read(store + ".json") : ByteString.EMPTY;
     String key = store + "/" + hosting.getLevel();
-    Known now = known.get(key);
-    if (now == null || !now.settings.equals(settings)) {
-      now = new Known(settings, parse(store, connector, settings, StoreLevel.of(hosting)));
-      known.put(key, now);
-    }
+    Known now =
+        known.compute(
+            key,
+            (same, last) ->
+                last != null && last.settings.equals(settings)
+                    ? last
+                    : new Known(
+                        settings, parse(store, connector, settings, StoreLevel.of(hosting))));
     if (now.opened == null) {
       throw new StoreFailure(hub + " has an invalid " + store + ".json; see its log");
     }
@@ -127,9 +170,11 @@ final class StoreFiles implements AutoCloseable {
   private @Nullable Opened parse(
       String store, Connector connector, ByteString settings, StoreLevel level) {
     try {
-      ReadableStore opened = connector.open(settings.toByteArray(), level, everyFile);
+      ReadableStore opened = build(connector, settings, level);
       return new Opened(
-          connector.hasDeadlines() ? opened : Deadline.on(opened, longestCall),
+          connector.hasDeadlines() || connector.worksInBackground()
+              ? opened
+              : Deadline.on(opened, longestCall),
           connector.capabilities());
     } catch (IllegalArgumentException e) {
       LOG.error("{}.json is invalid: {}", store, e.getMessage());

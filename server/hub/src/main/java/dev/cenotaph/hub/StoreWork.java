@@ -1,5 +1,6 @@
 package dev.cenotaph.hub;
 
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
 import dev.cenotaph.participant.RemoteEngine;
@@ -17,6 +18,17 @@ interface StoreWork extends RemoteEngine, Verifier {
 
   /** Null if the store cannot be patrolled. */
   @Nullable RowScan patrol();
+
+  /** The incarnation has started, and the authority has these confirmations on record. */
+  default void begin(Positions confirmed) {}
+
+  /** The incarnation is over. It does not block. */
+  default void end() {}
+
+  /** The last fence that the store can confirm for now. It does not block. */
+  default long horizon() {
+    return Long.MAX_VALUE;
+  }
 
   default void announceWith(Guest.Announcer announcer) {}
 }

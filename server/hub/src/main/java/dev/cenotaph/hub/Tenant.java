@@ -2,6 +2,7 @@ package dev.cenotaph.hub;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.GuestSaga;
 import dev.cenotaph.participant.Host;
 import dev.cenotaph.participant.Identity;
@@ -39,9 +40,14 @@ final class Tenant {
 
   /** What a hub's stores share. {@code threads} never makes a task wait. */
   record Commons(
-      String clusterId, Host host, StoreFiles files, Executor threads, Map<String, Loop> loops) {
-    Commons(String clusterId, Host host, StoreFiles files, Executor threads) {
-      this(clusterId, host, files, threads, new ConcurrentHashMap<>());
+      String clusterId,
+      Host host,
+      Gate gate,
+      StoreFiles files,
+      Executor threads,
+      Map<String, Loop> loops) {
+    Commons(String clusterId, Host host, Gate gate, StoreFiles files, Executor threads) {
+      this(clusterId, host, gate, files, threads, new ConcurrentHashMap<>());
     }
 
     /** A store keeps its loops for good, so it holds few threads, and its calls stay in order. */
@@ -64,6 +70,7 @@ final class Tenant {
   private final StoreReads reads;
   private final ObjectCalls objects;
   private final MarkedStore.Opener directory;
+  private final @Nullable Background background;
   private volatile HostedStore listed;
 
   private volatile @Nullable String trouble;
@@ -109,11 +116,18 @@ final class Tenant {
             this::loop);
     objects = new ObjectCalls(opener, this::judge, commons.threads);
     nextTakeAt = nanos.getAsLong();
+    background =
+        commons.files.worksInBackground(listed.getHosting().getKind())
+            ? new Background(this, commons, opener, listed.getName())
+            : null;
+    background().ifPresent(Background::start);
   }
 
+  /** No write to a store that works in the background deletes an older row. */
   private boolean undecided(GateCall.Asked write) {
     return write.writer() == UndatedRows.Writer.HAS_REFUSED
-        || (write.generation() > Generations.FIRST
+        || (background == null
+            && write.generation() > Generations.FIRST
             && undated.holdBack(write.subject(), write.writer()));
   }
 
@@ -138,6 +152,10 @@ final class Tenant {
     GateCall call = new GateCall(writes, undated::possible);
     gate.accept(call);
     return call.judged();
+  }
+
+  Optional<Background> background() {
+    return Optional.ofNullable(background);
   }
 
   UndatedRows undated() {
@@ -206,9 +224,19 @@ final class Tenant {
     }
   }
 
-  void end() {
+  /** The store is retired, or another tenant takes this one's place. */
+  void close() {
+    tick(/* responsible= */ false);
+    end();
+    background().ifPresent(Background::end);
+  }
+
+  private void end() {
     if (saga != null) {
       saga.end();
+    }
+    if (tenure != null) {
+      tenure.engine().end();
     }
     saga = null;
     tenure = null;

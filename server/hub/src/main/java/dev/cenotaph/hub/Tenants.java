@@ -2,12 +2,14 @@ package dev.cenotaph.hub;
 
 import com.google.common.collect.Maps;
 import dev.cenotaph.core.Fatal;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Participant;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.HostedStore;
+import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.HubReach;
 import java.time.Duration;
 import java.util.Collection;
@@ -86,6 +88,12 @@ final class Tenants {
                 tenant.listed().getHosting().getJoinedAt() <= commons.host().fences().position());
   }
 
+  /** Fails if the store would work in the background, and cannot be covered as it is. */
+  CompletableFuture<?> tryJoin(String store, Hosting hosting) {
+    return CompletableFuture.runAsync(
+        () -> Io.run(() -> commons.files().checkJoin(store, hosting)), commons.threads());
+  }
+
   /** A call is announced and sent in one task of the engine loop, so this waits for that loop. */
   CompletableFuture<?> finishCalls(String store) {
     return CompletableFuture.runAsync(() -> {}, commons.engineLoop(store));
@@ -104,8 +112,7 @@ final class Tenants {
       HostedStore now = listed.get(tenant.listed().getName());
       if (now == null || !now.getHosting().equals(tenant.listed().getHosting())) {
         tenants.remove(tenant.listed().getName());
-        tenant.tick(/* responsible= */ false);
-        tenant.end();
+        tenant.close();
       }
     }
     listed.forEach(

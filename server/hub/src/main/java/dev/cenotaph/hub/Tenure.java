@@ -1,6 +1,7 @@
 package dev.cenotaph.hub;
 
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.core.Positions;
 import dev.cenotaph.hub.connector.ObjectStore;
 import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Guest;
@@ -22,6 +23,11 @@ record Tenure(
     implements Guest {
   /** Its store is not reached yet, but its file is read. */
   static Tenure of(Tenant tenant, Sweeper.Setting setting) throws StoreFailure {
+    Background background = tenant.background().orElse(null);
+    if (background != null) {
+      BackgroundWork work = background.newWork(setting);
+      return new Tenure(tenant, StoreLevel.of(tenant.listed().getHosting()), work, work, work);
+    }
     return of(tenant, setting, setting.opener().open().store() instanceof ObjectStore);
   }
 
@@ -57,7 +63,17 @@ record Tenure(
   /** A folder or a guard gives a true generation, so newer rows are kept as in a built-in store. */
   @Override
   public boolean keepsNewerRows() {
-    return level == StoreLevel.FENCED;
+    return level == StoreLevel.FENCED && tenant.background().isEmpty();
+  }
+
+  @Override
+  public void begin(Positions confirmed) {
+    engine.begin(confirmed);
+  }
+
+  @Override
+  public long horizon() {
+    return engine.horizon();
   }
 
   @Override
@@ -86,7 +102,7 @@ record Tenure(
         .toList();
   }
 
-  private static List<StoreFault> faultsOf(Tenant tenant) {
+  static List<StoreFault> faultsOf(Tenant tenant) {
     return tenant
         .trouble()
         .map(

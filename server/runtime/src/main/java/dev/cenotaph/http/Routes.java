@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Registers a node's calls, each with the roles that may make it.
@@ -70,6 +71,12 @@ public final class Routes {
   /** A GET that needs no token, for a page that holds no data. */
   public void open(String path, Handler handler) {
     register(HandlerType.GET, path, handler);
+  }
+
+  /** Calls of any method that need no token of ours, since another system judges the caller. */
+  public void delegate(String path, Handler handler) {
+    Stream.of(HandlerType.GET, HandlerType.POST, HandlerType.PUT, HandlerType.DELETE)
+        .forEach(method -> register(method, path, handler));
   }
 
   /** Says how to answer when a handler, or its future, fails with an exception of this type. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.AuthorityLink;
+import dev.cenotaph.participant.StampClock;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
 import dev.cenotaph.protocol.v1.Directives;
@@ -175,6 +176,11 @@ public final class Barrier {
   /** The fences that the node holds, and that every later barrier of any node will meet. */
   public long appliedByMajority() {
     return Math.min(quorum.appliedByMajority(), fences.position());
+  }
+
+  /** Only a node that {@linkplain #followMajority follows the majority} asks for clocks. */
+  public StampClock stamps() {
+    return quorum.stamps(appliedByMajority());
   }
 
   /** How long rounds have been out with none passing. Any thread may call. */
@@ -350,6 +356,7 @@ public final class Barrier {
             .setRoster(roster)
             .setMembersVersion(membersVersion)
             .setShardVersion(listener.shardVersion())
+            .setWantsClock(followsMajority)
             .setMaxFences(MemberRoute.FEW_FENCES);
     if (proof != null) {
       request.setNonce(proof.nonce(sent));

@@ -1,6 +1,7 @@
 package dev.cenotaph.participant.barrier;
 
 import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.participant.StampClock;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,11 @@ public final class Quorum {
   private static final class Member {
     long cleared;
     long applied;
+
+    /** Its clock at a time when the node held all its fences, and at one when it had applied. */
+    long stampMs;
+
+    long appliedByMs;
     boolean contradicts;
     boolean fellShort;
 
@@ -55,7 +61,9 @@ public final class Quorum {
       return;
     }
     member.applied = reply.getApplied();
+    member.appliedByMs = reply.getAnsweredAtMs();
     if (!hasMoreFences(number)) {
+      member.stampMs = reply.getAskedAtMs();
       member.cleared = Math.max(member.cleared, reply.getRound());
     } else if (member.owed == null) {
       member.owed = reply;
@@ -81,6 +89,27 @@ public final class Quorum {
   long appliedByMajority() {
     long[] applied = members.stream().mapToLong(member -> member.applied).sorted().toArray();
     return applied[(applied.length - 1) / 2];
+  }
+
+  /** Each time is taken from the majority that suits it best, so one wrong clock is left out. */
+  StampClock stamps(long position) {
+    long[] stamps = new long[members.size()];
+    long[] appliedBy = new long[members.size()];
+    for (int i = 0; i < stamps.length; i++) {
+      Member member = members.get(i);
+      stamps[i] = member.stampMs;
+      appliedBy[i] =
+          member.applied >= position && member.appliedByMs != 0
+              ? member.appliedByMs
+              : Long.MAX_VALUE;
+    }
+    Arrays.sort(stamps);
+    Arrays.sort(appliedBy);
+    long stampMs = stamps[(stamps.length - 1) / 2];
+    long lastMs = appliedBy[appliedBy.length / 2];
+    return lastMs == Long.MAX_VALUE
+        ? new StampClock(stampMs, 0, 0)
+        : new StampClock(stampMs, position, lastMs);
   }
 
   boolean hasCleared(int number, long round) {

@@ -42,6 +42,8 @@ final class FaultWatch {
   /** The faults that were last reported to the authority. */
   private List<StoreFault> reported;
 
+  private String waitingFor;
+
   /** Whether every confirmation has already been withdrawn because of the present faults. */
   private boolean withdrawn;
 
@@ -65,6 +67,7 @@ final class FaultWatch {
     this.saga = saga;
     worker = context.tools().surveyor().inspector() == null ? null : context.newWorker("survey");
     reported = record.getFaultsList();
+    waitingFor = record.getWaitingFor();
     surveyed = worker == null;
     nextAt = context.loop().nanos();
     saga.inspections().onSweptAgain(context.lapses()::unsettle);
@@ -72,6 +75,7 @@ final class FaultWatch {
 
   void rejoin(NodeCustody record) {
     reported = record.getFaultsList();
+    waitingFor = record.getWaitingFor();
   }
 
   /** Whether the first survey is over: its result has reached the authority, or it has failed. */
@@ -138,7 +142,11 @@ final class FaultWatch {
         withdrawAll
             ? saga.everTaken()
             : sound ? Positions.NONE : saga.quarantine().intersect(context.receipts().confirmed());
-    if (faults.equals(reported) && !withdrawAll && doubted.isEmpty()) {
+    String nowWaitingFor = Ascii.truncate(survey.getWaitingFor(), DETAIL_CHARS, "...");
+    if (faults.equals(reported)
+        && nowWaitingFor.equals(waitingFor)
+        && !withdrawAll
+        && doubted.isEmpty()) {
       reportStands();
       saga.excuse(excused);
       sweepWhatIsDue(survey);
@@ -148,12 +156,14 @@ final class FaultWatch {
       LOG.error("ALARM: {}", StoreFaults.sentence(faults));
     }
     reported = faults;
+    waitingFor = nowWaitingFor;
 
     Runnable committed = saga.distrust(doubted);
     context.lapses().unsettle(doubted);
     FaultReport.Builder report =
         FaultReport.newBuilder()
             .addAllFaults(faults)
+            .setWaitingFor(waitingFor)
             .setRepairedAtMs(survey.getRepairedAtMs())
             .setWithdrawn(doubted.toMessage());
     context

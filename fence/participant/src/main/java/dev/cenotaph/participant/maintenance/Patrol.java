@@ -113,7 +113,7 @@ final class Patrol {
     if (stepping || reporting) {
       return;
     }
-    if (pass == null && (lapseWantsPass() || loop.nanos() - nextPassAt >= 0)) {
+    if (pass == null && scan.wantsPass(lapseWantsPass() || loop.nanos() - nextPassAt >= 0)) {
       pass =
           PatrolPass.newBuilder()
               .setStartedAtMs(loop.epochMillis())

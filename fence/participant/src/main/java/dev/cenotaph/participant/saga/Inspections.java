@@ -243,7 +243,11 @@ public final class Inspections {
       Inspected.Builder found, Survey survey, Map<Long, Long> dueAtMs, Runnable then) {
     Positions verified = Positions.from(found.getVerified());
     sweptAgain.accept(Positions.from(found.getAgain()));
-    Coverage coverage = Coverage.newBuilder().addAllTables(survey.getTablesList()).build();
+    Coverage coverage =
+        Coverage.newBuilder()
+            .addAllTables(survey.getTablesList())
+            .setEvidence(survey.getEvidence())
+            .build();
     long id = Hashing.sha256().hashBytes(coverage.toByteArray()).asLong();
     if (id != coverageSent) {
       found.setCoverage(coverage);

@@ -111,6 +111,11 @@ public final class Surveyor {
         requireSound();
         return scan.remove(rows);
       }
+
+      @Override
+      public boolean wantsPass(boolean scheduled) {
+        return scan.wantsPass(scheduled);
+      }
     };
   }
 

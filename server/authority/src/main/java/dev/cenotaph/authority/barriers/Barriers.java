@@ -133,7 +133,21 @@ public final class Barriers {
       return replica.read(view -> reply(view, request)).filter(Barriers::turnsAway);
     }
     leases.grant(request, replica);
-    return replica.read(view -> reply(view, request));
+    return request.getWantsClock()
+        ? timedReply(request)
+        : replica.read(view -> reply(view, request));
+  }
+
+  private Optional<BarrierReply> timedReply(BarrierRequest request) {
+    long askedAtMs = loop.epochMillis();
+    return replica
+        .read(view -> reply(view, request))
+        .map(
+            reply ->
+                reply.toBuilder()
+                    .setAskedAtMs(askedAtMs)
+                    .setAnsweredAtMs(loop.epochMillis())
+                    .build());
   }
 
   /** A node with no mark, such as one on an empty disk, cannot tell that fences are missing. */

@@ -261,6 +261,7 @@ public final class InspectionLedger {
         node.kept().record().toBuilder()
             .clearFaults()
             .addAllFaults(report.getFaultsList())
+            .setWaitingFor(report.getWaitingFor())
             .setRepairedAtMs(report.getRepairedAtMs());
     Positions fresh = withdraw(node, Positions.from(report.getWithdrawn()), atMs, next);
     if (!fresh.isEmpty()) {

@@ -5,6 +5,7 @@ import dev.cenotaph.protocol.StoreFaults;
 import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.v1.Erasure;
 import dev.cenotaph.protocol.v1.Leftovers;
+import dev.cenotaph.protocol.v1.NodeCustody;
 import dev.cenotaph.protocol.v1.Retained;
 import dev.cenotaph.protocol.v1.StoreFault;
 import dev.cenotaph.protocol.v1.StoreProgress;
@@ -45,9 +46,11 @@ public record Remainders(Completion completion) {
             .setVerifiedAtMs(noSooner(progress.getVerifiedAtMs(), endedAtMs));
         erasure.setFirstCompletedAtMs(noSooner(erasure.getFirstCompletedAtMs(), endedAtMs));
       }
-      List<StoreFault> faults =
-          StoreFaults.stopping(
-              duty.copies().state(duty.copies().decisive()).kept().record().getFaultsList());
+      NodeCustody custody = duty.copies().state(duty.copies().decisive()).kept().record();
+      List<StoreFault> faults = StoreFaults.stopping(custody.getFaultsList());
+      if (duty.pending()) {
+        progress.setWaitingFor(custody.getWaitingFor());
+      }
       if (duty.pending() && !faults.isEmpty()) {
         progress.setLastError(StoreFaults.sentence(faults)).clearRetryAtMs();
       }

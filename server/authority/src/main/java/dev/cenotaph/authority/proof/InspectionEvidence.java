@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.proof;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.cenotaph.authority.api.Calls;
 import dev.cenotaph.protocol.v1.Account;
 import dev.cenotaph.protocol.v1.CoveredTable;
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** The parts of a {@link StoreEvidence} that only a store with a schema of its own has. */
 final class InspectionEvidence {
   /** The tables that were accounted for when the store last confirmed. */
-  record Coverage(@Nullable String asOf, List<Table> tables) {}
+  record Coverage(
+      @Nullable String asOf,
+      List<Table> tables,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String evidence) {}
 
   record Table(String table, String rule, boolean direct, List<String> via) {}
 
@@ -26,7 +30,8 @@ final class InspectionEvidence {
     return account.hasCoverage()
         ? new Coverage(
             Calls.time(account.getVerifiedAtMs()),
-            account.getCoverage().getTablesList().stream().map(InspectionEvidence::table).toList())
+            account.getCoverage().getTablesList().stream().map(InspectionEvidence::table).toList(),
+            account.getCoverage().getEvidence())
         : null;
   }
 

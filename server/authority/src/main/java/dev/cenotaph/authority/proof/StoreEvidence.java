@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.proof;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.cenotaph.authority.api.Calls;
@@ -33,6 +34,7 @@ record StoreEvidence(
     long rowsRemoved,
     boolean countExact,
     @Nullable Verified verified,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Counted sealed,
     @Nullable Counted counted,
     @Nullable Attested attested,
     @Nullable Retired retired,
@@ -73,7 +75,10 @@ record StoreEvidence(
       @Nullable String lastCleanPatrolAt,
       @Nullable String writtenOffAt) {}
 
-  /** A count that no fence stands behind. It is not {@link Verified}, which older readers trust. */
+  /**
+   * A count in a store that does not hide erased rows. It is not {@link Verified}, which older
+   * readers trust.
+   */
   record Counted(@Nullable String at, long rows) {}
 
   /** {@code by} is null if the store gave the reference itself. */
@@ -123,6 +128,7 @@ record StoreEvidence(
         progress.getRowsRemoved(),
         progress.getCountExact() && since.getLapsesCount() == 0,
         fenced ? verified(since) : null,
+        status.equals(StoreLevel.SEALED.text()) ? new Counted(confirmedAt, 0) : null,
         status.equals(StoreLevel.COUNTED.text()) ? new Counted(confirmedAt, 0) : null,
         status.equals(StoreLevel.ATTESTED.text())
             ? new Attested(

@@ -12,8 +12,11 @@ import java.util.Optional;
  *
  * <p>{@link #clean} and {@link #watch} each get a thread, and may run for days. They open their own
  * connections, and close them when they end. If one returns or throws, the hub calls it again after
- * a pause. When the settings change or the work moves to another hub, its thread is interrupted and
- * {@link Post#open} turns false. The other hub does not wait for that, so two may clean at once.
+ * a pause. When the settings change or the work moves to another hub, {@link Post#open} turns false
+ * and {@link Post#rest} throws. The other hub does not wait for that, so two may clean at once.
+ *
+ * <p><b>Never interrupt a thread that uses {@link Fences} or a {@link Post}</b>, as {@code
+ * shutdownNow} does. That would close the fence log's files for the whole hub.
  */
 public interface BackgroundStore extends ReadableStore {
   /**

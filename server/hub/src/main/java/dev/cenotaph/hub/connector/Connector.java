@@ -34,6 +34,11 @@ public interface Connector extends AutoCloseable {
     return false;
   }
 
+  /** Whether {@link #open} gives a {@link BackgroundStore}, at every level. */
+  default boolean worksInBackground() {
+    return false;
+  }
+
   /** If not, its stores have no file, and {@link #open} is given no bytes. */
   default boolean takesSettings() {
     return true;

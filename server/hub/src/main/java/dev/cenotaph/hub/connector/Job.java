@@ -25,7 +25,8 @@ public interface Job extends Post {
    *     than those of {@code found}. Erasures up to here are confirmed, and later ones wait. A
    *     point that falls withdraws nothing, and one of another history counts as the start.
    * @param found how many such rows each owner has. Their erasures wait, or lapse if confirmed.
-   * @param waitingFor why later erasures wait, such as "the next round, at 02:00 UTC"
+   * @param waitingFor why later erasures wait, such as "the next round, at 02:00 UTC". Each change
+   *     is a commit in the authority, so it holds no figure that keeps changing.
    */
   record Report(FencePoint clean, Map<Owner, Long> found, List<Fault> faults, String waitingFor) {
     public Report {
@@ -36,6 +37,12 @@ public interface Job extends Post {
 
   /** Until a job's first report, nothing is confirmed. */
   void report(Report report);
+
+  /**
+   * The fences up to the last erasure that the store has confirmed, or has reported clean. Rows
+   * that are dead by them belong in a report's {@code found}.
+   */
+  Fences confirmed();
 
   /**
    * Rises when an operator runs {@code store round} or {@code store retry}, and when disputed rows

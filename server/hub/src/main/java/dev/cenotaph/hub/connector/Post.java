@@ -10,14 +10,18 @@ public interface Post {
   record Write(String subject, long generation) {}
 
   /**
-   * @param lastStamp no hub has given a later stamp to a write that these fences would refuse
+   * The authority's time, in which the gate stamps its answers.
+   *
+   * @param nowMs the stamp that the gate would give now, or 0 if it has none yet
+   * @param lastMs no hub has given a later stamp to a write that it judged without the fences up to
+   *     {@code point}
    */
-  record Passed(Fences fences, long lastStamp) {}
+  record Stamps(long nowMs, FencePoint point, long lastMs) {}
 
   /** The store's name. */
   String name();
 
-  /** False once the work must end. */
+  /** False once the work must end. Long steps look at it often. */
   boolean open();
 
   /** Sleeps, and throws if the work must end. A job's also ends early when a round is asked for. */
@@ -33,7 +37,9 @@ public interface Post {
    * Waits for a barrier that leaves after this call, and so gives every acknowledged fence. It
    * throws if the authority cannot be reached.
    */
-  Passed barrier() throws StoreFailure;
+  Fences barrier() throws StoreFailure;
+
+  Stamps stamps();
 
   /**
    * Passes writes through the gate, and says of each whether it is accepted. It returns once every

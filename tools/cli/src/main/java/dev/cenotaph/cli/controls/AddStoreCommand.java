@@ -35,6 +35,7 @@ import picocli.CommandLine.Option;
       "  cenotaph store add cache --kind external --standby --dir run",
       "  cenotaph store add crm --kind service --level fenced --url http://127.0.0.1:8080 --token-file crm.token --dir run",
       "  cenotaph store add files --kind s3 --level fenced --bucket-file files.json --dir run",
+      "  cenotaph store add jobs --kind kafka --level fenced --settings-file jobs.json --dir run",
       "  cenotaph store add notes --dir production"
     })
 final class AddStoreCommand extends StoreCommands.OneStore {

@@ -3,9 +3,11 @@ package dev.cenotaph.cli.controls;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.cenotaph.cli.remote.Failure;
 import dev.cenotaph.cli.remote.HttpApi;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.hub.s3.BucketSettings;
 import dev.cenotaph.hub.s3.S3Connector;
 import dev.cenotaph.hub.service.ManualConnector;
@@ -19,10 +21,12 @@ import dev.cenotaph.protocol.config.ClusterFile;
 import dev.cenotaph.protocol.config.Hubs;
 import dev.cenotaph.protocol.config.NodeSpec;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,10 +35,17 @@ import picocli.CommandLine.Option;
 
 /** The part of {@code store add} that registers a store which the hubs serve. */
 final class HostedStoreOptions {
+  /** The hubs' own kinds. Only its connector understands the settings of any other. */
+  private static final Map<String, String> OPTIONS_OF_KINDS =
+      Map.of(
+          ServiceConnector.KIND, "--url and --token-file",
+          S3Connector.KIND, "--bucket-file",
+          ManualConnector.KIND, "no settings");
+
   @Option(
       names = "--level",
       paramLabel = "LEVEL",
-      description = "For a store that the hubs serve: fenced, counted or attested.")
+      description = "For a store that the hubs serve: fenced, sealed, counted or attested.")
   @Nullable String level;
 
   @Option(
@@ -54,6 +65,12 @@ final class HostedStoreOptions {
       paramLabel = "FILE",
       description = "For a bucket: holds its endpoint, name, prefix and keys.")
   @Nullable Path bucketFile;
+
+  @Option(
+      names = "--settings-file",
+      paramLabel = "FILE",
+      description = "For any other kind, such as kafka or iceberg: its connector's settings.")
+  @Nullable Path settingsFile;
 
   @Option(
       names = "--new-address",
@@ -86,6 +103,7 @@ final class HostedStoreOptions {
         || S3Connector.KIND.equals(kind)
         || ManualConnector.KIND.equals(kind)
         || bucketFile != null
+        || settingsFile != null
         || level != null
         || url != null
         || tokenFile != null
@@ -108,7 +126,7 @@ final class HostedStoreOptions {
         "--level, --url, --token-file and --hub are for --kind service");
     checkArgument(
         level != null && StoreLevel.find(level).isPresent(),
-        "--level must be fenced, counted or attested");
+        "--level must be fenced, sealed, counted or attested");
     checkArgument(
         (url == null) == (tokenFile == null), "Give both --url and --token-file, or neither");
     checkFit(kind);
@@ -145,27 +163,74 @@ final class HostedStoreOptions {
           "Put %s.json in each hub's folder of stores, and leave out --bucket-file",
           store);
       settings = unclaimed(Layout.open(dir), Json.read(bucketFile, BucketSettings.class), hosted);
+    } else if (settingsFile != null) {
+      checkArgument(
+          cluster.caPem() == null,
+          "Put %s.json in each hub's folder of stores, and leave out --settings-file",
+          store);
+      settings = Json.read(settingsFile, ObjectNode.class);
     } else if (cluster.caPem() == null && !kind.equals(ManualConnector.KIND)) {
       Path file = HubFiles.first(Layout.open(dir), store);
       checkArgument(
           Files.exists(file),
           "Give %s, since there is no %s",
-          kind.equals(S3Connector.KIND) ? "--bucket-file" : "--url and --token-file",
+          OPTIONS_OF_KINDS.getOrDefault(kind, "--settings-file"),
           file);
     }
+    checkArgument(
+        !joined || settingsFile == null || newAddress || isOnFile(dir, store, settings),
+        "%s exists, with other settings. To replace them, add --new-address",
+        store);
     if (joined && settings != null && !newAddress) {
       requireSamePlace(HubFiles.first(Layout.open(dir), store), settings, store);
     }
     String path = "/v1/stores/" + store;
-    JsonNode added =
-        api.post(
-            path + "/host",
-            Map.of("kind", kind, "level", level, "directory", directory, "needs", needs));
-    // Only now, or a refused command would point the hubs at another team's service.
-    if (settings != null) {
-      HubFiles.write(Layout.open(dir), store, settings);
+    Map<String, Object> join =
+        new HashMap<>(Map.of("kind", kind, "level", level, "directory", directory, "needs", needs));
+    JsonNode added;
+    if (settingsFile != null && settings != null) {
+      join.put("check", true);
+      added = withFile(Layout.open(dir), store, settings, () -> api.post(path + "/host", join));
+    } else {
+      if (!OPTIONS_OF_KINDS.containsKey(kind) && hasLevel6(api)) {
+        join.put("check", true);
+      }
+      added = api.post(path + "/host", join);
+      // Only now, or a refused command would point the hubs at another team's service.
+      if (settings != null) {
+        HubFiles.write(Layout.open(dir), store, settings);
+      }
     }
     return hub == null ? added : api.post(path + "/move", Map.of("hub", hub));
+  }
+
+  private static boolean hasLevel6(HttpApi api) throws IOException {
+    return api.get("/v1/upgrade").path("level").asInt() >= Levels.OF_0_6;
+  }
+
+  private static boolean isOnFile(Path dir, String store, @Nullable Object settings)
+      throws IOException {
+    Path file = HubFiles.first(Layout.open(dir), store);
+    return !Files.exists(file) || Json.read(file, ObjectNode.class).equals(settings);
+  }
+
+  /** A hub checks the store by its own file, so that comes first, and a refusal takes it back. */
+  private static JsonNode withFile(
+      Layout layout, String store, Object settings, Io.Call<JsonNode> join) throws IOException {
+    Path file = HubFiles.first(layout, store);
+    JsonNode before = Files.exists(file) ? Json.read(file, ObjectNode.class) : null;
+    HubFiles.write(layout, store, settings);
+    try {
+      return join.call();
+    } catch (Failure e) {
+      // After no answer, the store may have joined.
+      if (e.kind() != Failure.Kind.UNAVAILABLE && before == null) {
+        HubFiles.delete(layout, store);
+      } else if (before != null) {
+        HubFiles.write(layout, store, before);
+      }
+      throw e;
+    }
   }
 
   /** Another team's store of the same name would take this one's place, and leave it unswept. */
@@ -188,6 +253,16 @@ final class HostedStoreOptions {
   private void checkFit(String kind) {
     boolean attested = StoreLevel.ATTESTED.text().equals(level);
     boolean bucket = kind.equals(S3Connector.KIND);
+    checkArgument(
+        settingsFile == null || !OPTIONS_OF_KINDS.containsKey(kind),
+        "--kind %s takes %s, and not --settings-file",
+        kind,
+        OPTIONS_OF_KINDS.get(kind));
+    checkArgument(
+        !OPTIONS_OF_KINDS.containsKey(kind) || !StoreLevel.SEALED.text().equals(level),
+        "--kind %s cannot be sealed",
+        kind);
+    checkArgument(settingsFile == null || !directory, "Only a service can be the directory");
     checkArgument(bucket || bucketFile == null, "--bucket-file is for --kind s3");
     checkArgument(
         !bucket || !(attested || directory),

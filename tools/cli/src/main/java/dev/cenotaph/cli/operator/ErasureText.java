@@ -161,6 +161,7 @@ final class ErasureText {
       return "no: NOT checked";
     }
     return switch (progress.path("level").asText()) {
+      case "sealed" -> at + ", counted with only writes fenced";
       case "counted" -> at + ", counted with no fence";
       case "attested" ->
           "no: attested by %s at %s, reference %s"
@@ -185,6 +186,9 @@ final class ErasureText {
     if (progress.path("waiting").asBoolean() && !progress.hasNonNull("last_error")) {
       return "not yet: the store is at work, and is asked again at "
           + progress.path("retry_at").asText();
+    }
+    if (progress.has("waiting_for") && !progress.hasNonNull("last_error")) {
+      return "not yet: waiting for " + progress.get("waiting_for").asText();
     }
     return progress.hasNonNull("last_error")
         ? "not yet: " + progress.get("last_error").asText()

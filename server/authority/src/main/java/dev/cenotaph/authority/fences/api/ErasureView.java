@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.fences.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
 import dev.cenotaph.authority.api.Calls;
@@ -119,6 +120,7 @@ public record ErasureView(
       List<String> storedAs,
       String level,
       boolean waiting,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String waitingFor,
       boolean notChecked,
       @Nullable String reference,
       @Nullable String attestedBy) {}
@@ -256,6 +258,7 @@ public record ErasureView(
         store.getStoredAsList(),
         store.getLevel(),
         store.getTestimony().getWaitingUntilMs() != 0,
+        store.getWaitingFor(),
         store.getTestimony().getNotChecked(),
         Strings.emptyToNull(store.getTestimony().getReference()),
         Strings.emptyToNull(store.getTestimony().getAttestedBy()));

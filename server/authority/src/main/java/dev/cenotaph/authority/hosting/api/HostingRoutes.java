@@ -19,6 +19,7 @@ import dev.cenotaph.protocol.StoreLevel;
 import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.levels.LevelledFields;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.Hosting;
 import io.grpc.Status;
 import io.javalin.http.Context;
@@ -36,7 +37,8 @@ public record HostingRoutes(Authority authority, RegisteredStores stores, HubRea
       @Nullable String kind,
       @Nullable String level,
       @Nullable Boolean directory,
-      @Nullable List<@Nullable String> needs) {}
+      @Nullable List<@Nullable String> needs,
+      @Nullable Boolean check) {}
 
   record Raise(@Nullable String level) {}
 
@@ -85,8 +87,29 @@ public record HostingRoutes(Authority authority, RegisteredStores stores, HubRea
             .setDirectory(directory)
             .addAllNeeds(needs)
             .build();
+    boolean check = Boolean.TRUE.equals(join.check);
+    if (check || level == StoreLevel.SEALED) {
+      requireLevel6();
+    }
+    if (check) {
+      try {
+        hubs.tryJoin(store, hosting).join();
+      } catch (CompletionException e) {
+        throw new Problem(409, store + " cannot join: " + whatTheHubSaid(e));
+      }
+    }
     Calls.await(authority.controls().host(store, hosting, Calls.caller(context)));
     Bodies.write(context.status(201), stores.find(store));
+  }
+
+  private void requireLevel6() {
+    if (Calls.await(authority.controls().read(view -> view.controls().level())) < Levels.OF_0_6) {
+      throw new Problem(409, "Such a store needs feature level 6. Run cenotaph upgrade first");
+    }
+  }
+
+  private static String whatTheHubSaid(Throwable failure) {
+    return String.valueOf(Status.fromThrowable(failure).getDescription());
   }
 
   private static boolean hasDirectory(View view) {
@@ -98,6 +121,9 @@ public record HostingRoutes(Authority authority, RegisteredStores stores, HubRea
   private void raise(Context context) throws IOException {
     String store = stores.find(context.pathParam("store")).name();
     StoreLevel level = StoreLevel.parse(Bodies.read(context, Raise.class).level);
+    if (level == StoreLevel.SEALED) {
+      requireLevel6();
+    }
     if (Calls.await(authority.controls().read(view -> view.hosting(store)))
         .filter(now -> StoreLevel.of(now).isBelow(level))
         .isPresent()) {

@@ -13,6 +13,7 @@ import dev.cenotaph.protocol.v1.HostedLevel;
 import dev.cenotaph.protocol.v1.HostedName;
 import dev.cenotaph.protocol.v1.HostedPart;
 import dev.cenotaph.protocol.v1.HostedRead;
+import dev.cenotaph.protocol.v1.Hosting;
 import dev.cenotaph.protocol.v1.HubGrpc;
 import dev.cenotaph.protocol.v1.Identifier;
 import dev.cenotaph.protocol.v1.Resolved;
@@ -123,6 +124,18 @@ public final class HubReads implements AutoCloseable {
   CompletableFuture<?> tryLevel(String store, StoreLevel level) {
     checkArgument(!hubs.isEmpty(), NO_HUBS);
     HostedLevel asked = HostedLevel.newBuilder().setStore(store).setLevel(level.text()).build();
+    return call(store, HubGrpc.getTryLevelMethod(), asked, DEADLINE);
+  }
+
+  /** Fails unless a hub could serve a new store as it is. */
+  CompletableFuture<?> tryJoin(String store, Hosting hosting) {
+    checkArgument(!hubs.isEmpty(), NO_HUBS);
+    HostedLevel asked =
+        HostedLevel.newBuilder()
+            .setStore(store)
+            .setLevel(hosting.getLevel())
+            .setJoiningKind(hosting.getKind())
+            .build();
     return call(store, HubGrpc.getTryLevelMethod(), asked, DEADLINE);
   }
 
