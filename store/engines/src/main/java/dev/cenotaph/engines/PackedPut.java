@@ -25,6 +25,12 @@ public final class PackedPut {
   public int valueAt;
   public int valueLength;
 
+  /** The file of the log that holds these bytes, if the engine may borrow from it. */
+  public @Nullable LogSegment segment;
+
+  /** The position in that file which the start of the array stands for. */
+  public long bytesInSegmentAt;
+
   // As in a stamp.
   public @Nullable Sender sender;
   public long id;

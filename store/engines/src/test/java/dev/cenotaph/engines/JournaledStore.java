@@ -54,7 +54,9 @@ final class JournaledStore implements CustodyFixture {
     List<Change> changes = new ArrayList<>();
     for (Row row : rows) {
       Value value =
-          new Value.InMemory(ByteString.copyFromUtf8("row " + ++offset + " " + row.key()));
+          new Value.InMemory(
+              ByteString.copyFromUtf8(
+                  "The text of the row at offset " + ++offset + " " + row.key()));
       changes.add(new Change.Put(offset, row.subject(), row.generation(), row.key(), value));
     }
     engine.rows().apply(changes);

@@ -51,6 +51,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
   private final Tuning tuning;
   private final Fencing.Starter fencing;
   private final LongConsumer logSyncNanos;
+  private final IntSupplier level;
   private final Peers peers;
   private final DiskRoom room = new DiskRoom();
   private final WritableCopies primaries = new WritableCopies();
@@ -82,12 +84,17 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
 
   /** Opens the node's folders, which the caller has locked, and starts catching up. */
   public StoreNode(
-      NodeConfig config, Tuning tuning, Fencing.Starter fencing, LongConsumer logSyncNanos)
+      NodeConfig config,
+      Tuning tuning,
+      Fencing.Starter fencing,
+      LongConsumer logSyncNanos,
+      IntSupplier level)
       throws IOException {
     this.config = config;
     this.tuning = tuning;
     this.fencing = fencing;
     this.logSyncNanos = logSyncNanos;
+    this.level = level;
     spec = Peers.storeOf(config);
     peers = new Peers(config);
 
@@ -257,7 +264,8 @@ public final class StoreNode implements NodeCopies, SplitHost, Closeable {
             new Replayer.Counts(new AtomicLong(), new AtomicLong()),
             new AtomicReference<>(List.of()),
             upkeep,
-            logSyncNanos);
+            logSyncNanos,
+            level);
     SeedSwap.finish(context);
     context.data().tidy();
     NodeRole role =

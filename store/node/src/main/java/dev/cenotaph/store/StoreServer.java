@@ -71,7 +71,8 @@ public final class StoreServer {
                   node.config(),
                   Tuning.DEFAULT.staggered(),
                   fencing,
-                  StoreMeters.logSyncs(node.meters())));
+                  StoreMeters.logSyncs(node.meters()),
+                  node.level()::get));
       var spoolPeers = closer.register(new GrpcSpoolPeers(node.config(), store.peers()));
       store.peers().listen(spool.forwardTo(spoolPeers));
       MapWatch map = closer.register(new MapWatch(node.config(), node.grants().authority(), store));

@@ -12,7 +12,9 @@ import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.core.Positions;
 import dev.cenotaph.core.TestPorts;
+import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.Page;
+import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.participant.Condition;
 import dev.cenotaph.participant.Custody;
@@ -29,6 +31,7 @@ import dev.cenotaph.protocol.config.Role;
 import dev.cenotaph.protocol.config.Schedule;
 import dev.cenotaph.protocol.config.StoreKind;
 import dev.cenotaph.protocol.config.StoreSpec;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.rpc.Servers;
 import dev.cenotaph.protocol.v1.CopyProcess;
 import dev.cenotaph.protocol.v1.PlaceRuling;
@@ -90,6 +93,7 @@ final class TestNode implements AutoCloseable {
 
   Schedule schedule = Schedule.DEFAULT;
   volatile long highestRecorded;
+  volatile int level = Levels.NEWEST;
   String address = "127.0.0.1";
   String backupsFolder = "backups";
 
@@ -281,6 +285,11 @@ final class TestNode implements AutoCloseable {
     }
   }
 
+  /** The engine itself, which a copy has whether or not it leads. */
+  RowEngine rows() {
+    return ((JournaledEngine) openStore.engine()).rows();
+  }
+
   Custody custody() {
     return openStore.custody();
   }
@@ -328,7 +337,8 @@ final class TestNode implements AutoCloseable {
               fencing = new ScriptedFencing(erased, record);
               return fencing;
             },
-            nanos -> {});
+            nanos -> {},
+            () -> level);
     host.peers().askAboutStores(authority);
     host.reportTo(report -> PlaceRuling.newBuilder().setHighestOffset(highestRecorded).build());
     node = host.copy(0);

@@ -15,6 +15,9 @@ enum FileHeader {
   static final int BYTES = 2 * Integer.BYTES;
   private static final int VERSION = 1;
 
+  /** Only a file of records has this version, from when one of them borrows its value. */
+  private static final int BORROWING = 2;
+
   private final int magic;
 
   FileHeader(int magic) {
@@ -25,16 +28,22 @@ enum FileHeader {
     return out.putInt(magic).putInt(VERSION);
   }
 
-  void check(ByteBuffer in, Path file) throws IOException {
+  static ByteBuffer ofBorrowingRecords() {
+    return ByteBuffer.allocate(BYTES).putInt(RECORDS.magic).putInt(BORROWING).flip();
+  }
+
+  /** Says whether the file may have records that borrow. */
+  boolean check(ByteBuffer in, Path file) throws IOException {
     if (in.remaining() < BYTES || in.getInt() != magic) {
       throw damaged(file);
     }
     int version = in.getInt();
-    if (version != VERSION) {
+    if (version != VERSION && !(version == BORROWING && this == RECORDS)) {
       throw new IOException(
           String.format(
               Locale.ROOT, "%s has format %d; this release reads %d", file, version, VERSION));
     }
+    return version == BORROWING;
   }
 
   static IOException damaged(Path file) {

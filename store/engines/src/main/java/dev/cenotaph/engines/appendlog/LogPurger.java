@@ -13,7 +13,8 @@ import java.util.function.LongSupplier;
 /**
  * Replaces each segment that has removed records by a copy without them, with a new index. The copy
  * has new file names and the manifest switches to it, so a crash leaves one or the other, and a
- * backup's links to the old files are not disturbed.
+ * backup's links to the old files are not disturbed. A segment that borrows values is replaced too,
+ * by one that has its own.
  */
 final class LogPurger {
   private static final int SMALL_BYTES = 1 << 20;
@@ -37,13 +38,19 @@ final class LogPurger {
   }
 
   void run() throws IOException {
-    for (Segment segment : segments.sealRemovals()) {
-      if (segment.hasRemovals()) {
+    List<Segment> all = segments.sealForPurge();
+    for (int next = 1; next < all.size(); next++) {
+      Segment segment = all.get(next - 1);
+      if (segment.hasRemovals() || segment.borrows()) {
         rewrite(withSmallNeighbours(segment));
+        segments.borrowed().dropBelow(all.get(next).firstOffset());
       }
     }
     // A purge that failed may have left the files that it had replaced.
     segments.dropReplaced();
+    if (!all.isEmpty()) {
+      segments.borrowed().dropThroughCut(all.get(all.size() - 1).firstOffset() - 1);
+    }
   }
 
   /**
@@ -98,10 +105,10 @@ final class LogPurger {
     RecordReader records = source.records(RecordReader.DENSE_BYTES);
     for (long at = Place.FIRST; at < source.end(); at = Place.after(at, records.length())) {
       records.moveTo(Place.position(at));
-      if (source.isRemoved(at) && purge.isFinal(records.row())) {
+      if (source.isRemoved(at) && purge.isFinal(records.rowWithoutValue())) {
         dropped.set(Place.ordinal(at));
       } else {
-        copy.append(records.packed(), unwritten);
+        copy.append(records, unwritten);
       }
       if (unwritten.remaining() < RecordReader.MAX_BYTES
           || Place.ordinal(at) % RECORDS_PER_REST == 0) {

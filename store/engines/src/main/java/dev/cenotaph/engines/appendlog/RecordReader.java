@@ -1,21 +1,27 @@
 package dev.cenotaph.engines.appendlog;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Checksum;
+import dev.cenotaph.engines.BorrowedSegments;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.Value;
 import dev.cenotaph.protocol.Ids;
 import dev.cenotaph.protocol.Limits;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format of a segment's records, and one thread's reader of them. A record is a CRC-32C of the
  * rest, its length, the offset, the generation, the lengths of subject and key, and then the
  * subject, key and value.
+ *
+ * <p>A record whose value is {@link BorrowedSegments borrowed} is a CRC-32C of the rest, the
+ * lengths of subject and key, the value's CRC-32C, four varints, and the subject and key. The
+ * varints are the offset less the segment's first, the generation, and the value's position and
+ * length. The subject's length is negated, which no other record's fifth byte looks like.
  */
 final class RecordReader {
   private static final int LENGTH_AT = 4;
@@ -32,24 +38,70 @@ final class RecordReader {
 
   static final int DENSE_BYTES = 32 << 10;
 
+  private static final int BORROWED_LENGTHS_AT = 4;
+  private static final int VALUE_CHECKSUM_AT = 6;
+  private static final int VARINTS_AT = 10;
+  private static final int MOST_BORROWED_HEADER_BYTES = VARINTS_AT + 4 * 10;
+
   private final SharedFile file;
+  private final long firstOffset;
   private final int end;
   private final int windowBytes;
+  private final BorrowedSegments.Reader values;
   private ByteBuffer window = ByteBuffer.allocate(0);
   private int windowPosition;
 
   /** Where the current record is in the window. */
   private int at;
 
-  RecordReader(SharedFile file, int end, int windowBytes) {
+  private int length;
+  private final PackedPut fields = new PackedPut();
+  private BorrowedSegments.@Nullable Extent borrowed;
+
+  RecordReader(
+      SharedFile file, long firstOffset, int end, int windowBytes, BorrowedSegments.Reader values) {
     this.file = file;
+    this.firstOffset = firstOffset;
     this.end = end;
     this.windowBytes = windowBytes;
+    this.values = values;
+  }
+
+  /** The length of the put's record with its value in it. */
+  static int wholeBytes(PackedPut put) {
+    return HEADER_BYTES + put.subjectLength + put.keyLength + put.valueLength;
+  }
+
+  /** Adds a record whose value is borrowed, and returns the record's length. */
+  static int encode(
+      PackedPut put, BorrowedSegments.Extent value, long firstOffset, ByteBuffer out) {
+    int start = out.position();
+    out.putInt(0).put((byte) -put.subjectLength).put((byte) put.keyLength).putInt(value.checksum());
+    putVarint(put.offset - firstOffset, out);
+    putVarint(put.generation, out);
+    putVarint(value.position(), out);
+    putVarint(value.length(), out);
+    out.put(put.bytes, put.subjectAt, put.subjectLength).put(put.bytes, put.keyAt, put.keyLength);
+    Checksum.put(out, start, out.position(), start);
+    return out.position() - start;
+  }
+
+  private static void putVarint(long value, ByteBuffer out) {
+    long rest = value;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      out.put((byte) (rest | 0x80));
+    }
+    out.put((byte) rest);
   }
 
   /** Adds a record to a buffer that has an array of its own, and returns the record's length. */
-  @SuppressWarnings("ByteBufferBackingArray")
   static int encode(PackedPut put, ByteBuffer out) {
+    return encode(put, ByteBuffer.wrap(put.bytes, put.valueAt, put.valueLength), out);
+  }
+
+  /** The same, with the value's bytes from elsewhere. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  static int encode(PackedPut put, ByteBuffer value, ByteBuffer out) {
     int start = out.position();
     int subjectAt = start + HEADER_BYTES;
     int keyAt = subjectAt + put.subjectLength;
@@ -62,76 +114,118 @@ final class RecordReader {
     bytes[start + KEY_LENGTH_AT] = (byte) put.keyLength;
     System.arraycopy(put.bytes, put.subjectAt, bytes, subjectAt, put.subjectLength);
     System.arraycopy(put.bytes, put.keyAt, bytes, keyAt, put.keyLength);
-    System.arraycopy(put.bytes, put.valueAt, bytes, valueAt, put.valueLength);
+    value.get(bytes, valueAt, put.valueLength);
     Checksum.put(out, start, end, start);
     return end - start;
   }
 
-  /** Makes the record at this position the current one, and checks it. */
+  /** Makes the record at this position the current one, and checks all but a borrowed value. */
   RecordReader moveTo(int position) throws IOException {
-    load(position, HEADER_BYTES);
-    load(position, length());
-    if (!Checksum.holds(window, at, at + length(), at)) {
+    load(position, Math.min(MOST_BORROWED_HEADER_BYTES, end - position));
+    int headerBytes;
+    try {
+      headerBytes = window.get(at + BORROWED_LENGTHS_AT) < 0 ? borrowedHeader() : header();
+    } catch (IndexOutOfBoundsException | BufferUnderflowException cutShort) {
       throw FileHeader.damaged(file.path());
     }
+    load(position, length);
+    if (!Checksum.holds(window, at, at + length, at)) {
+      throw FileHeader.damaged(file.path());
+    }
+    fields.bytes = window.array();
+    fields.subjectAt = at + headerBytes;
+    fields.keyAt = fields.subjectAt + fields.subjectLength;
+    fields.valueAt = fields.keyAt + fields.keyLength;
     return this;
   }
 
+  private int header() {
+    borrowed = null;
+    length = window.getInt(at + LENGTH_AT);
+    fields.offset = window.getLong(at + OFFSET_AT);
+    fields.generation = window.getLong(at + GENERATION_AT);
+    fields.subjectLength = Byte.toUnsignedInt(window.get(at + SUBJECT_LENGTH_AT));
+    fields.keyLength = Byte.toUnsignedInt(window.get(at + KEY_LENGTH_AT));
+    fields.valueLength = length - HEADER_BYTES - fields.subjectLength - fields.keyLength;
+    return HEADER_BYTES;
+  }
+
+  private int borrowedHeader() {
+    fields.subjectLength = -window.get(at + BORROWED_LENGTHS_AT);
+    fields.keyLength = Byte.toUnsignedInt(window.get(at + BORROWED_LENGTHS_AT + 1));
+    int checksum = window.getInt(at + VALUE_CHECKSUM_AT);
+    window.position(at + VARINTS_AT);
+    fields.offset = firstOffset + varint();
+    fields.generation = varint();
+    long valuePosition = varint();
+    fields.valueLength = (int) varint();
+    borrowed = new BorrowedSegments.Extent(valuePosition, fields.valueLength, checksum);
+    int headerBytes = window.position() - at;
+    length = headerBytes + fields.subjectLength + fields.keyLength;
+    return headerBytes;
+  }
+
+  private long varint() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = window.get();
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
   int length() {
-    return window.getInt(at + LENGTH_AT);
+    return length;
   }
 
   long offset() {
-    return window.getLong(at + OFFSET_AT);
+    return fields.offset;
   }
 
   long generation() {
-    return window.getLong(at + GENERATION_AT);
+    return fields.generation;
   }
 
   String subject() {
-    return new String(window.array(), at + HEADER_BYTES, subjectLength(), ISO_8859_1);
+    return fields.subject();
   }
 
   String key() {
-    return new String(window.array(), at + HEADER_BYTES + subjectLength(), keyLength(), ISO_8859_1);
+    return fields.key();
   }
 
-  StoredRow row() {
-    int before = HEADER_BYTES + subjectLength() + keyLength();
-    ByteString value = ByteString.copyFrom(window.array(), at + before, length() - before);
-    return new StoredRow(offset(), subject(), generation(), key(), new Value.InMemory(value), 0);
+  StoredRow row() throws IOException {
+    return rowWith(new Value.InMemory(ByteString.copyFrom(value())));
   }
 
-  /** The current record where it lies, until the reader moves. */
-  PackedPut packed() {
-    var put = new PackedPut();
-    put.bytes = window.array();
-    put.offset = offset();
-    put.generation = generation();
-    put.subjectAt = at + HEADER_BYTES;
-    put.subjectLength = subjectLength();
-    put.keyAt = put.subjectAt + put.subjectLength;
-    put.keyLength = keyLength();
-    put.valueAt = put.keyAt + put.keyLength;
-    put.valueLength = at + length() - put.valueAt;
-    return put;
+  StoredRow rowWithoutValue() {
+    return rowWith(Value.EMPTY);
   }
 
-  private int subjectLength() {
-    return Byte.toUnsignedInt(window.get(at + SUBJECT_LENGTH_AT));
+  private StoredRow rowWith(Value value) {
+    return new StoredRow(offset(), subject(), generation(), key(), value, 0);
   }
 
-  private int keyLength() {
-    return Byte.toUnsignedInt(window.get(at + KEY_LENGTH_AT));
+  /** The checked value, until the reader moves. */
+  ByteBuffer value() throws IOException {
+    return borrowed == null
+        ? window.slice(fields.valueAt, fields.valueLength)
+        : values.read(offset(), borrowed);
   }
 
-  private void load(int position, int length) throws IOException {
-    if (position < 0 || length < HEADER_BYTES || length > Math.min(MAX_BYTES, end - position)) {
+  /** The current record where it lies, until the reader moves. It may lack the value's bytes. */
+  PackedPut fields() {
+    return fields;
+  }
+
+  private void load(int position, int bytes) throws IOException {
+    if (position < 0 || bytes < VARINTS_AT || bytes > Math.min(MAX_BYTES, end - position)) {
       throw FileHeader.damaged(file.path());
     }
-    if (position < windowPosition || position + length > windowPosition + window.limit()) {
-      int wanted = Math.min(Math.max(length, windowBytes), end - position);
+    if (position < windowPosition || position + bytes > windowPosition + window.limit()) {
+      int wanted = Math.min(Math.max(bytes, windowBytes), end - position);
       if (window.capacity() < wanted) {
         window = ByteBuffer.allocate(wanted);
       }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.cenotaph.core.BulkFiles;
+import dev.cenotaph.engines.BorrowedSegments;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.Snapshots;
 import java.io.Closeable;
@@ -27,6 +28,7 @@ final class Segment implements Closeable {
   private final Path folder;
   private final Name name;
   private final SharedFile file;
+  private final BorrowedSegments borrowed;
   private final AtomicLongArray removed;
   private volatile Index index;
   private volatile KeyIndex keys;
@@ -37,7 +39,11 @@ final class Segment implements Closeable {
   /** The place after the last record that has been encoded. */
   private long next = Place.FIRST;
 
+  /** How long its records would be with every value in them. Known only for the last segment. */
+  private long wholeBytes = FileHeader.BYTES;
+
   private long lastOffset;
+  private volatile boolean borrows;
 
   /** Names a segment's files. Each rewrite has a higher revision. */
   record Name(long firstOffset, long revision) {
@@ -65,8 +71,12 @@ final class Segment implements Closeable {
   /** What the manifest keeps of a segment. */
   record State(Name name, long end, BitSet removed) {}
 
-  private Segment(Path folder, Name name, SharedFile file, int maxRows) {
-    this.folder = folder;
+  /** The log's folder, and the segments of the write log that hold some of its values. */
+  record Home(Path folder, BorrowedSegments borrowed) {}
+
+  private Segment(Home home, Name name, SharedFile file, int maxRows) {
+    folder = home.folder();
+    borrowed = home.borrowed();
     this.name = name;
     this.file = file;
     MemoryIndex empty = new MemoryIndex();
@@ -76,7 +86,8 @@ final class Segment implements Closeable {
     removed = new AtomicLongArray(maxRows / Long.SIZE + 1);
   }
 
-  static Segment create(Path folder, Name name, int maxRows) throws IOException {
+  static Segment create(Home home, Name name, int maxRows) throws IOException {
+    Path folder = home.folder();
     var file = SharedFile.open(folder.resolve(name.records()), CREATE_NEW, READ, WRITE);
     try {
       file.write(0, FileHeader.RECORDS.write(ByteBuffer.allocate(FileHeader.BYTES)).flip());
@@ -86,14 +97,15 @@ final class Segment implements Closeable {
       Files.delete(folder.resolve(name.records()));
       throw e;
     }
-    return new Segment(folder, name, file, maxRows);
+    return new Segment(home, name, file, maxRows);
   }
 
-  static Segment openSealed(Path folder, State state) throws IOException {
+  static Segment openSealed(Home home, State state) throws IOException {
+    Path folder = home.folder();
     var file = SharedFile.open(folder.resolve(state.name().records()), READ);
     Closeable opened = file;
     try {
-      Segment segment = restore(folder, state, file, Place.ordinal(state.end()));
+      Segment segment = restore(home, state, file, Place.ordinal(state.end()));
       opened = segment;
       Path keysFile = folder.resolve(state.name().keys());
       if (!Files.exists(keysFile)) {
@@ -109,10 +121,10 @@ final class Segment implements Closeable {
   }
 
   /** Cuts off whatever followed the last flush, and indexes the rest again. */
-  static Segment openLast(Path folder, State state, int maxRows) throws IOException {
-    var file = SharedFile.open(folder.resolve(state.name().records()), READ, WRITE);
+  static Segment openLast(Home home, State state, int maxRows) throws IOException {
+    var file = SharedFile.open(home.folder().resolve(state.name().records()), READ, WRITE);
     try {
-      Segment segment = restore(folder, state, file, Math.max(maxRows, Place.ordinal(state.end())));
+      Segment segment = restore(home, state, file, Math.max(maxRows, Place.ordinal(state.end())));
       file.channel().truncate(Place.position(state.end()));
       segment.indexAgain();
       return segment;
@@ -125,7 +137,7 @@ final class Segment implements Closeable {
   private MemoryIndex indexAgain() throws IOException {
     RecordReader records = records(RecordReader.DENSE_BYTES);
     while (next < end) {
-      indexNext(records.moveTo(Place.position(next)).packed(), records.length());
+      indexNext(records.moveTo(Place.position(next)).fields(), records.length());
     }
     MemoryIndex built = (MemoryIndex) index;
     built.settle();
@@ -137,13 +149,14 @@ final class Segment implements Closeable {
     keys = new DiskKeyIndex(folder.resolve(name.keys()));
   }
 
-  private static Segment restore(Path folder, State state, SharedFile file, int maxRows)
+  private static Segment restore(Home home, State state, SharedFile file, int maxRows)
       throws IOException {
-    FileHeader.RECORDS.check(file.read(0, FileHeader.BYTES), file.path());
+    boolean borrows = FileHeader.RECORDS.check(file.read(0, FileHeader.BYTES), file.path());
     if (file.channel().size() < Place.position(state.end())) {
       throw FileHeader.damaged(file.path());
     }
-    Segment segment = new Segment(folder, state.name(), file, maxRows);
+    Segment segment = new Segment(home, state.name(), file, maxRows);
+    segment.borrows = borrows;
     long[] words = state.removed().toLongArray();
     for (int i = 0; i < words.length; i++) {
       segment.removed.setPlain(i, words[i]);
@@ -154,7 +167,8 @@ final class Segment implements Closeable {
 
   /** An empty segment that is to take this one's place. */
   Segment successor(int maxRows) throws IOException {
-    return create(folder, new Name(name.firstOffset(), name.revision() + 1), maxRows);
+    Name later = new Name(name.firstOffset(), name.revision() + 1);
+    return create(new Home(folder, borrowed), later, maxRows);
   }
 
   Path recordsFile() {
@@ -174,13 +188,33 @@ final class Segment implements Closeable {
     return end;
   }
 
-  long next() {
-    return next;
+  /** Where the next record would be, if no value were borrowed. */
+  long wholeNext() {
+    return Place.of(Place.ordinal(next), Math.toIntExact(wholeBytes));
+  }
+
+  /** Whether any of its values may be borrowed. */
+  boolean borrows() {
+    return borrows;
   }
 
   /** Encodes a record into a buffer that must next go to this segment's {@link #write}. */
-  void append(PackedPut put, ByteBuffer buffer) {
-    indexNext(put, RecordReader.encode(put, buffer));
+  void append(PackedPut put, ByteBuffer buffer) throws IOException {
+    BorrowedSegments.Extent value = borrowed.borrow(put);
+    if (value == null) {
+      indexNext(put, RecordReader.encode(put, buffer));
+      return;
+    }
+    if (!borrows) {
+      file.write(0, FileHeader.ofBorrowingRecords());
+      borrows = true;
+    }
+    indexNext(put, RecordReader.encode(put, value, firstOffset(), buffer));
+  }
+
+  /** The same, for a copy of another segment's record, which is given its own value. */
+  void append(RecordReader record, ByteBuffer buffer) throws IOException {
+    indexNext(record.fields(), RecordReader.encode(record.fields(), record.value(), buffer));
   }
 
   /** Writes the buffer's records, shows them to readers and clears it. */
@@ -249,7 +283,8 @@ final class Segment implements Closeable {
 
   /** A reader of every record that was before the end when this was called. */
   RecordReader records(int windowBytes) {
-    return new RecordReader(file, Place.position(end), windowBytes);
+    return new RecordReader(
+        file, firstOffset(), Place.position(end), windowBytes, borrowed.new Reader());
   }
 
   boolean isRemoved(long place) {
@@ -310,6 +345,7 @@ final class Segment implements Closeable {
   private void indexNext(PackedPut put, int recordBytes) {
     ((MemoryIndex) index).add(put, next);
     next = Place.after(next, recordBytes);
+    wholeBytes += RecordReader.wholeBytes(put);
     lastOffset = put.offset;
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import dev.cenotaph.core.DiskBudget;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.BorrowedSegments;
 import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.WriteBehind;
@@ -45,6 +46,8 @@ final class SegmentFolder implements Closeable {
   private static final int WRITE_BYTES = 128 << 10;
 
   private final Path folder;
+  private final BorrowedSegments borrowed;
+  private final Segment.Home home;
   private final int maxRows;
   private final HeapShare heap;
   private final WriteBehind behind;
@@ -93,6 +96,8 @@ final class SegmentFolder implements Closeable {
     if (MoreFiles.listFiles(folder).stream().allMatch(SegmentFolder::isDraft)) {
       Manifest.write(folder, List.of());
     }
+    borrowed = new BorrowedSegments(folder);
+    home = new Segment.Home(folder, borrowed);
     heap = new HeapShare();
     behind = new WriteBehind(folder);
     try {
@@ -126,7 +131,7 @@ final class SegmentFolder implements Closeable {
       publish();
     }
     Segment last = view.newest();
-    if (last == null || isFull(last.next()) || last.indexHeapBytes() >= heap.bytes()) {
+    if (last == null || isFull(last.wholeNext()) || last.indexHeapBytes() >= heap.bytes()) {
       roll(put.offset);
     }
     last().append(put, unwritten);
@@ -164,11 +169,23 @@ final class SegmentFolder implements Closeable {
     }
   }
 
-  /** Returns the sealed segments, which by then hold every record that had been removed. */
-  List<Segment> sealRemovals() throws IOException {
-    View now = rollIf(Segment::hasRemovals);
+  /**
+   * Returns the sealed segments, which by then hold every record that had been removed, and every
+   * value that had been borrowed. The last of the list is the segment after them.
+   */
+  List<Segment> sealForPurge() throws IOException {
+    View now =
+        writing(
+            () -> {
+              borrowed.cut();
+              return rollIf(last -> last.hasRemovals() || last.borrows());
+            });
     now.awaitSealed();
-    return now.segments().subList(0, Math.max(0, now.segments().size() - 1));
+    return now.segments();
+  }
+
+  BorrowedSegments borrowed() {
+    return borrowed;
   }
 
   /** Puts a sealed copy in place of neighbouring segments, just after running {@code first}. */
@@ -226,6 +243,7 @@ final class SegmentFolder implements Closeable {
         segment.linkInto(copy);
       }
     }
+    borrowed.snapshot(copy);
     Manifest.write(copy, states);
   }
 
@@ -234,6 +252,7 @@ final class SegmentFolder implements Closeable {
     heap.close();
     behind.close();
     try (Closer closer = Closer.create()) {
+      closer.register(borrowed);
       all().forEach(closer::register);
       replaced.forEach(closer::register);
     }
@@ -279,20 +298,23 @@ final class SegmentFolder implements Closeable {
     if (!states.isEmpty()) {
       orHalt(saved.last()::sync);
     }
+    borrowed.sync();
     Manifest.write(folder, states);
     return states;
   }
 
   private void open(List<Segment.State> states) throws IOException {
-    Set<Path> needed = new HashSet<>(Set.of(folder.resolve(Manifest.NAME)));
+    Set<Path> needed =
+        new HashSet<>(
+            Set.of(folder.resolve(Manifest.NAME), folder.resolve(BorrowedSegments.FOLDER)));
     for (int i = 0; i < states.size(); i++) {
       Segment.State state = states.get(i);
       needed.add(folder.resolve(state.name().records()));
       if (i < states.size() - 1) {
         state.name().files().forEach(part -> needed.add(folder.resolve(part)));
-        view = view.plus(Segment.openSealed(folder, state), view.sealed());
+        view = view.plus(Segment.openSealed(home, state), view.sealed());
       } else {
-        view = view.plus(Segment.openLast(folder, state, maxRows), view.sealed());
+        view = view.plus(Segment.openLast(home, state, maxRows), view.sealed());
       }
     }
     // A killed process may have left a manifest whose name only the page cache holds.
@@ -302,6 +324,7 @@ final class SegmentFolder implements Closeable {
         Files.delete(file);
       }
     }
+    borrowed.dropAfter(lastOffset());
   }
 
   private Segment last() {
@@ -324,7 +347,7 @@ final class SegmentFolder implements Closeable {
     try (var unused = view.sealed().isDone() ? null : DiskBudget.node().hurry()) {
       view.awaitSealed();
     }
-    Segment fresh = Segment.create(folder, new Segment.Name(firstOffset, 0), maxRows);
+    Segment fresh = Segment.create(home, new Segment.Name(firstOffset, 0), maxRows);
     CompletableFuture<?> sealed = view.sealed();
     if (!all().isEmpty()) {
       Segment full = last();

@@ -28,7 +28,7 @@ public final class StrayRecord {
       position = Place.position(last.end()) - record.position();
       long place = last.placeOf(row.offset());
       last.setRemoved(place, true);
-      segments.sealRemovals();
+      segments.sealForPurge();
       last.setRemoved(place, false);
       segments.flush();
     }

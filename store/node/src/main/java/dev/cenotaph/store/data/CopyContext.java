@@ -8,7 +8,9 @@ import dev.cenotaph.engines.LogMarker;
 import dev.cenotaph.engines.repeats.StoredWrites;
 import dev.cenotaph.participant.Identity;
 import dev.cenotaph.protocol.config.NodeConfig;
+import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.StoreFault;
+import dev.cenotaph.store.log.LogFolder;
 import dev.cenotaph.store.replication.Replayer;
 import dev.cenotaph.store.split.Ownership;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * @param room shared likewise
  * @param warnings what the copy wants alerts raised for
  * @param upkeep the one thread that takes the copy's backups, trims its log and replaces its data
+ * @param level the cluster's feature level, as far as the node knows
  */
 public record CopyContext(
     NodeConfig config,
@@ -45,7 +49,8 @@ public record CopyContext(
     Replayer.Counts counts,
     AtomicReference<List<StoreFault>> warnings,
     Loop upkeep,
-    LongConsumer logSyncNanos) {
+    LongConsumer logSyncNanos,
+    IntSupplier level) {
   public Ownership ownership() {
     return peers.ownership(identity.shard());
   }
@@ -70,12 +75,23 @@ public record CopyContext(
         counts,
         warnings,
         upkeep,
-        logSyncNanos);
+        logSyncNanos,
+        level);
   }
 
   /** Throws if a symbolic link would hide some of the copy's rows from a purge or a deletion. */
   public void refuseLinks() throws IOException {
     Links.refuseIn(layout, Layout.of(config));
+  }
+
+  /** Whether the engine may store places in a log's segments instead of values. */
+  public boolean mayBorrow() {
+    return level.getAsInt() >= Levels.OF_0_6;
+  }
+
+  /** The write log, for one opening of the data that follows it. */
+  public LogFolder writeLog() {
+    return layout.writeLog(identity.store(), new LendingRule(this)::allows);
   }
 
   public DataFolder data() {

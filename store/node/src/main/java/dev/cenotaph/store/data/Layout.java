@@ -3,6 +3,7 @@ package dev.cenotaph.store.data;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.Io;
 import dev.cenotaph.protocol.config.NodeConfig;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.store.log.LogFolder;
@@ -134,19 +135,20 @@ public record Layout(Path data, Path log, Path backups, Path auditSpool) {
   }
 
   /** The same, for a log whose records go to the engine. */
-  public LogFolder writeLog(StoreSpec store) {
-    return logIn(writes(), store.copies() > 1);
+  LogFolder writeLog(StoreSpec store, Io.Call<Boolean> lends) {
+    return logIn(writes(), store.copies() > 1, lends);
   }
 
   public static LogFolder logIn(Path folder) {
-    return logIn(folder, false);
+    return logIn(folder, false, () -> false);
   }
 
-  private static LogFolder logIn(Path folder, boolean heldElsewhere) {
+  private static LogFolder logIn(Path folder, boolean heldElsewhere, Io.Call<Boolean> lends) {
     return new LogFolder(
         new FolderDisk(folder.resolveSibling("")),
         folder.getFileName().toString(),
-        new ValueFolder(folder.resolve(LogFolder.VALUES), heldElsewhere));
+        new ValueFolder(folder.resolve(LogFolder.VALUES), heldElsewhere),
+        new FolderLender(folder, lends));
   }
 
   /** The large values that a replica has received since its last checkpoint. */

@@ -3,13 +3,16 @@ package dev.cenotaph.store.data;
 import com.google.common.primitives.Longs;
 import dev.cenotaph.core.Disk;
 import dev.cenotaph.core.FolderDisk;
+import dev.cenotaph.core.HistoryTag;
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.RecordFile;
 import dev.cenotaph.engines.JournaledEngine;
 import dev.cenotaph.engines.LogMarker;
+import dev.cenotaph.engines.PurgeMark;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.log.Frame;
 import dev.cenotaph.store.log.FrameRing;
+import dev.cenotaph.store.log.Lender;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.v1.LogPiece;
 import java.io.IOException;
@@ -28,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,14 +55,29 @@ public final class ReceivedLog implements AutoCloseable {
 
   private boolean redone;
 
+  /** Frames that were sifted by fewer fences may hold bytes that the data is known to be rid of. */
+  private long purgedFences;
+
   /** Nothing may be appended until an earlier process's frames are {@link #redone}. */
   public ReceivedLog(DataFolder data, ValueFiles values) {
-    this(new FolderDisk(pathIn(data)), values, SEGMENT_BYTES, new SecureRandom());
+    this(data, values, () -> false);
+  }
+
+  /** The same, with a rule for whether the engine may borrow a segment. */
+  public ReceivedLog(DataFolder data, ValueFiles values, Io.Call<Boolean> lends) {
+    this(
+        new FolderDisk(pathIn(data)),
+        new FolderLender(pathIn(data), lends),
+        values,
+        SEGMENT_BYTES,
+        new SecureRandom());
+    purgedFences = HistoryTag.lastFence(Io.call(new PurgeMark(data.current())::read));
   }
 
   /** The same, in a folder that goes when the data is replaced. */
-  public ReceivedLog(Disk folder, ValueFiles values, long segmentBytes, RandomGenerator random) {
-    ring = new FrameRing(folder, segmentBytes, random.nextLong());
+  public ReceivedLog(
+      Disk folder, Lender lender, ValueFiles values, long segmentBytes, RandomGenerator random) {
+    ring = new FrameRing(folder, lender, segmentBytes, random.nextLong());
     this.folder = folder;
     this.values = values;
   }
@@ -108,8 +127,10 @@ public final class ReceivedLog implements AutoCloseable {
   /**
    * Durably adds frames whose side files are synced. It leaves out erased subjects' records, since
    * the replica may have been purged of them before its primary was.
+   *
+   * @return the frames, each with its place if it is stored as it came
    */
-  public synchronized void append(List<Frame> frames, Supplier<Optional<Tombstones>> known)
+  public synchronized List<Frame> append(List<Frame> frames, Supplier<Optional<Tombstones>> known)
       throws IOException {
     Tombstones tombstones = known.get().orElse(null);
     List<Frame> kept = new ArrayList<>(frames.size());
@@ -124,7 +145,16 @@ public final class ReceivedLog implements AutoCloseable {
       values.syncFolder();
       named.addAll(sideFiles);
     }
-    ring.append(kept);
+    List<Frame> stored =
+        ring.append(kept, tombstones != null && tombstones.position() >= purgedFences);
+    return IntStream.range(0, frames.size())
+        .mapToObj(i -> (isWhole(kept.get(i), frames.get(i)) ? stored : frames).get(i))
+        .toList();
+  }
+
+  /** Leaving a record out always shortens a frame. */
+  private static boolean isWhole(Frame kept, Frame sent) {
+    return kept.records().size() == sent.records().size();
   }
 
   /**

@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
  * double, which keeps an idle store small.
  *
  * <p>A sync is quickest over blocks that are written already, since it then changes no metadata. So
- * the next segment reuses the file of one that was dropped. If there is none it is prepared as
- * zeros. That writes every byte twice, so a log whose syncs each carry much goes without.
+ * the next segment reuses the file of one that was dropped, unless the engine has borrowed it. If
+ * there is none it is prepared as zeros. That writes every byte twice, so a log whose syncs each
+ * carry much goes without.
  *
  * <p>A reused file holds old records past its last frame, and some may be of erased subjects. It is
  * filled to its end or cut short before it is left. So only retired files, the next segment and the
@@ -91,12 +92,14 @@ final class Appender implements AutoCloseable {
     prepare(true);
   }
 
-  /** Writes frames that continue this log, with one sync for them all. */
-  synchronized void append(List<Frame> frames, Runnable beforeSync) {
+  /** Writes frames that continue this log, with one sync, and returns them as they are stored. */
+  synchronized List<Frame> append(List<Frame> frames, Runnable beforeSync) {
     rollIfFull();
+    List<Frame> stored = segments.loanOf(sequence).holding(frames, position);
     int bytes = file.write(frames, position, buffer);
     beforeSync.run();
     sync(position + bytes, frames.get(frames.size() - 1).last());
+    return stored;
   }
 
   /** Durably removes the frames past an offset, which must be where one ends. */

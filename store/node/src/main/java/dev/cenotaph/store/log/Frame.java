@@ -1,11 +1,13 @@
 package dev.cenotaph.store.log;
 
 import com.google.protobuf.ByteString;
+import dev.cenotaph.engines.LogSegment;
 import dev.cenotaph.participant.Tombstones;
 import dev.cenotaph.store.v1.LogFrame;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one group commit, still encoded.
@@ -14,10 +16,24 @@ import java.util.Set;
  * @param fencePosition the highest at which any of the records was admitted
  * @param lowestFencePosition the lowest at which any was, or {@link Long#MAX_VALUE} if none needed
  *     the gate. A log's files do not keep it, so it may be {@link #UNKNOWN}.
+ * @param stored where this node has synced just these records, if it is known
  */
 public record Frame(
-    long after, long last, long fencePosition, ByteString records, long lowestFencePosition) {
+    long after,
+    long last,
+    long fencePosition,
+    ByteString records,
+    long lowestFencePosition,
+    @Nullable Stored stored) {
   public static final long UNKNOWN = -1;
+
+  /** A segment, and the position of a frame's first record in it. */
+  public record Stored(LogSegment segment, long position) {}
+
+  public Frame(
+      long after, long last, long fencePosition, ByteString records, long lowestFencePosition) {
+    this(after, last, fencePosition, records, lowestFencePosition, null);
+  }
 
   public Frame(long after, long last, long fencePosition, ByteString records) {
     this(after, last, fencePosition, records, UNKNOWN);
@@ -30,6 +46,10 @@ public record Frame(
         sent.getFencePosition(),
         sent.getRecords(),
         sent.hasLowestFencePosition() ? sent.getLowestFencePosition() : UNKNOWN);
+  }
+
+  Frame storedAt(Stored place) {
+    return new Frame(after, last, fencePosition, records, lowestFencePosition, place);
   }
 
   public LogFrame toMessage() {

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Frames that are needed only until the next checkpoint, in segments that take turns. A segment
- * that a checkpoint covers is overwritten, so a steady flow takes no new blocks and frees none. Not
- * thread-safe.
+ * that a checkpoint covers is overwritten, so a steady flow takes no new blocks and frees none. One
+ * that the engine has borrowed is left to the engine. Not thread-safe.
  *
  * <p>Any segment may therefore hold old records. A purge calls {@link #condemn}, after which the
  * segments so far are deleted when they are covered, and not used again.
@@ -24,15 +24,17 @@ public final class FrameRing implements AutoCloseable {
   private static final int MOST_UNUSED = 32;
 
   /** A segment that takes no more frames, and the end of its last one. Its file may be missing. */
-  private record Full(long sequence, long last) {}
+  private record Full(long sequence, long last, @Nullable Loan loan) {}
 
   private final Disk folder;
+  private final Lender lender;
   private final long segmentBytes;
   private final long id;
   private final Queue<Full> needed = new ArrayDeque<>();
   private final Queue<Long> unused = new ArrayDeque<>();
   private final FrameBuffer buffer = new FrameBuffer();
   private @Nullable SegmentFile file;
+  private @Nullable Loan loan;
   private long sequence;
   private long condemnedThrough;
   private long position;
@@ -43,16 +45,26 @@ public final class FrameRing implements AutoCloseable {
    *
    * @param id which no client may be able to guess
    */
-  public FrameRing(Disk folder, long segmentBytes, long id) {
+  public FrameRing(Disk folder, Lender lender, long segmentBytes, long id) {
+    this.lender = lender;
     this.folder = folder;
     this.segmentBytes = segmentBytes;
     this.id = id;
   }
 
-  /** Writes frames, with one sync for them all. */
-  public void append(List<Frame> frames) throws IOException {
+  /**
+   * Writes frames, with one sync for them all, and returns them as they are stored.
+   *
+   * @param lendable whether they may be in a segment that the engine borrows
+   */
+  public List<Frame> append(List<Frame> frames, boolean lendable) throws IOException {
+    if (lendable != (loan != null)) {
+      close();
+    }
+    List<Frame> stored;
     try {
-      SegmentFile current = file == null ? next() : file;
+      SegmentFile current = file == null ? next(lendable) : file;
+      stored = loan == null ? frames : loan.holding(frames, position);
       position += current.write(frames, position, buffer);
       current.sync();
     } catch (IOException | RuntimeException e) {
@@ -65,6 +77,7 @@ public final class FrameRing implements AutoCloseable {
     if (position >= segmentBytes) {
       leave();
     }
+    return stored;
   }
 
   /** Has later frames go to new files, and returns the end of those so far. */
@@ -77,7 +90,17 @@ public final class FrameRing implements AutoCloseable {
   /** Says that no frame up to this offset will be read again. */
   public void covered(long checkpoint) {
     while (!needed.isEmpty() && needed.element().last() <= checkpoint) {
-      unused.add(needed.remove().sequence());
+      Full full = needed.element();
+      String name = SegmentFile.name(full.sequence());
+      if (full.loan() != null) {
+        full.loan().withdraw();
+      }
+      if (folder.exists(name) && lender.isShared(name)) {
+        folder.delete(name);
+      } else {
+        unused.add(full.sequence());
+      }
+      needed.remove();
     }
     while (unused.size() > MOST_UNUSED || oldestIsCondemned()) {
       folder.delete(SegmentFile.name(unused.element()));
@@ -96,8 +119,9 @@ public final class FrameRing implements AutoCloseable {
     return !unused.isEmpty() && unused.element() <= condemnedThrough;
   }
 
-  private SegmentFile next() throws IOException {
+  private SegmentFile next(boolean lendable) throws IOException {
     sequence++;
+    loan = lendable ? new Loan(lender, sequence) : null;
     if (unused.isEmpty() || oldestIsCondemned()) {
       SegmentFile.create(folder, id, sequence, SegmentFile.FIRST_FRAME);
     } else {
@@ -110,7 +134,7 @@ public final class FrameRing implements AutoCloseable {
   }
 
   private void leave() {
-    needed.add(new Full(sequence, last));
+    needed.add(new Full(sequence, last, loan));
     try (SegmentFile unusedFromNow = file) {
       file = null;
     }

@@ -240,13 +240,14 @@ public final class GroupCommit {
     }
     Frame made = next.sealed().frame();
     long offset = made.last();
-    commits.add(new CommitQueue.Entry(offset, Records.own(made, files), next.ending()));
+    Records records = Records.own(made, files);
+    commits.add(new CommitQueue.Entry(offset, records, next.ending()));
     if (!next.published()) {
       followers.accept(made);
       unpublished.decrementAndGet();
     }
     long began = writer.nanos();
-    appender.append(List.of(made), () -> written.accept(offset));
+    records.storedAs(appender.append(List.of(made), () -> written.accept(offset)));
     syncNanos.accept(writer.nanos() - began);
     commits.synced(offset);
   }

@@ -15,6 +15,7 @@ public final class LogReader implements AutoCloseable {
   private long after;
   private long end;
   private @Nullable SegmentFile file;
+  private @Nullable Loan loan;
   private long sequence;
   private int revision;
   private long position;
@@ -87,7 +88,7 @@ public final class LogReader implements AutoCloseable {
     }
     position = header.end();
     after = header.last();
-    return frame;
+    return loan == null ? frame : loan.holding(frame, header.position());
   }
 
   private SegmentFile segment() throws IOException {
@@ -95,11 +96,13 @@ public final class LogReader implements AutoCloseable {
     if (file == null || needed != sequence) {
       close();
       revision = segments.revision(needed);
+      Loan offered = segments.loanOf(needed);
       try {
         file = segments.open(needed);
       } catch (LogDamagedException e) {
         throw after < segments.start() ? new LogTrimmedException(after) : e;
       }
+      loan = offered.isWithdrawn() ? null : offered;
       sequence = needed;
       position = SegmentFile.FIRST_FRAME;
     }

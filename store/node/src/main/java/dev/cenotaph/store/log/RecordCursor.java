@@ -54,6 +54,11 @@ final class RecordCursor {
     at = from;
     fields.bytes = bytes;
     fields.offset = frame.after();
+    Frame.Stored stored = frame.stored();
+    if (stored != null) {
+      fields.segment = stored.segment();
+      fields.bytesInSegmentAt = stored.position() - from;
+    }
   }
 
   /** Moves to the next record, and says whether there is one. */

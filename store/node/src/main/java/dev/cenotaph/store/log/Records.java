@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * Their side files are known to be sound. For one thread at a time.
  */
 public final class Records extends Changes {
-  private final List<Frame> frames;
+  private volatile List<Frame> frames;
   private final ValueFiles files;
   private int size;
   private int rows;
@@ -33,7 +33,7 @@ public final class Records extends Changes {
   }
 
   /** Those of a frame that this copy has just made, and so need not check. */
-  static List<Change> own(Frame frame, ValueFiles files) {
+  static Records own(Frame frame, ValueFiles files) {
     var records = new Records(List.of(frame), files);
     records.size = (int) (frame.last() - frame.after());
     return records;
@@ -48,6 +48,11 @@ public final class Records extends Changes {
       }
     }
     return records;
+  }
+
+  /** Takes the same frames again, now that they say where they are stored. */
+  public void storedAs(List<Frame> stored) {
+    frames = stored;
   }
 
   private void check(RecordCursor record) throws IOException {

@@ -392,7 +392,7 @@ final class SegmentFile implements AutoCloseable, Framing {
     return version >= FIRST_REUSABLE_VERSION;
   }
 
-  private static int padded(int length) {
+  static int padded(int length) {
     return (FRAME_HEADER_BYTES + length + ALIGNMENT - 1) & -ALIGNMENT;
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +38,7 @@ final class SegmentIndex {
   private static final int MOST_RETIRED = 32;
 
   private final Disk folder;
+  private final Lender lender;
   private final long logId;
   private final Multiset<Long> revisions = ConcurrentHashMultiset.create();
   private final AtomicInteger cuts = new AtomicInteger();
@@ -48,7 +50,11 @@ final class SegmentIndex {
   /** The files of dropped segments, which still hold their records. */
   private final Queue<String> retired = new ConcurrentLinkedQueue<>();
 
-  SegmentIndex(Disk folder, long logId) {
+  /** A loan stays here, withdrawn, for as long as its file is being replaced. */
+  private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
+
+  SegmentIndex(Disk folder, Lender lender, long logId) {
+    this.lender = lender;
     this.folder = folder;
     this.logId = logId;
   }
@@ -166,6 +172,11 @@ final class SegmentIndex {
     return SegmentFile.open(folder, logId, sequence);
   }
 
+  /** It is of a file that is opened after this call, unless it is found withdrawn after that. */
+  Loan loanOf(long sequence) {
+    return loans.computeIfAbsent(sequence, first -> new Loan(lender, sequence));
+  }
+
   void add(long after, long sequence) {
     sequences.put(after, sequence);
   }
@@ -256,7 +267,13 @@ final class SegmentIndex {
    *     could bring back frames that were removed.
    */
   void replaceByDraft(long sequence, int cutsBefore) {
-    folder.freeAfter(SegmentFile.name(sequence), () -> moveDraftTo(sequence, cutsBefore));
+    Loan ended = loanOf(sequence);
+    ended.withdraw();
+    try {
+      folder.freeAfter(SegmentFile.name(sequence), () -> moveDraftTo(sequence, cutsBefore));
+    } finally {
+      loans.remove(sequence, ended);
+    }
   }
 
   private synchronized boolean moveDraftTo(long sequence, int cutsBefore) {
@@ -293,7 +310,8 @@ final class SegmentIndex {
     long oldest = sequences.pollFirstEntry().getValue();
     String name = SegmentFile.name(oldest);
     deleteThrough(oldest - 1);
-    if (sound && retired.size() < MOST_RETIRED && folder.exists(name)) {
+    loanOf(oldest).withdraw();
+    if (sound && retired.size() < MOST_RETIRED && folder.exists(name) && !lender.isShared(name)) {
       folder.rename(name, oldest + RETIRED);
       retired.add(oldest + RETIRED);
     }
@@ -310,7 +328,9 @@ final class SegmentIndex {
 
   /** One at a time and durably, so that a crash leaves no gap in the sequence. */
   private void delete(long sequence) {
+    loanOf(sequence).withdraw();
     folder.delete(SegmentFile.name(sequence));
+    loans.remove(sequence);
     revisions.setCount(sequence, 0);
   }
 

@@ -65,7 +65,7 @@ public final class WriteLog implements AutoCloseable {
       throw new LogDamagedException(String.valueOf(e.getMessage()));
     }
     lineage = history.after(earlier);
-    segments = new SegmentIndex(folder, history.logId());
+    segments = new SegmentIndex(folder, place.lender(), history.logId());
     tail = segments.load(history.epochs().get(0).after());
     // The tail is the one found now, so it says nothing of the epochs that begin later.
     tailDamage =

@@ -33,7 +33,7 @@ final class ReplicaIncarnation implements Closeable {
   ReplicaIncarnation(CopyContext context, ServedMark served) throws IOException {
     this.served = served;
     ValueFiles files = context.layout().receivedValues();
-    received = new ReceivedLog(context.data(), files);
+    received = new ReceivedLog(context.data(), files, context::mayBorrow);
     store =
         new StoreIncarnation(
             context, new ReceivedFiles(received, files, context.data(), this::store));

@@ -28,7 +28,8 @@ public final class Replayer {
 
   /** Makes frames durable that have proved sound, and are in no log of this node's. */
   public interface Journal {
-    void append(List<Frame> frames) throws IOException;
+    /** Returns the same frames, which may now say where they are stored. */
+    List<Frame> append(List<Frame> frames) throws IOException;
   }
 
   private record Batch(long bytes, CompletableFuture<Void> applied) {}
@@ -78,7 +79,7 @@ public final class Replayer {
 
   /** Submits the frames that come next, or none of them if one cannot be decoded. */
   public void replay(List<Frame> frames, ValueFiles files) throws IOException {
-    replay(frames, files, sound -> {});
+    replay(frames, files, sound -> sound);
   }
 
   /** The same, once a journal has taken them. */
@@ -88,7 +89,7 @@ public final class Replayer {
           "Expected the records after " + offset + ", not " + frames.get(0).after());
     }
     Records changes = Records.checked(frames, files);
-    journal.append(frames);
+    changes.storedAs(journal.append(frames));
     List<Claim> claims = changes.claims();
     long bytes = (long) RECORD_OVERHEAD_BYTES * changes.size() + changes.valueBytes();
     long through = frames.get(frames.size() - 1).last();

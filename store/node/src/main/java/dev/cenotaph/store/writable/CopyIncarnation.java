@@ -86,10 +86,7 @@ final class CopyIncarnation implements CopyHost, Closeable {
 
   CopyIncarnation(CopyContext context) throws IOException {
     Recovery.Result recovered =
-        Recovery.recover(
-            context.layout().writeLog(context.identity().store()),
-            new ClosedData(context),
-            new SecureRandom());
+        Recovery.recover(context.writeLog(), new ClosedData(context), new SecureRandom());
     this.context = context;
     network = NetworkThread.shared(context.identity().shard());
     control = ThreadLoop.sharing(network.executor());

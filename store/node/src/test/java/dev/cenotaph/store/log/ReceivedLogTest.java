@@ -38,7 +38,7 @@ class ReceivedLogTest {
     folder = new FolderDisk(root.resolve("received"));
     Path values = root.resolve("values");
     var files = new ValueFiles(new FolderDisk(values), new ValueFolder(values, true));
-    log = new ReceivedLog(folder, files, SEGMENT_BYTES, random);
+    log = new ReceivedLog(folder, Lender.NONE, files, SEGMENT_BYTES, random);
   }
 
   @AfterEach

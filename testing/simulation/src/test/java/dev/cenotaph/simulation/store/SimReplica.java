@@ -11,6 +11,7 @@ import dev.cenotaph.simulation.world.SimDisk;
 import dev.cenotaph.simulation.world.SimLoop;
 import dev.cenotaph.simulation.world.World;
 import dev.cenotaph.store.data.ReceivedLog;
+import dev.cenotaph.store.log.Lender;
 import dev.cenotaph.store.log.ValueFiles;
 import dev.cenotaph.store.replica.Redo;
 import dev.cenotaph.store.replication.Follower;
@@ -54,7 +55,7 @@ final class SimReplica implements SimRole, PrimaryLink {
     files = new ValueFiles(received, values);
     served = new ServedMark(disk);
     disks = process.disks();
-    frames = new ReceivedLog(disks.received, files, 200, new SplittableRandom(1));
+    frames = new ReceivedLog(disks.received, Lender.NONE, files, 200, new SplittableRandom(1));
   }
 
   @Override

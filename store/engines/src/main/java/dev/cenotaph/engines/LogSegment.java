@@ -1,0 +1,16 @@
+package dev.cenotaph.engines;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * A file of the log, from which an engine may borrow values so as not to write them again. The
+ * bytes of applied records are synced, and never change. What follows them may.
+ */
+public interface LogSegment {
+  /**
+   * Gives the file another name, and says whether it has. From then on the log neither reuses it
+   * nor cuts it short of those records.
+   */
+  boolean linkAs(Path link) throws IOException;
+}

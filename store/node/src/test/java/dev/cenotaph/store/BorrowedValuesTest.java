@@ -1,0 +1,198 @@
+package dev.cenotaph.store;
+
+import static dev.cenotaph.store.TestNode.EAGER_TRIMMING;
+import static dev.cenotaph.store.TestNode.NO_TRIMMING;
+import static dev.cenotaph.store.TestNode.keys;
+import static dev.cenotaph.store.TestNode.text;
+import static dev.cenotaph.store.TestNode.until;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cenotaph.core.FileTrees;
+import dev.cenotaph.participant.Throttle;
+import dev.cenotaph.protocol.config.StoreKind;
+import dev.cenotaph.protocol.levels.Levels;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An engine that keeps its values in the log's segments. */
+class BorrowedValuesTest {
+  private static final StoreKind KIND = StoreKind.APPEND_LOG;
+  private static final String ANNS = "A value of Ann's that is long enough to be borrowed";
+  private static final String IN_THIRD_ROW = "0000300003";
+
+  @TempDir Path dir;
+
+  @Test
+  void eachOfThreeCopiesWritesAValueOnceAndAPurgeRemovesIt() throws Exception {
+    try (var shard = new ThreeCopies(dir, KIND, NO_TRIMMING)) {
+      TestNode primary = shard.primary();
+      for (int round = 0; round < 2; round++) {
+        primary.put("bob", 20 * round, 20 * round + 10);
+        primary.write("ann" + round, "k", text(ANNS));
+        primary.put("bob", 20 * round + 10, 20 * round + 20);
+        for (TestNode node : shard.nodes) {
+          node.awaitCaughtUpWith(primary);
+          assertThat(filesWith(node.layout().data(), ANNS)).hasSize(1);
+          assertThat(filesWith(node.home(), ANNS)).hasSize(1);
+        }
+
+        shard.erased.add("ann" + round);
+        for (TestNode node : shard.nodes) {
+          node.purge(Throttle.NONE);
+          assertThat(filesWith(node.home(), ANNS)).isEmpty();
+        }
+      }
+      for (TestNode node : shard.nodes) {
+        assertThat(keysIn(node)).isEqualTo(keys(0, 40));
+      }
+    }
+  }
+
+  @Test
+  void aReplicaWritesAValueOnceAndAnOnlyCopyTwice() throws Exception {
+    try (TestNode primary = new TestNode(dir, KIND);
+        TestNode replica = primary.replica()) {
+      primary.serve(NO_TRIMMING);
+      replica.serve(NO_TRIMMING);
+      primary.write("ann", "k", text(ANNS));
+      primary.put("bob", 0, 5);
+      replica.awaitCaughtUpWith(primary);
+      primary.awaitCaughtUpWith(primary);
+      assertThat(filesWith(primary.home(), ANNS)).hasSize(2);
+      assertThat(filesWith(replica.home(), ANNS)).hasSize(1);
+
+      primary.erased.add("ann");
+      replica.purge(Throttle.NONE);
+      primary.put("bob", 5, 10);
+      replica.awaitCaughtUpWith(primary);
+
+      assertThat(filesWith(replica.home(), ANNS)).isEmpty();
+      replica.close();
+      replica.serve(NO_TRIMMING);
+      assertThat(replica.keysOf("bob")).isEqualTo(keys(0, 10));
+    }
+  }
+
+  @Test
+  void nothingIsBorrowedWhileTheLastReleaseMayOpenTheFolder() throws Exception {
+    try (TestNode primary = new TestNode(dir, KIND);
+        TestNode replica = primary.replica()) {
+      replica.level = Levels.OF_0_6 - 1;
+      primary.serve(NO_TRIMMING);
+      replica.serve(NO_TRIMMING);
+      primary.write("ann", "k", text(ANNS));
+      replica.awaitCaughtUpWith(primary);
+      assertThat(filesWith(replica.home(), ANNS)).hasSize(2);
+    }
+    try (var shard = new ThreeCopies(dir.resolve("three"), KIND, NO_TRIMMING)) {
+      TestNode primary = shard.primary();
+      primary.level = Levels.OF_0_6 - 1;
+      primary.write("ann", "k", text(ANNS));
+      primary.awaitCaughtUpWith(primary);
+      assertThat(filesWith(primary.home(), ANNS)).hasSize(2);
+    }
+  }
+
+  @Test
+  void valuesOutlastTheLogAndComeBackWithABackup() throws Exception {
+    try (var shard = new ThreeCopies(dir, KIND, EAGER_TRIMMING)) {
+      TestNode primary = shard.primary();
+      primary.put("bob", 0, 200);
+      until(() -> primary.store().status().logStartOffset() > 50);
+      primary.put("bob", 200, 400);
+      assertThat(primary.keysOf("bob")).isEqualTo(keys(0, 400));
+
+      primary.close();
+      TestNode.delete(primary.layout().data());
+      shard.start(primary);
+      primary.awaitCaughtUpWith(shard.primary());
+      assertThat(keysIn(primary)).isEqualTo(keys(0, 400));
+    }
+  }
+
+  @ParameterizedTest(name = "log trimmed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBadBlockInTheLogAndDataAndBackupsOfOneCopyCostsNoRow(boolean trimmed) throws Exception {
+    try (var shard = new ThreeCopies(dir, KIND, trimmed ? EAGER_TRIMMING : NO_TRIMMING)) {
+      TestNode primary = shard.primary();
+      TestNode hurt = shard.followers().get(0);
+      primary.put("bob", 0, 60);
+      hurt.awaitCaughtUpWith(primary);
+      hurt.store().backup().get();
+      hurt.store().backup().get();
+      until(() -> !trimmed || hurt.store().status().logStartOffset() > 5);
+      TestNode.damage(hurt.layout().data().resolve("current/rows/borrowed"), IN_THIRD_ROW);
+      assertThat(filesWith(hurt.home(), IN_THIRD_ROW)).isEmpty();
+
+      assertThatThrownBy(hurt.store().backup()::get).hasMessageContaining("rows are damaged");
+      assertThat(hurt.alerts()).contains("DAMAGED_ROWS", "data folder away");
+      hurt.close();
+      TestNode.delete(hurt.layout().data());
+      shard.start(hurt);
+
+      Awaitility.await()
+          .ignoreExceptions()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> assertThat(keysIn(hurt)).isEqualTo(keys(0, 60)));
+    }
+  }
+
+  @Test
+  void aLogThatIsNotYetPurgedLendsNothingToDataThatIs() throws Exception {
+    try (var shard = new ThreeCopies(dir, KIND, NO_TRIMMING)) {
+      TestNode primary = shard.primary();
+      TestNode restored = shard.followers().get(0);
+      primary.write("ann", "k", text(ANNS));
+      restored.awaitCaughtUpWith(primary);
+      restored.store().backup().get();
+      primary.put("bob", 0, 3);
+      restored.awaitCaughtUpWith(primary);
+      shard.erased.add("ann");
+      restored.store().scrub().get();
+
+      restored.close();
+      TestNode.delete(restored.layout().data());
+      shard.start(restored);
+      restored.awaitCaughtUpWith(primary);
+
+      assertThat(keysIn(restored)).isEqualTo(keys(0, 3));
+      assertThat(filesWith(restored.layout().writes(), ANNS)).isNotEmpty();
+      assertThat(filesWith(restored.layout().data(), ANNS)).isEmpty();
+    }
+  }
+
+  /** The keys of Bob's rows in a copy that need not lead. It reads their values too. */
+  private static Iterable<String> keysIn(TestNode node) throws Exception {
+    return node.rows().list("bob", "", 1000, subject -> 0).rows().stream()
+        .map(row -> row.key())
+        .sorted()
+        .toList();
+  }
+
+  /** The files that hold a text, each counted once however many names it has. */
+  private static Set<Object> filesWith(Path folder, String text) throws IOException {
+    Set<Object> files = new HashSet<>();
+    for (Path file : FileTrees.walk(folder)) {
+      try {
+        if (Files.isRegularFile(file) && Files.readString(file, ISO_8859_1).contains(text)) {
+          files.add(Files.getAttribute(file, "unix:ino"));
+        }
+      } catch (NoSuchFileException draft) {
+        // The node runs, and has renamed it.
+      }
+    }
+    return files;
+  }
+}
