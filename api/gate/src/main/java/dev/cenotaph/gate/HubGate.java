@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks whichever hub answers about one store's writes and reads. No answer may be kept for a later
- * write or read. Thread-safe, so one serves a whole process.
+ * write or read. Thread-safe, so one serves a whole process, and calls that are made at the same
+ * time share a request.
  */
 public final class HubGate {
   /** The most writes and reads in one call. */
@@ -56,6 +57,7 @@ public final class HubGate {
 
   private final String path;
   private final Hubs hubs;
+  private final MergedCalls merged = new MergedCalls(this::send);
   private final BlockingQueue<Write> unanswered = new LinkedBlockingQueue<>(MOST_PER_CALL);
 
   /** It trusts the JVM's certificate authorities, and gives up on a call after 30 s. */
@@ -87,15 +89,18 @@ public final class HubGate {
    */
   public Answer judge(List<Write> writes, List<String> reads) {
     reads.forEach(HubGate::checkSubject);
-    Answer answer;
     try {
-      answer = GateJson.answer(hubs.call(path, GateJson.request(writes, reads)));
+      return merged.call(writes, reads);
     } catch (GateException e) {
       if (e.temporary()) {
         writes.forEach(unanswered::offer);
       }
       throw e;
     }
+  }
+
+  private Answer send(List<Write> writes, List<String> reads) {
+    Answer answer = GateJson.answer(hubs.call(path, GateJson.request(writes, reads)));
     if (answer.writes.size() != writes.size() || answer.reads.size() != reads.size()) {
       throw new GateException(503, "The gate did not answer for every subject");
     }

@@ -91,7 +91,7 @@ final class Hubs {
     }
   }
 
-  private static GateException interrupted() {
+  static GateException interrupted() {
     Thread.currentThread().interrupt();
     return new GateException(503, "The call to the gate was interrupted");
   }
