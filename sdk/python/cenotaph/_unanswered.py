@@ -1,4 +1,4 @@
-"""The writes that reached no hub, kept in the service's database until a hub has them."""
+"""The writes that were refused with no hub, kept in the service's database until a hub has them."""
 
 import logging
 import time
@@ -35,16 +35,19 @@ class Unanswered:
         self._next_look = time.monotonic()
         return True
 
-    def hand_in(self) -> None:
-        """Call it when a hub has just answered. It never raises."""
+    def hand_in(self) -> bool:
+        """Says whether it has handed any in. It never raises."""
         if time.monotonic() < self._next_look:
-            return
+            return False
         self._next_look = time.monotonic() + _LOOK_EVERY_S
         try:
             if taken := self._take():
-                self._settle(list(taken), self._gate.record(list(taken.values())))
+                recorded = self._gate.record(list(taken.values()))
+                self._settle(list(taken), recorded)
+                return recorded
         except Exception:
             _LOG.exception("Cannot hand in the writes that reached no hub. They are tried again")
+        return False
 
     def _take(self) -> dict[str, tuple[str, int]]:
         now = int(time.time())

@@ -92,6 +92,29 @@ class Table:
         return any(name.lower() in lower_case_names for name in names)
 
 
+@dataclass(frozen=True)
+class Standing:
+    """A guard, and what tells whether it may be trusted, from one statement.
+
+    `server` is None on a replica. `started` may drift by one while the server runs.
+    """
+
+    guard: int
+    epoch: int
+    server: str | None
+    started: int
+
+    def continues(self, earlier: "Standing") -> bool:
+        same = (self.epoch, self.server) == (earlier.epoch, earlier.server)
+        return same and abs(self.started - earlier.started) <= 1
+
+
+# The local fence keeps its two numbers as guards. No subject's id has a space.
+EPOCH = " epoch"
+GUARDED = " guarded"
+_EPOCH = f"(SELECT generation FROM cenotaph_guard WHERE subject = '{EPOCH}')"
+_MOST_KNOWN_GUARDS = 100_000
+
 _UNANSWERED = (
     "CREATE TABLE IF NOT EXISTS cenotaph_unanswered (id VARCHAR(36) PRIMARY KEY,"
     " subject VARCHAR(128) NOT NULL, generation BIGINT NOT NULL, taken_until BIGINT NOT NULL)"
@@ -114,6 +137,8 @@ class SqlDatabase(Database[Cursor]):
     TABLES: ClassVar[str | None] = None
     """Gives the fields of a Table, for each of the service's."""
     LOCKING: ClassVar[str] = " FOR UPDATE"
+    SERVER: ClassVar[str | None] = None
+    """Selects the last two fields of a Standing. Without it there is no local fence."""
 
     def __init__(self, connect: Callable[[], Any]) -> None:
         self._connect = connect
@@ -163,6 +188,19 @@ class SqlDatabase(Database[Cursor]):
     def guard(self, tx: Cursor, subject: str) -> int:
         return self._guard(tx, subject, "")
 
+    def standing(self, tx: Cursor, subject: str) -> Standing:
+        guard = "(SELECT generation FROM cenotaph_guard WHERE subject = ?)"
+        self.run(tx, f"SELECT {guard}, {_EPOCH}, {self.SERVER}", subject)
+        return _standing(tx.fetchall()[0])
+
+    def share_guard(self, tx: Cursor, subject: str) -> Standing:
+        """Keeps the guard as it is until the transaction ends. Other writers may do the same."""
+        self.lock_guard(tx, subject)
+        return self.standing(tx, subject)
+
+    def stop_sharing(self, tx: Cursor, subject: str) -> None:
+        """Makes later writers wait behind this transaction, if `lock_guard` does not."""
+
     def set_guard(self, tx: Cursor, subject: str, generation: int) -> None:
         update = "UPDATE cenotaph_guard SET generation = ? WHERE subject = ?"
         self.run(tx, update, generation, subject)
@@ -208,6 +246,11 @@ class SqlDatabase(Database[Cursor]):
         return int(rows[0][0]) if rows else 1
 
 
+def _standing(row: Sequence[Any]) -> Standing:
+    guard, epoch, server, started = row
+    return Standing(int(guard or 1), int(epoch or 1), server, int(started))
+
+
 class SQLite(SqlDatabase):
     """For the sqlite3 module. A write locks the whole database."""
 
@@ -227,6 +270,7 @@ class SQLite(SqlDatabase):
     }
     UPSERT = "INSERT OR IGNORE INTO cenotaph_guard VALUES (?, 1)"
     LOCKING = ""
+    SERVER = "'sqlite', 0"
     # A virtual table, such as a text index, keeps its rows in tables that are named after it.
     TABLES = """
         SELECT 'main', name, 1 FROM sqlite_master t WHERE type = 'table' AND name NOT GLOB 'sqlite_*'
@@ -235,6 +279,9 @@ class SQLite(SqlDatabase):
                 AND substr(t.name, length(v.name) + 1) IN ('_config', '_content', '_data', '_docsize',
                     '_idx', '_node', '_parent', '_rowid', '_segdir', '_segments', '_stat'))
     """
+
+    def share_guard(self, tx: Cursor, subject: str) -> Standing:
+        return self.standing(tx, subject)
 
 
 class PostgreSQL(SqlDatabase):
@@ -277,6 +324,28 @@ class PostgreSQL(SqlDatabase):
             AND c.oid NOT IN
                 (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation')
     """
+
+    SERVER = (
+        "CASE WHEN NOT pg_is_in_recovery()"
+        " THEN extract(epoch FROM pg_postmaster_start_time())::text END, 0"
+    )
+    # A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue.
+    SHARE: ClassVar[str] = f"""
+        WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended(?, 0))),
+        held AS (SELECT generation FROM cenotaph_guard
+            WHERE subject = ? AND EXISTS (TABLE turn) FOR SHARE),
+        made AS (INSERT INTO cenotaph_guard SELECT ?, 1 FROM turn WHERE NOT EXISTS (TABLE held)
+            ON CONFLICT (subject) DO UPDATE SET generation = cenotaph_guard.generation
+            RETURNING generation)
+        SELECT generation, {_EPOCH}, {SERVER} FROM (TABLE held UNION ALL TABLE made) AS guard
+    """
+
+    def share_guard(self, tx: Cursor, subject: str) -> Standing:
+        self.run(tx, self.SHARE, subject, subject, subject)
+        return _standing(tx.fetchall()[0])
+
+    def stop_sharing(self, tx: Cursor, subject: str) -> None:
+        self.run(tx, "SELECT pg_advisory_xact_lock(hashtextextended(?, 0))", subject)
 
     def unread_tables(self, tx: Cursor, statements: Sequence[str]) -> list[Table]:
         return self._tables(tx)
@@ -321,3 +390,31 @@ class MySQL(SqlDatabase):
         SELECT table_schema, table_name, 1 FROM information_schema.tables
         WHERE table_schema = DATABASE() AND table_type IN ('BASE TABLE', 'SYSTEM VERSIONED')
     """
+    # UUID_SHORT holds the server's start in seconds, plus one for every 16 million calls.
+    SERVER = (
+        "IF(CONCAT(@@read_only) IN ('0', 'OFF'), CONCAT_WS(' ', @@server_id, @@hostname, @@port),"
+        " NULL), UUID_SHORT() >> 24"
+    )
+    # A plain read would take the transaction's snapshot before the service's own locks.
+    SHARE: ClassVar[str] = (
+        f"SELECT g.generation, e.generation, {SERVER} FROM cenotaph_guard e JOIN cenotaph_guard g"
+        f" WHERE e.subject = '{EPOCH}' AND g.subject = ? LOCK IN SHARE MODE"
+    )
+
+    def __init__(self, connect: Callable[[], Any]) -> None:
+        super().__init__(connect)
+        self._known: set[str] = set()
+
+    def share_guard(self, tx: Cursor, subject: str) -> Standing:
+        """Locking a missing guard locks its gap, in which two first writes would deadlock."""
+        if subject not in self._known:
+            self.run(tx, "INSERT IGNORE INTO cenotaph_guard VALUES (?, 1)", subject)
+            if len(self._known) >= _MOST_KNOWN_GUARDS:
+                self._known.clear()
+            if tx.rowcount == 0:
+                self._known.add(subject)
+        self.run(tx, self.SHARE, subject)
+        if rows := tx.fetchall():
+            return _standing(rows[0])
+        self._known.clear()
+        return super().share_guard(tx, subject)

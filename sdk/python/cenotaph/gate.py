@@ -1,6 +1,7 @@
 """The hubs' gate, which judges a service's writes and reads."""
 
 import random
+import time
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -10,9 +11,11 @@ from typing import Literal
 from ._http import Request, Transport
 from ._ids import checked, segment
 from .authority import Subject
-from .errors import Unavailable
+from .errors import CenotaphError, Unavailable
 
 _MOST_UNANSWERED = 10_000
+_HASTE_S = 1
+_REST_S = 10
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,8 @@ class Gate:
         self._path = f"/v1/stores/{segment(service)}/gate"
         self._hubs = random.sample(list(hubs), len(hubs))
         self._transport = Transport(token, ca_pem, timeout_s)
+        self._hasty = Transport(token, ca_pem, _HASTE_S)
+        self._rest_until = float("-inf")
         self._unanswered: deque[tuple[str, int]] = deque(maxlen=_MOST_UNANSWERED)
 
     def judge(
@@ -72,12 +77,9 @@ class Gate:
         try:
             response = self._transport.call(lambda failed: self._hubs, Request.post(path, body))
         except Unavailable:
-            # A hub would refuse a whole batch for one malformed generation.
-            sound = [(s, g) for s, g in writes if type(g) is int and 0 <= g < 2**63]
-            if sound and not (keep and keep(sound)):
-                self._unanswered.extend(sound)
+            self.remember(writes, keep)
             raise
-        self._hand_in()
+        self.hand_in()
         try:
             answer = response.json()
             verdicts = [
@@ -99,6 +101,35 @@ class Gate:
             raise Unavailable("The gate did not answer for every subject")
         return verdicts, subjects
 
+    def remember(
+        self,
+        writes: Sequence[tuple[str, int]],
+        keep: Callable[[Sequence[tuple[str, int]]], bool] | None,
+    ) -> None:
+        """Saves refused writes for their audit events, with `keep` or else in memory."""
+        # A hub would refuse a whole batch for one malformed generation.
+        sound = [(s, g) for s, g in writes if type(g) is int and 0 <= g < 2**63]
+        if sound and not (keep and keep(sound)):
+            self._unanswered.extend(sound)
+
+    def has_reopened(self, subject: str) -> bool:
+        """False also if no hub says within a second. Then none is asked for a while."""
+        if time.monotonic() < self._rest_until:
+            return False
+        request = Request.post(self._path, {"reads": [checked(subject)]})
+        try:
+            return self._hasty.once(self._hubs, request).json()["reads"][0]["erased"] is False
+        except (CenotaphError, ValueError, LookupError, TypeError):
+            self._rest_until = time.monotonic() + _REST_S
+            return False
+
+    def vouch(self, epoch: int, guarded: int, needs: int | None) -> tuple[bool, int | None]:
+        """Whether a database in this state has every acknowledged fence, and `needs` for later."""
+        body = {"epoch": epoch, "guarded": guarded, "needs": needs}
+        request = Request.post(self._path.removesuffix("gate") + "vouch", body)
+        answer = self._transport.once(self._hubs, request).json()
+        return answer["vouched"] is True, answer["needs"]
+
     def record(self, writes: Sequence[tuple[str, int]]) -> bool:
         """Puts writes that got no verdict on record, in one try, since a caller waits."""
         request = Request.post(f"{self._path}?unanswered=true", {"writes": _claims(writes)})
@@ -108,7 +139,8 @@ class Gate:
             return False
         return True
 
-    def _hand_in(self) -> None:
+    def hand_in(self) -> None:
+        """Puts the writes that wait in memory on record, if a hub answers."""
         writes: list[tuple[str, int]] = []
         with suppress(IndexError):
             while len(writes) < _MOST_UNANSWERED:

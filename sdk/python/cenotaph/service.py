@@ -7,11 +7,12 @@ from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar, cast
 
 from ._ids import checked
+from ._local import LocalFence
 from ._pages import PAGE_ROWS, page_of
 from ._statements import Overheard
 from ._tally import Tally
 from ._unanswered import Unanswered
-from .database import Cursor, Database, Purpose, SqlDatabase
+from .database import EPOCH, GUARDED, Cursor, Database, Purpose, SqlDatabase, Standing
 from .errors import Refused, Unavailable
 from .gate import Gate, ReadVerdict, Verdict
 from .tables import Kept, require_listed
@@ -20,6 +21,8 @@ Tx = TypeVar("Tx")
 T = TypeVar("T")
 
 _LEFTOVERS_AT_ONCE = 10_000
+# A shared guard takes a place in PostgreSQL's table of locks, which is small.
+_MOST_SHARED = 64
 _UNDATED = (
     "The reopened subject has rows of unknown age. Once the store is fenced,"
     " say whether they are old or new with cenotaph store reopened-rows"
@@ -66,6 +69,17 @@ class Directory(Generic[Tx]):
 
 class _Overtaken(Exception):
     """An erasure reached the guard before the write did."""
+
+
+class _ForTheGate(Exception):
+    """The guards alone cannot decide."""
+
+
+class _Guarded(Exception):
+    """The guards refuse these writes. Each has its subject, its generation and its guard."""
+
+    def __init__(self, refused: Sequence[tuple[str, int, int]]) -> None:
+        self.refused = refused
 
 
 class _LowRows(Exception):
@@ -124,6 +138,14 @@ class Service(Generic[Tx]):
         self._sql = sql
         self._unanswered = Unanswered(sql, gate) if sql else None
         database.prepare()
+        self._local = None
+        if sql and sql.SERVER and self._unanswered:
+            self._local = LocalFence(sql, gate, self._unanswered)
+
+    @property
+    def fence(self) -> Literal["local", "gate"]:
+        """Whether this process now goes by its database's guards, or asks the gate."""
+        return "local" if self._trust() else "gate"
 
     @contextmanager
     def write(self, subject: str, generation: int = 1) -> Iterator[Tx]:
@@ -140,6 +162,17 @@ class Service(Generic[Tx]):
     def write_all(self, generations: Mapping[str, int]) -> Iterator[Tx]:
         """Like `write`, for several subjects and with one call to the gate. All pass, or none."""
         claims = sorted(generations.items())
+        if (trust := self._trust()) and all(type(g) is int and g > 0 for _, g in claims):
+            try:
+                with self._database.transaction(Purpose.WRITE) as tx:
+                    self._enter_locally(tx, claims, trust)
+                    yield tx
+                    self._leave(tx, claims, fenced=True)
+                return
+            except _Guarded as guarded:
+                raise self._refusal(guarded.refused) from None
+            except _ForTheGate:
+                pass
         undated = self._pass_gate(claims)
         fenced = self._is_fenced([claim for claim in claims if claim[0] in undated])
         tallied = claims if fenced else []
@@ -173,6 +206,8 @@ class Service(Generic[Tx]):
 
     def read(self, subject: str, query: Callable[[Tx], T]) -> Reading[T]:
         """Runs a query of the subject's rows, unless they must stay hidden."""
+        if (trust := self._trust()) and (reading := self._read_locally(subject, query, trust)):
+            return reading
         _, (now,) = self._judge(reads=[subject])
         if now.erased:
             return Reading(now.generation, True, None)
@@ -188,6 +223,47 @@ class Service(Generic[Tx]):
         """Says that a reopened subject's rows are all new, though some did not come by `write`."""
         with self._database.transaction(Purpose.SWEEP) as tx:
             self._tally.take(tx, subject, self._database.lock_guard(tx, checked(subject)))
+
+    def _trust(self) -> Standing | None:
+        return self._local.trust() if self._local else None
+
+    def _enter_locally(self, tx: Tx, claims: Sequence[tuple[str, int]], trust: Standing) -> None:
+        sql, cursor = cast(SqlDatabase, self._sql), cast(Cursor, tx)
+        subjects = [checked(subject) for subject, _ in claims]
+        # A reopened subject's tally needs its writes one at a time.
+        if len(claims) <= _MOST_SHARED and all(generation == 1 for _, generation in claims):
+            seen = [sql.share_guard(cursor, subject) for subject in subjects]
+            guards = [one.guard for one in seen]
+        else:
+            guards = [sql.lock_guard(cursor, subject) for subject in subjects]
+            seen = [sql.standing(cursor, EPOCH)]
+        if not all(one.continues(trust) for one in seen):
+            raise _ForTheGate
+        judged = [(*claim, guard) for claim, guard in zip(claims, guards, strict=True)]
+        if refused := [(s, g, guard) for s, g, guard in judged if g < guard + 1 - guard % 2]:
+            raise _Guarded(refused)
+        if any(g > guard or self._tally.is_exceeded(tx, s, g) for s, g, guard in judged):
+            raise _ForTheGate
+
+    def _refusal(self, refused: Sequence[tuple[str, int, int]]) -> Refused:
+        keep = cast(Unanswered, self._unanswered).keep
+        self._gate.remember([(subject, generation) for subject, generation, _ in refused], keep)
+        guard = refused[0][2]
+        return Refused("stale_generation" if guard % 2 else "erased", guard)
+
+    def _read_locally(
+        self, subject: str, query: Callable[[Tx], T], trust: Standing
+    ) -> Reading[T] | None:
+        with self._database.transaction(Purpose.READ) as tx:
+            now = cast(SqlDatabase, self._sql).standing(cast(Cursor, tx), checked(subject))
+            if not now.continues(trust):
+                return None
+            if now.guard % 2:
+                if self._tally.is_exceeded(tx, subject, now.guard):
+                    raise Unavailable(_UNEXPLAINED)
+                return Reading(now.guard, False, query(tx))
+        # A reopening reaches the guard only with the subject's next write.
+        return None if self._gate.has_reopened(subject) else Reading(now.guard, True, None)
 
     def _judge(
         self,
@@ -258,19 +334,45 @@ class Service(Generic[Tx]):
     def answer_state(self) -> Mapping[str, Any]:
         with self._database.transaction(Purpose.READ) as tx:
             mark, progress = self._database.state(tx)
-        return {"protocol": 1, "level": "fenced", "mark": mark, "progress": progress}
+            state = {"protocol": 1, "level": "fenced", "mark": mark, "progress": progress}
+            if self._local:
+                now = cast(SqlDatabase, self._sql).standing(cast(Cursor, tx), GUARDED)
+                state["local"] = {"epoch": now.epoch, "guarded": now.guard}
+        return state
 
     def answer_erase(
-        self, expect: str, mark: str, progress: str, limit: int, targets: Sequence[tuple[str, int]]
+        self,
+        expect: str,
+        mark: str,
+        progress: str,
+        limit: int,
+        targets: Sequence[tuple[str, int]],
+        local: tuple[int, int] | None = None,
     ) -> Mapping[str, Any] | None:
-        """None if the mark is not the expected one."""
+        """None if the mark is not the expected one. `local` has the epoch and `guarded`."""
+        sql = self._sql if self._local and local else None
+        results = {}
         with self._database.transaction(Purpose.SWEEP) as tx:
             if not self._database.replace_state(tx, expect, mark, progress):
                 return None
+            if sql and local:
+                self._save_local(tx, *local)
             # Writers lock their subjects in this order too, so no two wait for each other.
-            order = sorted(range(len(targets)), key=lambda index: targets[index])
-            results = {index: self._sweep(tx, *targets[index], limit) for index in order}
+            for index in sorted(range(len(targets)), key=lambda index: targets[index]):
+                if sql:
+                    sql.stop_sharing(cast(Cursor, tx), targets[index][0])
+                results[index] = self._sweep(tx, *targets[index], limit)
+        if self._local and local and local[0] % 2 == 0 and not self._local.trust():
+            self._local.look_soon()
         return {"results": [results[index] for index in range(len(targets))]}
+
+    def _save_local(self, tx: Tx, epoch: int, guarded: int) -> None:
+        """Every write in MySQL shares the lock on the epoch, so it is locked only to change it."""
+        for key, number in ((EPOCH, epoch), (GUARDED, guarded)):
+            saved = self._database.guard(tx, key)
+            if saved < number or (saved > number and key == GUARDED):
+                self._database.lock_guard(tx, key)
+                self._database.set_guard(tx, key, number)
 
     def _sweep(self, tx: Tx, subject: str, generation: int, limit: int) -> Mapping[str, Any]:
         if self._database.lock_guard(tx, subject) > generation:

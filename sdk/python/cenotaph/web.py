@@ -127,7 +127,10 @@ def _hub(service: Service[Tx], call: str, body: Any) -> _Answer:
             for target in _field(body, "targets", list)
         ]
         expect, mark, progress = (_field(body, n, str) for n in ("expect", "mark", "progress"))
-        results = service.answer_erase(expect, mark, progress, _number(body, "limit"), targets)
+        given = body.get("local")
+        local = None if given is None else (_number(given, "epoch"), _number(given, "guarded"))
+        limit = _number(body, "limit")
+        results = service.answer_erase(expect, mark, progress, limit, targets, local)
         return (409, {"detail": "The mark is another"}) if results is None else (200, results)
     if call == "count":
         return 200, service.answer_count([_subject(s) for s in _field(body, "subjects", list)])

@@ -45,6 +45,7 @@ def test_the_library_earns_fenced(
 
 class PlainRead(cenotaph.PostgreSQL):
     READ_LOCK = ""
+    SERVER = None  # type: ignore[assignment]
 
     def lock_guard(self, tx: Cursor, subject: str) -> int:
         return self._guard(tx, subject, self.READ_LOCK)
@@ -59,13 +60,20 @@ class SelectForUpdate(PlainRead):
 
 
 class RepeatableReadSweep(cenotaph.MySQL):
+    SERVER = None  # type: ignore[assignment]
     BEGIN = {
         **cenotaph.MySQL.BEGIN,
         Purpose.SWEEP: [s for s in cenotaph.MySQL.BEGIN[Purpose.SWEEP] if "ISOLATION" not in s],
     }
 
 
+class UnfairShare(cenotaph.PostgreSQL):
+    def stop_sharing(self, tx: Cursor, subject: str) -> None:
+        pass
+
+
 class DefaultCollation(cenotaph.MySQL):
+    SERVER = None  # type: ignore[assignment]
     PREPARE = [s.replace("VARBINARY", "VARCHAR") for s in cenotaph.MySQL.PREPARE]
 
 
@@ -75,6 +83,7 @@ class DefaultCollation(cenotaph.MySQL):
         (PlainRead, "open transactions", "an erased subject has"),
         (SelectForUpdate, "open transactions", "an erased subject has"),
         (RepeatableReadSweep, "neighbours", "READ COMMITTED"),
+        (UnfairShare, "local fence: busy subject", "starves"),
         (DefaultCollation, "look-alike ids", "Ann fenced ann"),
     ],
 )

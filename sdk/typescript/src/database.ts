@@ -56,6 +56,36 @@ const PREPARE = `
     subject varchar(128) NOT NULL, generation bigint NOT NULL, taken_until bigint NOT NULL);
   INSERT INTO cenotaph_state VALUES (1, '', '') ON CONFLICT DO NOTHING`;
 
+/** A guard, and what tells whether it may be trusted. `server` is null on a standby. */
+export interface Standing {
+  guard: number;
+  epoch: number;
+  server: string | null;
+}
+
+/** The local fence keeps its two numbers as guards. No subject's id has a space. */
+export const EPOCH = " epoch";
+export const GUARDED = " guarded";
+
+const TRUST = `(SELECT generation FROM cenotaph_guard WHERE subject = '${EPOCH}') AS epoch,
+  CASE WHEN NOT pg_is_in_recovery()
+    THEN extract(epoch FROM pg_postmaster_start_time())::text END AS server`;
+
+// A new sharer of a row passes a sweep that waits for it. An advisory lock has a fair queue.
+const SHARE = `
+  WITH turn AS MATERIALIZED (SELECT pg_advisory_xact_lock_shared(hashtextextended($1, 0))),
+  held AS (SELECT generation FROM cenotaph_guard
+    WHERE subject = $1 AND EXISTS (TABLE turn) FOR SHARE),
+  made AS (INSERT INTO cenotaph_guard SELECT $1, 1 FROM turn WHERE NOT EXISTS (TABLE held)
+    ON CONFLICT (subject) DO UPDATE SET generation = cenotaph_guard.generation
+    RETURNING generation)
+  SELECT generation, ${TRUST} FROM (TABLE held UNION ALL TABLE made) AS guard`;
+
+async function standing(tx: PostgresClient, query: string, subject: string): Promise<Standing> {
+  const { generation, epoch, server } = (await tx.query(query, [subject])).rows[0]!;
+  return { guard: Number(generation ?? 1), epoch: Number(epoch ?? 1), server: server as string };
+}
+
 /** The part of a node-postgres `Pool` that the library uses. */
 export interface PostgresPool<Tx> {
   connect(): Promise<Tx>;
@@ -116,6 +146,21 @@ export class PostgreSQL<Tx extends PostgresClient> implements Database<Tx> {
   async guard(tx: Tx, subject: string): Promise<number> {
     const query = "SELECT generation FROM cenotaph_guard WHERE subject = $1";
     return Number((await tx.query(query, [subject])).rows[0]?.generation ?? 1);
+  }
+
+  standing(tx: Tx, subject: string): Promise<Standing> {
+    const guard = "(SELECT generation FROM cenotaph_guard WHERE subject = $1)";
+    return standing(tx, `SELECT ${guard} AS generation, ${TRUST}`, subject);
+  }
+
+  /** Keeps the guard as it is until the transaction ends. Other writers may do the same. */
+  shareGuard(tx: Tx, subject: string): Promise<Standing> {
+    return standing(tx, SHARE, subject);
+  }
+
+  /** Makes later writers wait behind this transaction. */
+  async stopSharing(tx: Tx, subject: string): Promise<void> {
+    await tx.query("SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", [subject]);
   }
 
   async setGuard(tx: Tx, subject: string, generation: number): Promise<void> {

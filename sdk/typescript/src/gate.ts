@@ -4,6 +4,8 @@ import { post, Transport } from "./http.js";
 import { checked, segment } from "./ids.js";
 
 const MOST_UNANSWERED = 10_000;
+const HASTE_MS = 1000;
+const REST_MS = 10_000;
 
 export interface Claim {
   subject: string;
@@ -32,6 +34,7 @@ export class Gate {
   readonly #hubs: string[];
   readonly #transport: Transport;
   #unanswered: Claim[] = [];
+  #restUntil = 0;
 
   constructor(
     service: string,
@@ -62,10 +65,7 @@ export class Gate {
     };
     const path = undated ? `${this.#path}?undated=${undated}` : this.#path;
     const response = await this.#send(path, body, keep);
-    if (this.#unanswered.length > 0) {
-      const late = this.#unanswered.splice(0);
-      this.record(late).catch((error) => error instanceof Unavailable && this.#remember(late));
-    }
+    this.handIn();
     try {
       const answer = response.json<{ writes: Verdict[]; reads: ReadVerdict[] }>();
       if (
@@ -89,6 +89,45 @@ export class Gate {
     await this.#transport.call(() => this.#hubs, post(`${this.#path}?unanswered=true`, { writes }));
   }
 
+  /** Puts the writes that wait in memory on record, in the background. */
+  handIn(): void {
+    if (this.#unanswered.length > 0) {
+      const late = this.#unanswered.splice(0);
+      this.record(late).catch((error) => error instanceof Unavailable && this.#remember(late));
+    }
+  }
+
+  /** Saves refused writes for their audit events, with `keep` or else in memory. */
+  async remember(writes: readonly Claim[], keep?: Keep): Promise<void> {
+    // A hub would refuse a whole batch for one malformed generation.
+    const sound = writes.filter(
+      (one) => Number.isSafeInteger(one.generation) && one.generation >= 0,
+    );
+    if (sound.length > 0 && !(await keep?.(sound))) this.#remember(sound);
+  }
+
+  /** False also if no hub says within a second. Then none is asked for a while. */
+  async hasReopened(subject: string): Promise<boolean> {
+    if (performance.now() < this.#restUntil) return false;
+    const request = post(this.#path, { reads: [checked(subject)] });
+    try {
+      const within = this.#transport.rounds(performance.now() + HASTE_MS);
+      const response = await this.#transport.once(this.#hubs, request, within);
+      return response.json<{ reads: ReadVerdict[] }>().reads[0]!.erased === false;
+    } catch {
+      this.#restUntil = performance.now() + REST_MS;
+      return false;
+    }
+  }
+
+  /** Whether a database in this state has every acknowledged fence, and `needs` for later. */
+  async vouch(epoch: number, guarded: number, needs: number | null) {
+    const request = post(this.#path.replace(/gate$/, "vouch"), { epoch, guarded, needs });
+    const response = await this.#transport.once(this.#hubs, request);
+    const answer = response.json<{ vouched: boolean; needs: number | null }>();
+    return { vouched: answer.vouched === true, needs: answer.needs };
+  }
+
   #remember(writes: Claim[]): void {
     this.#unanswered = this.#unanswered.concat(writes).slice(-MOST_UNANSWERED);
   }
@@ -98,13 +137,7 @@ export class Gate {
     try {
       return await this.#transport.call(() => this.#hubs, post(path, body));
     } catch (error) {
-      // A hub would refuse a whole batch for one malformed generation.
-      const sound = body.writes.filter(
-        (one) => Number.isSafeInteger(one.generation) && one.generation >= 0,
-      );
-      if (error instanceof Unavailable && sound.length > 0 && !(await keep?.(sound))) {
-        this.#remember(sound);
-      }
+      if (error instanceof Unavailable) await this.remember(body.writes, keep);
       throw error;
     }
   }

@@ -1,13 +1,23 @@
-import { type Database, type PostgresClient, PostgreSQL } from "./database.js";
+import {
+  type Database,
+  EPOCH,
+  GUARDED,
+  type PostgresClient,
+  PostgreSQL,
+  type Standing,
+} from "./database.js";
 import { Refused, Unavailable } from "./errors.js";
 import type { Claim, Gate } from "./gate.js";
 import { checked } from "./ids.js";
+import { continues, LocalFence } from "./local.js";
 import { PAGE_ROWS, pageOf } from "./pages.js";
 import { countable, type Kept, requireListed } from "./tables.js";
 import { Tally } from "./tally.js";
 import { Unanswered } from "./unanswered.js";
 
 const LEFTOVERS_AT_ONCE = 10_000;
+/** A shared guard takes a place in PostgreSQL's table of locks, which is small. */
+const MOST_SHARED = 64;
 const UNDATED =
   "The reopened subject has rows of unknown age. Once the store is fenced," +
   " say whether they are old or new with cenotaph store reopened-rows";
@@ -69,6 +79,17 @@ export interface EraseCall {
   progress: string;
   limit: number;
   targets: Claim[];
+  local?: { epoch: number; guarded: number };
+}
+
+/** The guards alone cannot decide. */
+class ForTheGate extends Error {}
+
+/** The guards refuse these writes. */
+class Guarded extends Error {
+  constructor(readonly refused: (Claim & { guard: number })[]) {
+    super();
+  }
 }
 
 /** An erasure reached the guard before the write did. */
@@ -100,6 +121,7 @@ export class Service<Tx> {
   readonly #kept: Kept<Tx>[];
   readonly #tally: Tally<Tx>;
   readonly #unanswered: Unanswered | null;
+  readonly #local: LocalFence<Tx & PostgresClient> | null;
 
   private constructor(
     private readonly gate: Gate,
@@ -109,6 +131,14 @@ export class Service<Tx> {
     this.#kept = countable(tables.kept ?? []);
     this.#tally = new Tally(database, (tx, subject) => tables.count(tx, subject));
     this.#unanswered = database instanceof PostgreSQL ? new Unanswered(database, gate) : null;
+    this.#local =
+      database instanceof PostgreSQL ? new LocalFence(database, gate, this.#unanswered!) : null;
+    this.#local?.lookSoon();
+  }
+
+  /** Whether this process now goes by its database's guards, or asks the gate. */
+  get fence(): "local" | "gate" {
+    return this.#local?.trust() ? "local" : "gate";
   }
 
   /** Creates the library's own tables, unless they exist. */
@@ -129,6 +159,28 @@ export class Service<Tx> {
   /** Like `write`, for several subjects and with one call to the gate. All pass, or none. */
   async writeAll<T>(claims: readonly Claim[], work: (tx: Tx) => Promise<T>): Promise<T> {
     const ordered = [...claims].sort(bySubject);
+    const trust = this.#local?.trust();
+    if (
+      trust &&
+      ordered.every((one) => Number.isSafeInteger(one.generation) && one.generation > 0)
+    ) {
+      try {
+        return await this.#local!.database.transaction("write", async (tx) => {
+          await this.#enterLocally(tx, ordered, trust);
+          const result = await work(tx);
+          await this.#leave(tx, ordered, true);
+          return result;
+        });
+      } catch (error) {
+        if (error instanceof Guarded) {
+          const refused = error.refused.map(({ subject, generation }) => ({ subject, generation }));
+          await this.gate.remember(refused, this.#unanswered?.keep);
+          const { guard } = error.refused[0]!;
+          throw new Refused(guard % 2 === 1 ? "stale_generation" : "erased", guard);
+        }
+        if (!(error instanceof ForTheGate || error instanceof Unexplained)) throw error;
+      }
+    }
     const undated = await this.#passGate(ordered);
     const fenced = await this.#isFenced(ordered.find(({ subject }) => undated.has(subject)));
     for (let swept = false; ; swept = true) {
@@ -166,6 +218,9 @@ export class Service<Tx> {
 
   /** Runs a query of the subject's rows, unless they must stay hidden. */
   async read<T>(subject: string, query: (tx: Tx) => Promise<T>): Promise<Reading<T>> {
+    const trust = this.#local?.trust();
+    const local = trust && (await this.#readLocally(subject, query, trust));
+    if (local) return local;
     const { generation, erased, undated } = (await this.#judge([], [subject])).reads[0]!;
     if (erased) return { generation, erased, value: null };
     return this.database.transaction("read", async (tx) => {
@@ -189,20 +244,33 @@ export class Service<Tx> {
   }
 
   async answerState(): Promise<object> {
-    const state = await this.database.transaction("read", (tx) => this.database.state(tx));
-    return { protocol: 1, level: "fenced", ...state };
+    return this.database.transaction("read", async (tx) => {
+      const state = await this.database.state(tx);
+      const now = await this.#local?.database.standing(tx as Tx & PostgresClient, GUARDED);
+      const local = now && { epoch: now.epoch, guarded: now.guard };
+      return { protocol: 1, level: "fenced", ...state, ...(local && { local }) };
+    });
   }
 
   /** Null if the mark is not the expected one. */
-  answerErase({ expect, mark, progress, limit, targets }: EraseCall): Promise<object | null> {
-    return this.database.transaction("sweep", async (tx) => {
+  async answerErase(call: EraseCall): Promise<object | null> {
+    const { expect, mark, progress, limit, targets, local } = call;
+    const sharing = local && this.#local?.database;
+    const answer = await this.database.transaction("sweep", async (tx) => {
       if (!(await this.database.replaceState(tx, expect, mark, progress))) return null;
+      if (local && sharing) {
+        await this.#save(tx, EPOCH, local.epoch);
+        await this.#save(tx, GUARDED, local.guarded);
+      }
       const results = new Map<Claim, object>();
       for (const target of [...targets].sort(bySubject)) {
+        await sharing?.stopSharing(tx as Tx & PostgresClient, target.subject);
         results.set(target, await this.#sweep(tx, target, limit));
       }
       return { results: targets.map((target) => results.get(target)) };
     });
+    if (local && local.epoch % 2 === 0 && !this.#local?.trust()) this.#local?.lookSoon();
+    return answer;
   }
 
   /** Throws UnlistedTables unless every table is accounted for. */
@@ -238,6 +306,51 @@ export class Service<Tx> {
         throw new Unavailable(UNEXPLAINED);
       return { generation, ...pageOf(rows) };
     });
+  }
+
+  async #save(tx: Tx, key: string, number: number): Promise<void> {
+    const saved = await this.database.guard(tx, key);
+    if (saved === number || (saved > number && key === EPOCH)) return;
+    await this.database.lockGuard(tx, key);
+    await this.database.setGuard(tx, key, number);
+  }
+
+  async #enterLocally(tx: Tx & PostgresClient, claims: readonly Claim[], trust: Standing) {
+    const { database } = this.#local!;
+    // A reopened subject's tally needs its writes one at a time.
+    const shared = claims.length <= MOST_SHARED && claims.every((one) => one.generation === 1);
+    const seen = [];
+    const judged = [];
+    for (const claim of claims) {
+      const subject = checked(claim.subject);
+      if (shared) seen.push(await database.shareGuard(tx, subject));
+      judged.push({
+        ...claim,
+        guard: seen.at(-1)?.guard ?? (await database.lockGuard(tx, subject)),
+      });
+    }
+    if (!shared) seen.push(await database.standing(tx, EPOCH));
+    if (!seen.every((one) => continues(one, trust))) throw new ForTheGate();
+    const refused = judged.filter(({ generation, guard }) => generation < guard + 1 - (guard % 2));
+    if (refused.length > 0) throw new Guarded(refused);
+    if (judged.some(({ generation, guard }) => generation > guard)) throw new ForTheGate();
+    await this.#requireExplained(tx, claims);
+  }
+
+  async #readLocally<T>(subject: string, query: (tx: Tx) => Promise<T>, trust: Standing) {
+    const { database } = this.#local!;
+    const reading = await database.transaction("read", async (tx): Promise<Reading<T> | null> => {
+      const now = await database.standing(tx, checked(subject));
+      const generation = now.guard;
+      if (!continues(now, trust)) return null;
+      if (generation % 2 === 0) return { generation, erased: true, value: null };
+      if (await this.#tally.isExceeded(tx, { subject, generation })) {
+        throw new Unavailable(UNEXPLAINED);
+      }
+      return { generation, erased: false, value: await query(tx) };
+    });
+    // A reopening reaches the guard only with the subject's next write.
+    return reading?.erased && (await this.gate.hasReopened(subject)) ? null : reading;
   }
 
   async #judge(writes: readonly Claim[], reads: string[], undated?: "spared" | "found") {

@@ -13,7 +13,7 @@ const TAKE = `UPDATE cenotaph_unanswered SET taken_until = $1::bigint + ${TAKEN_
   RETURNING id, subject, generation`;
 
 /**
- * The writes that reached no hub, kept in the service's database until a hub has them. Any of the
+ * The writes that were refused with no hub, kept in the service's database until a hub has them. Any of the
  * service's processes hands them in. It first takes them, so that no other does.
  */
 export class Unanswered {
@@ -38,7 +38,7 @@ export class Unanswered {
     return true;
   };
 
-  /** Call it when a hub has just answered. It works in the background. */
+  /** It works in the background. */
   handIn(): void {
     if (performance.now() < this.#nextLook) return;
     this.#nextLook = performance.now() + LOOK_EVERY_MS;
@@ -50,10 +50,15 @@ export class Unanswered {
     for (;;) {
       const { rows } = await this.#query(TAKE, Math.floor(Date.now() / 1000));
       if (rows.length === 0) return;
-      await this.gate.record(
-        rows.map((row) => ({ subject: String(row.subject), generation: Number(row.generation) })),
-      );
       const ids = rows.map((row) => row.id);
+      try {
+        await this.gate.record(
+          rows.map((row) => ({ subject: String(row.subject), generation: Number(row.generation) })),
+        );
+      } catch {
+        await this.#query("UPDATE cenotaph_unanswered SET taken_until = 0 WHERE id = ANY($1)", ids);
+        return;
+      }
       await this.#query("DELETE FROM cenotaph_unanswered WHERE id = ANY($1)", ids);
     }
   }

@@ -6,7 +6,7 @@ import { CenotaphError, Refused } from "./errors.js";
 import { bearerToken } from "./http.js";
 import { checked } from "./ids.js";
 import { PAGE_ROWS, pageOf } from "./pages.js";
-import type { Service } from "./service.js";
+import type { EraseCall, Service } from "./service.js";
 import { UnlistedTables } from "./tables.js";
 import { eraseOne, type EraseRequest, stateOf, type Unfenced } from "./unfenced.js";
 
@@ -89,6 +89,7 @@ async function answerHub<Tx>(service: Service<Tx>, call: string, body: Fields): 
         .list("targets")
         .map((target) => new Fields(target))
         .map((target) => ({ subject: target.subject(), generation: target.number("generation") })),
+      local: body.local(),
     });
     return results ? [200, results] : [409, { detail: "The mark is another" }];
   }
@@ -199,6 +200,12 @@ class Fields {
   request(): EraseRequest {
     const identifiers = Object(this.#json.identifiers) as EraseRequest["identifiers"];
     return { subject: this.subject(), generation: this.number("generation"), identifiers };
+  }
+
+  local(): EraseCall["local"] {
+    if (this.#json.local == null) return undefined;
+    const local = new Fields(this.#json.local);
+    return { epoch: local.number("epoch"), guarded: local.number("guarded") };
   }
 
   text(name: string): string {

@@ -81,7 +81,7 @@ paths:
       tags: [authority]
       summary: "Erase a subject; asking again gives the same erasure"
       security: [{token: [operator]}]
-      parameters: [{$ref: "#/components/parameters/CallKey"}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}, {$ref: "#/components/parameters/Prefer"}]
       requestBody:
         required: true
         content:
@@ -183,7 +183,7 @@ paths:
       tags: [authority]
       summary: "Erase up to 10,000 subjects; if one id is bad, none is erased"
       security: [{token: [operator]}]
-      parameters: [{$ref: "#/components/parameters/CallKey"}]
+      parameters: [{$ref: "#/components/parameters/CallKey"}, {$ref: "#/components/parameters/Prefer"}]
       requestBody:
         required: true
         content:
@@ -1122,6 +1122,26 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/fence:
+    post:
+      operationId: setStoreFence
+      tags: [authority]
+      summary: Choose whether a fenced service asks the gate, or goes by its own guards
+      security: [{token: [operator]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}, {$ref: "#/components/parameters/CallKey"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [fence]
+              additionalProperties: false
+              properties:
+                fence: {type: string, enum: [local, gate]}
+      responses:
+        "200": {description: Ordered, content: {application/json: {schema: {$ref: "#/components/schemas/Store"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/erasures/{id}/attest:
     post:
       operationId: attest
@@ -1346,6 +1366,37 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stores/{store}/vouch:
+    post:
+      operationId: vouch
+      tags: [hub]
+      summary: Tell a service with a local fence whether its database has every acknowledged fence
+      security: [{token: [writer]}]
+      parameters: [{name: store, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [epoch, guarded]
+              additionalProperties: false
+              properties:
+                epoch: {type: integer, minimum: 0}
+                guarded: {type: integer, minimum: 0}
+                needs: {type: [integer, "null"], description: "From an earlier answer, if the database's server and epoch are the same"}
+      responses:
+        "200":
+          description: The answer
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [vouched, needs]
+                properties:
+                  vouched: {type: boolean}
+                  needs: {type: [integer, "null"]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stores/{store}/gate:
     post:
@@ -2171,6 +2222,11 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 components:
   parameters:
+    Prefer:
+      name: Prefer
+      in: header
+      description: "With respond-async, a service with a local fence that is away gives a 202 that is not an acknowledgement, in place of a 503"
+      schema: {type: string}
     CallKey:
       name: Idempotency-Key
       in: header
@@ -2221,13 +2277,14 @@ components:
         erased: {type: boolean}
     Erasure:
       type: object
-      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, batch, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, written_off_disks, repeated, other_request_ids]
+      required: [id, subject, generation, state, pending_stores, weaker_stores, stores, requested_by, requested_at, ticket, due_at, at_risk, late, request_id, batch, holds, cancelled_by, cancelled_at, first_completed_at, unconfirmed_stores, nothing_found, reopened_at, reopened_by, retained, pending_nodes, awaited_stores, written_off_disks, repeated, other_request_ids]
       additionalProperties: false
       properties:
         id: {type: string}
         subject: {$ref: "#/components/schemas/Id"}
         generation: {type: [integer, "null"]}
         state: {type: string, enum: [partial, settled, complete, held, waiting, cancelled]}
+        awaited_stores: {type: array, items: {type: string}, description: "Services with a local fence that lack its guard. It is acknowledged once there is none."}
         weaker_stores: {type: array, items: {type: string}, description: "Sealed, counted and attested stores that have confirmed. With any, the erasure is at best settled."}
         pending_stores: {type: array, items: {type: string}}
         pending_nodes: {type: array, items: {type: string}, description: "The nodes whose copies have not confirmed"}
@@ -2472,6 +2529,7 @@ components:
         result: {type: string, enum: [new, already_erased, held, waiting, reopened]}
         batch_id: {type: [string, "null"], description: "The batch in which the brakes keep it waiting"}
         kept_due_at: {type: [string, "null"], format: date-time, description: "The due date of an earlier request, if this call asked for another"}
+        awaits_guards: {type: boolean, description: "Only with respond-async: it is in force, and not acknowledged yet"}
     Preview:
       type: object
       required: [subject, generation, erased, held, rows, stores, warnings, batch_id]
@@ -2614,6 +2672,7 @@ components:
         name: {type: string}
         kind: {type: [string, "null"]}
         level: {type: string, enum: [fenced, sealed, counted, attested], description: Only for a store that the hubs serve}
+        fence: {type: string, enum: [gate, local, changing_to_local, changing_to_gate], description: Absent if it has never been local}
         directory: {type: boolean}
         needs: {type: array, items: {type: string}}
         hub: {type: string, description: "The hub that sweeps it while that is up, if an operator has chosen one"}

@@ -158,6 +158,11 @@ function summary(erasure, stores) {
       "div",
       { role: "status", class: "stack" },
       verdict(erasure),
+      erasure.awaited_stores?.length > 0 &&
+        notice(
+          "warn",
+          `It is not acknowledged yet: ${erasure.awaited_stores.join(", ")} may still take the subject's writes, until a hub has set the guard there.`,
+        ),
       cautions(erasure),
       spellingNotices(erasure.stores),
     ),

@@ -31,6 +31,14 @@ public final class ErasureBatch {
   }
 
   /**
+   * The same batch, which does not fail while a service with a local fence is away. A result that
+   * {@code awaitsGuards} is then in force everywhere else, and is not acknowledged yet.
+   */
+  public ErasureBatch respondingAsync() {
+    return new ErasureBatch(authority, terms.toBuilder().setRespondAsync(true), unsent.get());
+  }
+
+  /**
    * Gives a result for each subject, in order. A subject is not erased unless its result has an
    * erasure id: its request may wait, or its generation may not be the expected one.
    */

@@ -4,6 +4,7 @@ import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MemberList;
 import dev.cenotaph.protocol.v1.Receipt;
@@ -62,6 +63,11 @@ public interface AuthorityLink {
       all = all.thenCombine(confirm(member, receipt), ReceiptReplies.Builder::addReplies);
     }
     return all.thenApply(ReceiptReplies.Builder::build);
+  }
+
+  /** Only a hub's link need have it. */
+  default CompletionStage<RecordReply> reportGuards(int member, GuardReport report) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException("This is no hub"));
   }
 
   CompletionStage<ShardChangeReply> changeShard(int member, ShardChangeRequest request);

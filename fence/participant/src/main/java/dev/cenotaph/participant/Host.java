@@ -3,11 +3,13 @@ package dev.cenotaph.participant;
 import dev.cenotaph.core.FenceLog;
 import dev.cenotaph.core.Loop;
 import dev.cenotaph.participant.audit.AuditShipper;
+import dev.cenotaph.participant.calls.GuardReports;
 import dev.cenotaph.participant.calls.ReceiptBatches;
 import dev.cenotaph.participant.gate.Judge;
 import dev.cenotaph.participant.saga.BacklogPace;
 import dev.cenotaph.protocol.v1.Directives;
 import dev.cenotaph.protocol.v1.Fence;
+import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.Incarnation;
 import dev.cenotaph.protocol.v1.StartReply;
 import java.util.LinkedHashSet;
@@ -30,10 +32,12 @@ public final class Host {
 
   final BacklogPace backlogs;
   final ReceiptBatches receipts;
+  private final GuardReports guards;
   private final Wiring node;
   private final Environment env;
   private final Set<GuestSaga> guests = new LinkedHashSet<>();
   private Consumer<Directives> listener = directives -> {};
+  private Runnable beforeSweeps = () -> {};
   private Directives directives = Directives.getDefaultInstance();
   private volatile long horizon;
   private volatile StampClock stamps = StampClock.NONE;
@@ -45,6 +49,7 @@ public final class Host {
     this.env = env;
     backlogs = new BacklogPace(node.loop);
     receipts = new ReceiptBatches(env.link(), node.calls);
+    guards = new GuardReports(env.link(), node.calls);
     node.barrier.followMajority();
   }
 
@@ -66,6 +71,17 @@ public final class Host {
   /** Any thread may call. */
   public StampClock stamps() {
     return stamps;
+  }
+
+  /** Sets what runs when the horizon or the directives have changed, ahead of the sagas. */
+  public void beforeSweeps(Runnable task) {
+    node.loop.checkOnLoop();
+    beforeSweeps = task;
+  }
+
+  public void reportGuards(GuardReport.Store news) {
+    node.loop.checkOnLoop();
+    guards.send(news);
   }
 
   /** Sets who hears the node's directives. They are heard before any request passes under them. */
@@ -137,6 +153,7 @@ public final class Host {
         listener.accept(directives);
       }
       if (news) {
+        beforeSweeps.run();
         List.copyOf(guests).forEach(GuestSaga::advance);
       }
     }

@@ -27,6 +27,7 @@ import dev.cenotaph.protocol.v1.Resolved;
 import dev.cenotaph.protocol.v1.RowPage;
 import dev.cenotaph.protocol.v1.ValuePart;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -110,6 +111,23 @@ final class HubService extends HubGrpc.HubImplBase {
   }
 
   @Override
+  public void tryLocalFence(HostedName request, StreamObserver<HubDone> reply) {
+    answer(
+        request.getStore(),
+        reply,
+        tenant ->
+            tenant
+                .mayFenceLocally()
+                .thenApply(
+                    may -> {
+                      if (!may) {
+                        throw Status.UNIMPLEMENTED.asRuntimeException();
+                      }
+                      return HubDone.getDefaultInstance();
+                    }));
+  }
+
+  @Override
   public void finishCalls(HostedName request, StreamObserver<HubDone> reply) {
     Callers.requireAuthority(cluster);
     UnaryCalls.answer(done(tenants.finishCalls(request.getStore())), reply, HubService::statusOf);
@@ -148,6 +166,10 @@ final class HubService extends HubGrpc.HubImplBase {
 
   private static Status statusOf(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
+    if (cause instanceof StatusRuntimeException given
+        && given.getStatus().getCode() == Status.Code.UNIMPLEMENTED) {
+      return given.getStatus();
+    }
     if (cause instanceof NoExport) {
       return Status.UNIMPLEMENTED.withDescription(cause.getMessage());
     }

@@ -35,6 +35,11 @@ final class MarkedStore {
   private String progress = "";
   private long beats;
 
+  /** What the store last showed of its local fence, and what every call tells it to keep. */
+  private volatile GuardedStore.@Nullable Local shown;
+
+  private GuardedStore.@Nullable Local local;
+
   /** The last call, if its outcome is unknown. */
   private GuardedStore.@Nullable Erase doubtful;
 
@@ -56,7 +61,7 @@ final class MarkedStore {
     if (store.erase(call).isEmpty()) {
       throw new StoreFailure("the store refuses the mark that it has just shown");
     }
-    if (!store.state().equals(new GuardedStore.State(call.mark(), call.progress()))) {
+    if (!shows(store.state(), call.mark(), call.progress())) {
       throw new StoreFailure("the store does not keep the mark and progress that it is given");
     }
     mark = call.mark();
@@ -71,8 +76,27 @@ final class MarkedStore {
     if (doubtful != null && found.mark().equals(doubtful.mark())) {
       applied(doubtful);
     }
-    held = found.equals(new GuardedStore.State(mark, progress));
+    held = shows(found, mark, progress);
     requireHeld();
+  }
+
+  private boolean shows(GuardedStore.State found, String wantedMark, String wantedProgress) {
+    shown = found.local();
+    return found.mark().equals(wantedMark) && found.progress().equals(wantedProgress);
+  }
+
+  /** As of the last {@link #check}. Empty if the store cannot have a local fence. */
+  Optional<GuardedStore.Local> shownLocal() {
+    return Optional.ofNullable(shown);
+  }
+
+  /**
+   * Sets guards and deletes nothing. Later calls repeat the numbers, since a process with an older
+   * library sets the guards and ignores them.
+   */
+  synchronized void guard(List<GuardedStore.Target> targets, GuardedStore.Local numbers)
+      throws StoreFailure {
+    send(null, 0, targets, numbers);
   }
 
   /** The count of the {@link Pulse}, which is the first half of each mark. */
@@ -108,13 +132,27 @@ final class MarkedStore {
   private List<GuardedStore.Removal> send(
       @Nullable String newProgress, int limit, List<GuardedStore.Target> targets)
       throws StoreFailure {
+    return send(newProgress, limit, targets, null);
+  }
+
+  private List<GuardedStore.Removal> send(
+      @Nullable String newProgress,
+      int limit,
+      List<GuardedStore.Target> targets,
+      GuardedStore.@Nullable Local newLocal)
+      throws StoreFailure {
     if (doubtful != null) {
       check();
     }
     requireHeld();
     var call =
         new GuardedStore.Erase(
-            mark, newMark(), requireNonNullElse(newProgress, progress), limit, targets);
+            mark,
+            newMark(),
+            requireNonNullElse(newProgress, progress),
+            limit,
+            targets,
+            newLocal == null ? local : newLocal);
     doubtful = call;
     Optional<List<GuardedStore.Removal>> removals =
         opener.open().as(GuardedStore.class).erase(call);
@@ -127,6 +165,7 @@ final class MarkedStore {
   private void applied(GuardedStore.Erase call) {
     mark = call.mark();
     progress = call.progress();
+    local = call.local();
     doubtful = null;
   }
 

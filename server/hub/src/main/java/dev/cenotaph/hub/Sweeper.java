@@ -49,6 +49,8 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
    */
   private static final int MOST_FORGOTTEN_FENCES = 8;
 
+  private static final int MOST_DIRECTORY_ROWS = 10_000;
+
   /**
    * What outlasts an incarnation. {@code listed} gives the authority's latest word on the store.
    */
@@ -76,6 +78,7 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
   private final MarkedStore store;
   private final Pulse pulse;
   private final TableWatch tables;
+  private final GuardPass guards;
   private final LongSweeps longSweeps = new LongSweeps();
   private final Turns turns = new Turns();
   private final KeptRows keptRows = new KeptRows();
@@ -85,6 +88,18 @@ final class Sweeper implements StoreWork, RememberedEngine, RetainingEngine {
     this.store = store;
     pulse = new Pulse(store, System::nanoTime);
     tables = new TableWatch(setting);
+    guards = new GuardPass(setting, store, this::beforeGuards);
+  }
+
+  GuardPass guards() {
+    return guards;
+  }
+
+  /** A directory's restored rows must not pass for those that its later erasure waits to use. */
+  private void beforeGuards(List<Erased> subjects) throws StoreFailure {
+    if (setting.listed.get().getHosting().getDirectory()) {
+      sweepEarlierGenerations(Set.copyOf(subjects), MOST_DIRECTORY_ROWS);
+    }
   }
 
   TableWatch tables() {

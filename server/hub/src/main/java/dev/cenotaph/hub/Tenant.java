@@ -2,6 +2,8 @@ package dev.cenotaph.hub;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.core.Loop;
+import dev.cenotaph.hub.connector.GuardedStore;
+import dev.cenotaph.hub.connector.StoreFailure;
 import dev.cenotaph.participant.Gate;
 import dev.cenotaph.participant.GuestSaga;
 import dev.cenotaph.participant.Host;
@@ -69,6 +71,7 @@ final class Tenant {
   private final UndatedRows undated;
   private final StoreReads reads;
   private final ObjectCalls objects;
+  private final GuardDriver guards;
   private final MarkedStore.Opener directory;
   private final @Nullable Background background;
   private volatile HostedStore listed;
@@ -114,6 +117,7 @@ final class Tenant {
             host.fences(),
             undated::possible,
             this::loop);
+    guards = new GuardDriver(commons, listed.getName());
     objects = new ObjectCalls(opener, this::judge, commons.threads);
     nextTakeAt = nanos.getAsLong();
     background =
@@ -168,6 +172,23 @@ final class Tenant {
     return CompletableFuture.runAsync(
         () -> Io.run(() -> commons.files.open(listed.getName(), raised).reach(level)),
         loop("reach"));
+  }
+
+  /** False only if the store answers, and keeps no numbers for a local fence. */
+  CompletableFuture<Boolean> mayFenceLocally() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return setting.opener().open().as(GuardedStore.class).state().local() != null;
+          } catch (StoreFailure notUpYet) {
+            return true;
+          }
+        },
+        loop("reach"));
+  }
+
+  GuardDriver guards() {
+    return guards;
   }
 
   /** Opens whichever store is the directory. */
@@ -239,6 +260,7 @@ final class Tenant {
       tenure.engine().end();
     }
     saga = null;
+    guards.follow(null);
     tenure = null;
     stopping = false;
     sweeping = false;
@@ -259,7 +281,7 @@ final class Tenant {
           held.checkHeld();
           return held;
         },
-        still -> {});
+        still -> guards.advance());
   }
 
   private void take() {
@@ -273,6 +295,7 @@ final class Tenant {
           end();
           LOG.info("This hub now sweeps {}", listed.getName());
           tenure = next;
+          guards.follow(next.engine() instanceof Sweeper sweeper ? sweeper.guards() : null);
           saga = host.sweep(next);
           sweeping = true;
           nextPollAt = host.loop().nanos() + POLL_NANOS;

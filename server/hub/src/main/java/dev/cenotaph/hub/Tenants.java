@@ -52,6 +52,7 @@ final class Tenants {
         .execute(
             () -> {
               commons.host().listen(this::follow);
+              commons.host().beforeSweeps(() -> all().forEach(one -> one.guards().advance()));
               tick();
             });
   }

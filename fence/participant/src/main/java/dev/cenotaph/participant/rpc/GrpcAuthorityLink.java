@@ -17,6 +17,7 @@ import dev.cenotaph.protocol.v1.AttestReply;
 import dev.cenotaph.protocol.v1.Attestation;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.HeadRequest;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.MemberList;
@@ -184,6 +185,11 @@ public final class GrpcAuthorityLink implements AuthorityLink, AutoCloseable {
   @Override
   public CompletionStage<ReceiptReplies> confirmAll(int member, ReceiptBatch batch) {
     return members.get(member).call(ParticipationGrpc.getConfirmAllMethod(), batch);
+  }
+
+  @Override
+  public CompletionStage<RecordReply> reportGuards(int member, GuardReport report) {
+    return members.get(member).call(ParticipationGrpc.getReportGuardsMethod(), report);
   }
 
   @Override

@@ -30,6 +30,7 @@ public record HostingOrders(
     NodeLedger nodes,
     Testimonies testimonies,
     ReopenedRows reopened,
+    GuardLedger guards,
     Consumer<Registration> register) {
   public Outcome.Builder apply(HostingOrder order, Registry registry, Stamp stamp) {
     Intent intent = stamp.getIntent();
@@ -41,6 +42,7 @@ public record HostingOrders(
     return switch (order.getKindCase()) {
       case LEVEL -> raise(copy, StoreLevel.parse(order.getLevel()), intent);
       case ATTEST -> attest(copy, order, stamp);
+      case LOCAL_FENCE -> guards.order(store, order.getLocalFence(), events, intent);
       case HUB -> move(order, registry, intent);
       case OLD_ROWS, NEW_ROWS -> reopened.declare(order, copy, intent);
       case KIND_NOT_SET -> throw FenceState.fromLaterRelease();

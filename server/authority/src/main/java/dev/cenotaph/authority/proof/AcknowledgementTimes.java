@@ -77,6 +77,7 @@ final class AcknowledgementTimes {
     return stored(position)
         .orElseGet(
             () -> {
+              Calls.await(controls.guards().require(position));
               commit(List.of(now(position, Source.SOURCE_LATER)));
               return stored(position).orElseThrow();
             });

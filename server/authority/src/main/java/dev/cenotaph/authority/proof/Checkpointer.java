@@ -7,6 +7,7 @@ import dev.cenotaph.authority.audit.v1.Acknowledgement.Source;
 import dev.cenotaph.authority.audit.v1.Checkpoint;
 import dev.cenotaph.authority.audit.v1.NewCheckpoint;
 import dev.cenotaph.authority.audit.v1.Note;
+import dev.cenotaph.authority.state.View;
 import dev.cenotaph.proof.DocumentType;
 import dev.cenotaph.proof.ExportCheck.Point;
 import dev.cenotaph.proof.Link;
@@ -108,7 +109,9 @@ final class Checkpointer {
       positions.put(log.label, reached);
     }
     long fences = positions.getOrDefault(Log.FENCES.label, 0L);
-    long dated = isAcknowledged(fences) ? fences : 0;
+    long guarded =
+        Math.min(fences, trail.authority().controls().peek(View::guardedThrough).orElse(0L));
+    long dated = isAcknowledged(guarded) ? guarded : 0;
     long nowMs = System.currentTimeMillis();
     Statement statement =
         new Statement(

@@ -8,6 +8,7 @@ import dev.cenotaph.authority.state.View;
 import dev.cenotaph.authority.state.v1.Change;
 import dev.cenotaph.authority.state.v1.Control;
 import dev.cenotaph.authority.state.v1.Event;
+import dev.cenotaph.authority.state.v1.Finding;
 import dev.cenotaph.authority.state.v1.SweepControl;
 import dev.cenotaph.authority.stores.StoreStatus;
 import dev.cenotaph.protocol.KnownDisks;
@@ -48,6 +49,19 @@ record SurvivingOrders(
     retire();
     Map<Target, Order> latest = steerSweeps();
     state.view().storesInService().forEach(store -> askNodes(store, latest));
+    state.view().storesInService().forEach(this::learnFence);
+  }
+
+  /** A service may be going by its own guards, whatever the state has of that. */
+  private void learnFence(String store) {
+    if (state.view().hosting(store).isPresent()) {
+      Stream.concat(forks.stream().map(fork -> directives(fork.view(), store)), heardBy(store))
+          .filter(Directives::hasLocalFence)
+          .forEach(
+              heard ->
+                  state.learn(
+                      store, Finding.newBuilder().setLocalFence(heard.getLocalFence()), BY));
+    }
   }
 
   /** The disks that other histories and each store's own nodes know of, and the state may lack. */

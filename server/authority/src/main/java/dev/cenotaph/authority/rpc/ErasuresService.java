@@ -68,9 +68,11 @@ public final class ErasuresService extends ErasuresGrpc.ErasuresImplBase {
         request.hasSeenRevision()
             || asked.stream().allMatch(one -> one.getExpectedGeneration() <= Generations.FIRST),
         "Erasing a reopened subject needs a seen_revision. Upgrade the client");
+    Requester asker = caller.withLiteralIds(request.getLiteralIds());
     Replies.send(
-        authority
-            .erase(asked, caller.withLiteralIds(request.getLiteralIds()), terms)
+        (request.getRespondAsync()
+                ? authority.eraseAsync(asked, asker, terms)
+                : authority.erase(asked, asker, terms))
             .thenApply(results -> unlessReopened(asked, results)),
         reply);
   }

@@ -11,6 +11,7 @@ import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.rpc.Callers;
 import dev.cenotaph.protocol.v1.BarrierReply;
 import dev.cenotaph.protocol.v1.BarrierRequest;
+import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.HeadRequest;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.ParticipationGrpc;
@@ -86,6 +87,23 @@ public final class ParticipationService extends ParticipationGrpc.ParticipationI
                         .addAllReplies(Lists.transform(each, CompletableFuture::join))
                         .build()),
         reply);
+  }
+
+  @Override
+  public void reportGuards(GuardReport report, StreamObserver<RecordReply> reply) {
+    var unused = Callers.require(Role.NODE);
+    report.getStoresList().forEach(store -> requireGuest(store.getName() + "-0"));
+    Replies.send(
+        node.participants().report(report).thenApply(done -> RecordReply.getDefaultInstance()),
+        reply);
+  }
+
+  private void requireGuest(String speaker) {
+    if (!hosts(Callers.require(Role.NODE), speaker)) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("Only a hub speaks for a store that the hubs serve")
+          .asRuntimeException();
+    }
   }
 
   private void requireSpeaker(Receipt receipt) {

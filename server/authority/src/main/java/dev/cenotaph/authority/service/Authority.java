@@ -35,6 +35,13 @@ public interface Authority {
   CompletableFuture<List<EraseResult>> erase(
       List<SubjectChange> subjects, Requester caller, RequestTerms terms);
 
+  /**
+   * Like {@link #erase}, but a service with a local fence that is away fails nothing. The results
+   * that are not acknowledged yet say so.
+   */
+  CompletableFuture<List<EraseResult>> eraseAsync(
+      List<SubjectChange> subjects, Requester caller, RequestTerms terms);
+
   default CompletableFuture<List<EraseResult>> erase(List<SubjectChange> subjects, String by) {
     return erase(subjects, Requester.named(by), RequestTerms.NONE);
   }

@@ -48,6 +48,7 @@ public final class Controls {
   private final Access access;
   private final CallSender calls;
   private final Clocks clocks;
+  private final GuardWaits guards;
   private final AtomicBoolean choresPlanned = new AtomicBoolean();
   private volatile @Nullable EventCopier audit;
 
@@ -57,7 +58,12 @@ public final class Controls {
     this.access = access;
     this.calls = calls;
     this.clocks = clocks;
+    guards = new GuardWaits(loop, replica);
     replica.state().watch(this::planChores);
+  }
+
+  public GuardWaits guards() {
+    return guards;
   }
 
   /** Names the audit log, which must store each event once however often it is given it. */

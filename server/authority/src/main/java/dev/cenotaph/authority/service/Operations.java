@@ -67,6 +67,20 @@ final class Operations implements Authority {
   @Override
   public CompletableFuture<List<EraseResult>> erase(
       List<SubjectChange> subjects, Requester caller, RequestTerms terms) {
+    return erase(subjects, caller, terms, GuardWaits::requireNone);
+  }
+
+  @Override
+  public CompletableFuture<List<EraseResult>> eraseAsync(
+      List<SubjectChange> subjects, Requester caller, RequestTerms terms) {
+    return erase(subjects, caller, terms, awaited -> {});
+  }
+
+  private CompletableFuture<List<EraseResult>> erase(
+      List<SubjectChange> subjects,
+      Requester caller,
+      RequestTerms terms,
+      Consumer<List<String>> checkAwaited) {
     checkCount(subjects, "subjects");
     subjects.forEach(Operations::check);
     Change.Builder change = Change.newBuilder();
@@ -80,7 +94,8 @@ final class Operations implements Authority {
     CompletableFuture<List<EraseResult>> judged =
         calls
             .send(change, caller)
-            .thenApply(outcome -> announce(outcome.getErased().getResultsList()));
+            .thenCompose(outcome -> onceGuarded(outcome.getErased().getResultsList(), checkAwaited))
+            .thenApply(this::announce);
     callListeners.forEach(listener -> listener.accept(judged));
     return judged.thenCompose(
         results ->
@@ -89,10 +104,32 @@ final class Operations implements Authority {
                 : CompletableFuture.completedFuture(results));
   }
 
+  private CompletableFuture<List<EraseResult>> onceGuarded(
+      List<EraseResult> results, Consumer<List<String>> checkAwaited) {
+    return controls
+        .guards()
+        .await(results.stream().mapToLong(EraseResult::getErasureId).max().orElse(0))
+        .thenApply(
+            awaited -> {
+              checkAwaited.accept(awaited);
+              long through =
+                  awaited.isEmpty()
+                      ? Long.MAX_VALUE
+                      : controls.peek(View::guardedThrough).orElse(0L);
+              return results.stream()
+                  .map(
+                      result ->
+                          result.getErasureId() > through
+                              ? result.toBuilder().setAwaitsGuards(true).build()
+                              : result)
+                  .toList();
+            });
+  }
+
   /** Tells the listeners of positions, and gives the results with ids in their place. */
   private List<EraseResult> announce(List<EraseResult> results) {
     results.stream()
-        .filter(result -> result.getErasureId() > 0)
+        .filter(result -> result.getErasureId() > 0 && !result.getAwaitsGuards())
         .max(
             Comparator.comparingLong(EraseResult::getErasureId)
                 .thenComparing(EraseResult::getCreated))

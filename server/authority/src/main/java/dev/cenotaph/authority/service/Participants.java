@@ -12,6 +12,7 @@ import dev.cenotaph.core.Positions;
 import dev.cenotaph.protocol.levels.LevelledFields;
 import dev.cenotaph.protocol.levels.Levels;
 import dev.cenotaph.protocol.v1.BackupRecord;
+import dev.cenotaph.protocol.v1.GuardReport;
 import dev.cenotaph.protocol.v1.LogHead;
 import dev.cenotaph.protocol.v1.Observation;
 import dev.cenotaph.protocol.v1.PlaceReport;
@@ -169,6 +170,16 @@ public final class Participants {
     return access
         .commit(Change.newBuilder().setBy(report.getNode()).setReportPlace(report).build())
         .thenApply(Outcome::getRuling);
+  }
+
+  /** Below level 6 no fence is local, whatever a service's database says. */
+  public CompletableFuture<?> report(GuardReport report) {
+    checkArgument(
+        report.getStoresList().stream().allMatch(one -> one.getEpoch() >>> 32 == 0),
+        "An epoch is out of range");
+    return replica.read(view -> view.controls().level() < Levels.OF_0_6).orElse(false)
+        ? CompletableFuture.completedFuture(null)
+        : access.commit(Change.newBuilder().setGuards(report).build());
   }
 
   public CompletableFuture<LogHead> head() {

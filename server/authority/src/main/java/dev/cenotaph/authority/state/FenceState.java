@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.authority.access.CallLedger;
 import dev.cenotaph.authority.fences.ErasureOrders;
+import dev.cenotaph.authority.hosting.GuardLedger;
 import dev.cenotaph.authority.hosting.HostedList;
 import dev.cenotaph.authority.placement.CopyLedger;
 import dev.cenotaph.authority.placement.ShardLedger;
@@ -60,6 +61,7 @@ public final class FenceState {
   private final ControlLedger controls;
   private final CallLedger calls;
   private final HostedList hosted;
+  private final GuardLedger guards;
   private final RegistryLedger stores;
   private final ErasureOrders erasures;
   private final Findings findings;
@@ -84,6 +86,7 @@ public final class FenceState {
     records = new ProgressTable(table);
     orders = new DirectiveLedger(summary.getDirectivesMap());
     hosted = new HostedList(orders);
+    guards = new GuardLedger(log, orders, summary.getGuardedMap());
     custody =
         new CustodyLedger(
             records.custody(), orders, summary.getLapses(), () -> view().controls().appliedLevel());
@@ -106,7 +109,16 @@ public final class FenceState {
     var copyLedger = new CopyLedger(nodes, custody, controls, orders, revision::stamp);
     var all =
         new Ledgers(
-            log, records, nodes, copyLedger, shards, inspections, orders, controls, revision);
+            log,
+            records,
+            nodes,
+            copyLedger,
+            shards,
+            inspections,
+            orders,
+            controls,
+            guards,
+            revision);
     stores = new RegistryLedger(all, summary.getStoresList(), () -> epoch);
     findings = new Findings(all, stores);
     copies = new CopyCalls(all, stores, () -> epoch);
@@ -127,6 +139,7 @@ public final class FenceState {
         .setHead(log.head())
         .putAllLongestLeasesMs(nodes.longestLeasesMs())
         .putAllDirectives(orders.byStore())
+        .putAllGuarded(guards.guarded())
         .setLapses(custody.lapses())
         .setRechecks(erasures.rechecks())
         .setControls(controls.view().toMessage())
@@ -199,6 +212,7 @@ public final class FenceState {
       case ADD_COPIES -> stores.addCopies(change.getAddCopies(), intent);
       case MOVE -> stores.move(change.getMove(), intent);
       case REPORT_PLACE -> stores.reportPlace(change.getReportPlace(), intent);
+      case GUARDS -> guards.report(change.getGuards(), stores.registry());
       case RELOCATE -> stores.relocate(change.getRelocate(), intent);
       case RETIRE -> stores.retire(change, intent);
       case PURGE -> erasures.purge(change.getPurge(), change.getCountsPurge());
@@ -258,7 +272,8 @@ public final class FenceState {
         custody.lapses(),
         epoch,
         controls.view(),
-        shards.book());
+        shards.book(),
+        guards.guarded());
   }
 
   public static Fence fence(String subject, long generation) {

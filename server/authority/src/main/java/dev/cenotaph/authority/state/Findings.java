@@ -39,6 +39,7 @@ record Findings(Ledgers all, RegistryLedger stores) {
           all.orders().change(store.getStore(), Directives.Builder::clearNewRows);
         }
       }
+      case LOCAL_FENCE -> all.guards().learn(store.getStore(), found.getLocalFence());
       case NODE ->
           stores.put(
               store.toBuilder()

@@ -1,5 +1,6 @@
 package dev.cenotaph.authority.state;
 
+import dev.cenotaph.authority.hosting.GuardLedger;
 import dev.cenotaph.authority.placement.CopyLedger;
 import dev.cenotaph.authority.placement.ShardLedger;
 import dev.cenotaph.authority.progress.InspectionLedger;
@@ -20,6 +21,7 @@ public record Ledgers(
     InspectionLedger inspections,
     DirectiveLedger orders,
     ControlLedger controls,
+    GuardLedger guards,
     Revision revision) {
 
   /** Counts the changes that barriers must reflect. See {@link View#revision}. */

@@ -68,6 +68,7 @@ public final class View {
   private final RecoveryEpoch epoch;
   private final ControlView controls;
   private final ShardBook shards;
+  private final Map<String, Long> guarded;
   private final LongConsumer watcher;
   private final Supplier<Long> roster = Suppliers.memoize(this::countRoster);
 
@@ -80,7 +81,9 @@ public final class View {
       long lapses,
       RecoveryEpoch epoch,
       ControlView controls,
-      ShardBook shards) {
+      ShardBook shards,
+      Map<String, Long> guarded) {
+    this.guarded = guarded;
     this.shards = shards;
     this.controls = controls;
     this.epoch = epoch;
@@ -105,6 +108,7 @@ public final class View {
     epoch = same.epoch;
     controls = same.controls;
     shards = same.shards;
+    guarded = same.guarded;
     this.watcher = watcher;
   }
 
@@ -348,6 +352,22 @@ public final class View {
             .toList();
     page.forEach(lapse -> show(lapse.getErasureId()));
     return page;
+  }
+
+  /** The services with a local fence that lack a guard at or before this position. */
+  public List<String> awaitedGuards(long position) {
+    return guarded.entrySet().stream()
+        .filter(store -> store.getValue() < position && !isRetired(store.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** The position through which no guard is awaited. No later erasure is acknowledged. */
+  public long guardedThrough() {
+    return guarded.entrySet().stream()
+        .filter(store -> !isRetired(store.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .reduce(position(), Math::min);
   }
 
   /** Empty unless the hubs serve this store, or did until it was retired. */

@@ -2,6 +2,7 @@ package dev.cenotaph.authority.stores;
 
 import static dev.cenotaph.authority.state.FenceState.conflict;
 
+import dev.cenotaph.authority.hosting.GuardLedger;
 import dev.cenotaph.authority.hosting.HostedCalls;
 import dev.cenotaph.authority.hosting.HostedList;
 import dev.cenotaph.authority.hosting.HostingOrders;
@@ -54,6 +55,7 @@ public final class RegistryLedger {
   private final InspectionLedger inspections;
   private final DirectiveLedger orders;
   private final ControlLedger controls;
+  private final GuardLedger guards;
   private final Revision revision;
   private final Supplier<RecoveryEpoch> epoch;
   private Registry registry;
@@ -69,6 +71,7 @@ public final class RegistryLedger {
     inspections = all.inspections();
     orders = all.orders();
     controls = all.controls();
+    guards = all.guards();
     revision = all.revision();
   }
 
@@ -248,6 +251,7 @@ public final class RegistryLedger {
         nodes,
         records.testimonies(),
         reopenedRows(),
+        guards,
         store -> registry = registry.with(store));
   }
 

@@ -185,7 +185,7 @@ final class Outbox {
           case EVENTS -> view.controls().saved().getEvents();
           case LAPSES -> view.lapseCount();
           case REVERSALS -> done.getReversal().getNumber();
-          case ACKNOWLEDGED, COMPLETED -> view.position();
+          case ACKNOWLEDGED, COMPLETED -> view.guardedThrough();
         };
     return Positions.range(1, last).minus(feed.done(passed.build()));
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The service under test, and the steps that the checks share. */
 final class Deployment implements AutoCloseable {
@@ -36,12 +37,15 @@ final class Deployment implements AutoCloseable {
   final ServiceClient service;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new ThreadFactoryBuilder().setDaemon(true).build());
-  private final PlayedGate gate;
+  final PlayedGate gate;
 
   /** Each run has subjects of its own, so that a deployment can be checked again. */
   private final String run = "check-" + UUID.randomUUID().toString().substring(0, 8);
 
   private int subjects;
+
+  /** What each call gives the service to keep, once the checks of the local fence have begun. */
+  volatile GuardedStore.@Nullable Local local;
 
   Deployment(ServiceClient service, int gatePort) throws IOException {
     gate = new PlayedGate(gatePort, threads);
@@ -131,7 +135,8 @@ final class Deployment implements AutoCloseable {
         mark,
         "after " + mark,
         limit,
-        Stream.of(targets).map(one -> new GuardedStore.Target(one.id, generation)).toList());
+        Stream.of(targets).map(one -> new GuardedStore.Target(one.id, generation)).toList(),
+        local);
   }
 
   List<GuardedStore.Removal> send(GuardedStore.Erase call) throws StoreFailure {

@@ -33,6 +33,9 @@ final class PlayedGate implements AutoCloseable {
     final Semaphore accepted = new Semaphore(0);
     final AtomicInteger refused = new AtomicInteger();
 
+    /** Refusals that the service has made by itself, and has handed in. */
+    final AtomicInteger handedIn = new AtomicInteger();
+
     private Subject(String id) {
       this.id = id;
     }
@@ -40,6 +43,9 @@ final class PlayedGate implements AutoCloseable {
 
   private final Map<String, Subject> subjects = new ConcurrentHashMap<>();
   private final HttpServer server;
+
+  /** The least that a database must have guarded for the gate to vouch for it. */
+  volatile long needs = Long.MAX_VALUE;
 
   PlayedGate(int port, Executor threads) throws IOException {
     try {
@@ -62,9 +68,15 @@ final class PlayedGate implements AutoCloseable {
       JsonNode request = Json.MAPPER.readTree(exchange.getRequestBody());
       if ("unanswered=true".equals(exchange.getRequestURI().getQuery())) {
         // These writes were refused earlier, and a hub would only record them.
+        request
+            .path("writes")
+            .forEach(write -> subject(write.path("subject").asText()).handedIn.incrementAndGet());
         request = Json.MAPPER.createObjectNode();
       }
       ObjectNode answer = Json.MAPPER.createObjectNode();
+      if (exchange.getRequestURI().getPath().endsWith("/vouch")) {
+        answer.put("vouched", request.path("guarded").asLong() >= needs).putNull("needs");
+      }
       var writes = answer.putArray("writes");
       var reads = answer.putArray("reads");
       boolean spares = "undated=spared".equals(exchange.getRequestURI().getQuery());

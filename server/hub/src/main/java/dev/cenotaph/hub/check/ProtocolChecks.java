@@ -77,7 +77,8 @@ record ProtocolChecks(Deployment target) {
         new GuardedStore.Erase(
             late.expect(), UUID.randomUUID().toString(), "p".repeat(LONG_PROGRESS), 1, List.of());
     target.send(save);
-    var saved = new GuardedStore.State(save.mark(), save.progress());
+    var saved =
+        new GuardedStore.State(save.mark(), save.progress(), target.service.state().local());
     require(
         target.service.state().equals(saved),
         "/state does not show the mark, and all 100,000 characters of the progress");

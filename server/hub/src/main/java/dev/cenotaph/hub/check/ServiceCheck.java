@@ -62,7 +62,8 @@ public final class ServiceCheck {
       throws IOException {
     try (Deployment target = new Deployment(service, gatePort)) {
       // Nothing else can pass unless the service answers, and asks this gate.
-      if (!passes("state", target.service::state, report)
+      LocalChecks local = new LocalChecks(target);
+      if (!passes("state", local::beginAtTheGate, report)
           || !passes("write", target::knownSubject, report)) {
         return false;
       }
@@ -85,6 +86,7 @@ public final class ServiceCheck {
       checks.put("lock timeout", races::lockTimeout);
       checks.put("neighbours", races::neighbours);
       checks.put("races", races::races);
+      checks.putAll(local.all());
       return allPass(checks, report);
     }
   }

@@ -1,7 +1,9 @@
 package dev.cenotaph.hub.connector;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store with a guard for each subject, and one mark. All of a subject's rows belong to the
@@ -9,12 +11,30 @@ import java.util.Optional;
  */
 public interface GuardedStore extends ReadableStore {
   /** Both strings are opaque, and are empty in a new store. */
-  record State(String mark, String progress) {}
+  record State(String mark, String progress, @Nullable Local local) {
+    /** For a store that cannot have a local fence. */
+    public State(String mark, String progress) {
+      this(mark, progress, null);
+    }
+  }
+
+  /** The two numbers that a service keeps for its local fence. Both are 1 at first. */
+  record Local(long epoch, long guarded) {}
 
   record Target(String subject, long generation) {}
 
   /** {@code limit} is the most rows to delete of each target, and 0 deletes none. */
-  record Erase(String expect, String mark, String progress, int limit, List<Target> targets) {}
+  record Erase(
+      String expect,
+      String mark,
+      String progress,
+      int limit,
+      List<Target> targets,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Local local) {
+    public Erase(String expect, String mark, String progress, int limit, List<Target> targets) {
+      this(expect, mark, progress, limit, targets, null);
+    }
+  }
 
   record Removal(boolean done, long removed) {}
 

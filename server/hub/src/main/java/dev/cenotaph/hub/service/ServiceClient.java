@@ -42,7 +42,13 @@ public record ServiceClient(ServiceCalls calls, ServiceAddress address)
   @Override
   public State state() throws StoreFailure {
     AnswerFields state = state(StoreLevel.FENCED);
-    return new State(state.text("mark"), state.text("progress"));
+    Local local = null;
+    if (state.json().hasNonNull("local")) {
+      var numbers = new AnswerFields(state.call(), state.json().get("local"));
+      numbers.require(numbers.number("epoch") < Integer.MAX_VALUE, "epoch", "a likely number");
+      local = new Local(numbers.number("epoch"), numbers.number("guarded"));
+    }
+    return new State(state.text("mark"), state.text("progress"), local);
   }
 
   /** The level that the service claims. */

@@ -85,6 +85,13 @@ final class HostedStoreOptions {
   @Nullable String hub;
 
   @Option(
+      names = "--fence",
+      paramLabel = "FENCE",
+      description =
+          "For a fenced service: gate, or local so that its reads and writes need no hub. Default: gate.")
+  @Nullable String fence;
+
+  @Option(
       names = "--directory",
       description = "For a fenced service: it tells which subjects have an e-mail address.")
   boolean directory;
@@ -107,6 +114,7 @@ final class HostedStoreOptions {
         || level != null
         || url != null
         || tokenFile != null
+        || fence != null
         || directory
         || !needs.isEmpty()
         || hub != null;
@@ -130,6 +138,7 @@ final class HostedStoreOptions {
     checkArgument(
         (url == null) == (tokenFile == null), "Give both --url and --token-file, or neither");
     checkFit(kind);
+    checkFence(api, kind);
     List<String> hosted = new ArrayList<>();
     boolean joined = false;
     for (JsonNode known : api.stores()) {
@@ -201,7 +210,21 @@ final class HostedStoreOptions {
         HubFiles.write(Layout.open(dir), store, settings);
       }
     }
+    if (fence != null) {
+      added = api.post(path + "/fence", Map.of("fence", fence));
+    }
     return hub == null ? added : api.post(path + "/move", Map.of("hub", hub));
+  }
+
+  private void checkFence(HttpApi api, String kind) throws IOException {
+    if (fence != null) {
+      checkArgument(fence.equals("local") || fence.equals("gate"), "--fence must be local or gate");
+      checkArgument(
+          kind.equals(ServiceConnector.KIND) && StoreLevel.FENCED.text().equals(level),
+          "--fence is for --kind service --level fenced");
+      checkArgument(
+          hasLevel6(api), "--fence needs feature level 6. Run \"cenotaph upgrade\" first");
+    }
   }
 
   private static boolean hasLevel6(HttpApi api) throws IOException {

@@ -51,6 +51,7 @@ import picocli.CommandLine.Parameters;
       MoveStoreCommand.class,
       ReopenedRowsCommand.class,
       StoreLevelCommand.class,
+      StoreFenceCommand.class,
       RoundCommand.class,
       StoreCommands.Retire.class
     })

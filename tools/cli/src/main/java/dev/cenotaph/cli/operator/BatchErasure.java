@@ -96,7 +96,8 @@ final class BatchErasure {
       all.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException slow) {
       progress.println(
-          "Acknowledged; waiting for the stores. Ctrl-C ends only the wait, and \"cenotaph status SUBJECT\" names those pending.");
+          (answers.stream().anyMatch(EraseResult::getAwaitsGuards) ? "In force" : "Acknowledged")
+              + "; waiting for the stores. Ctrl-C ends only the wait, and \"cenotaph status SUBJECT\" names those pending.");
       all.get();
     }
   }

@@ -176,7 +176,8 @@ public final class EraseCommand extends ClusterCommand {
               client.authority(),
               client
                   .authority()
-                  .batch(batch.subjects().size(), ticket, dueAt, literalIds || screened),
+                  .batch(batch.subjects().size(), ticket, dueAt, literalIds || screened)
+                  .respondingAsync(),
               batch,
               progress());
       SafeCsv csv = new SafeCsv(out, Verdict.COLUMNS);

@@ -99,12 +99,20 @@ final class ErasureText {
             erasure.path("retained"),
             erasure.path("written_off_disks"));
     cautions.addAll(InspectionText.spellings(erasure));
+    if (!erasure.path("awaited_stores").isEmpty()) {
+      cautions.add(notAcknowledged(String.join(", ", names(erasure.path("awaited_stores")))));
+    }
     if (erasure.hasNonNull("reopened_at")) {
       cautions.add(
           "The subject was reopened at %s. Rows written since then are not covered."
               .formatted(erasure.get("reopened_at").asText()));
     }
     return cautions;
+  }
+
+  static String notAcknowledged(String stores) {
+    return "It is NOT acknowledged yet: %s may still take the subject's writes, until a hub has set the guard there."
+        .formatted(stores);
   }
 
   static List<String> names(JsonNode array) {

@@ -3,6 +3,7 @@ package dev.cenotaph.cli.operator;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
 import dev.cenotaph.authority.requests.BrakeBook;
@@ -40,7 +41,8 @@ record Verdict(
     JsonNode writtenOffDisks,
     List<String> weakerStores,
     @Nullable String batchId,
-    @Nullable String keptDueAt) {
+    @Nullable String keptDueAt,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsGuards) {
   private static final JsonNode NONE = Json.MAPPER.createArrayNode();
 
   static final List<String> COLUMNS =
@@ -73,7 +75,8 @@ record Verdict(
         NONE,
         List.of(),
         answer.getBatch() == 0 ? null : BrakeBook.batchId(answer.getBatch()),
-        keptDueAt(answer));
+        keptDueAt(answer),
+        false);
   }
 
   /** {@code erasure} is the list's item, and null if the answer names no erasure. */
@@ -95,7 +98,8 @@ record Verdict(
           NONE,
           List.of(),
           null,
-          null);
+          null,
+          false);
     }
     List<String> pending = ErasureText.names(requireNonNull(erasure).path("pending_stores"));
     return new Verdict(
@@ -112,7 +116,8 @@ record Verdict(
         erasure.path("written_off_disks"),
         ErasureText.names(erasure.path("weaker_stores")),
         null,
-        keptDueAt(answer));
+        keptDueAt(answer),
+        answer.getAwaitsGuards() && !pending.isEmpty());
   }
 
   /**
@@ -134,7 +139,8 @@ record Verdict(
         NONE,
         List.of(),
         null,
-        null);
+        null,
+        false);
   }
 
   private static String resultOf(EraseResult erased) {
@@ -181,7 +187,9 @@ record Verdict(
             joining(
                 "",
                 where + ErasureText.headline(id, subject, pendingStores, weakerStores, retained),
-                ""));
+                awaitsGuards
+                    ? " " + ErasureText.notAcknowledged("a service with a local fence")
+                    : ""));
   }
 
   /** Writes a row for each line that names the subject. */

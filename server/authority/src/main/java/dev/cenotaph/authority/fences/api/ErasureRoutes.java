@@ -3,6 +3,7 @@ package dev.cenotaph.authority.fences.api;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import dev.cenotaph.authority.api.Calls;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Starts erasures, one or many at a time, and shows or changes one. */
@@ -48,6 +50,9 @@ public final class ErasureRoutes {
   private static final String DUE_IN_THE_PAST = "The new due date must be in the future";
   private static final String FINISHED =
       "This erasure has finished, so its due date stays as the record of whether it was on time";
+
+  private static final Pattern RESPOND_ASYNC =
+      Pattern.compile("(?i)(^|,)\\s*respond-async\\s*($|[,;])");
 
   private final Authority authority;
   private final Controls controls;
@@ -77,7 +82,8 @@ public final class ErasureRoutes {
       @Nullable Long generation,
       String result,
       @Nullable String batchId,
-      @Nullable String keptDueAt) {
+      @Nullable String keptDueAt,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean awaitsGuards) {
     static Result of(String subject, EraseResult result) {
       String kept = Calls.time(result.getKeptDueAtMs());
       if (result.getHeldRequest() != 0) {
@@ -88,17 +94,19 @@ public final class ErasureRoutes {
             null,
             batch == null || result.getAlsoHeld() ? "held" : "waiting",
             batch,
-            kept);
+            kept,
+            false);
       }
       return result.getErasureId() == 0
-          ? new Result(null, subject, result.getGeneration(), "reopened", null, null)
+          ? new Result(null, subject, result.getGeneration(), "reopened", null, null, false)
           : new Result(
               Long.toString(result.getErasureId()),
               subject,
               result.getGeneration(),
               result.getCreated() ? "new" : "already_erased",
               null,
-              kept);
+              kept,
+              result.getAwaitsGuards());
     }
   }
 
@@ -129,6 +137,7 @@ public final class ErasureRoutes {
     RequestTerms terms = terms(request.ticket(), request.dueAt(), "", 0);
     EraseResult result =
         erase(
+                context,
                 Calls.caller(context, request.literalIds()),
                 List.of(Calls.change(subject, expected)),
                 terms)
@@ -184,6 +193,7 @@ public final class ErasureRoutes {
         "\"expected_generations\" names a subject that is not in \"subjects\"");
     List<EraseResult> results =
         erase(
+            context,
             Calls.caller(context, request.literalIds()),
             subjects.stream().map(subject -> Calls.change(subject, expected.get(subject))).toList(),
             terms(
@@ -278,8 +288,12 @@ public final class ErasureRoutes {
   }
 
   private List<EraseResult> erase(
-      Requester caller, List<SubjectChange> changes, RequestTerms terms) {
-    return Calls.await(authority.erase(changes, caller, terms));
+      Context context, Requester caller, List<SubjectChange> changes, RequestTerms terms) {
+    boolean async = RESPOND_ASYNC.matcher(Strings.nullToEmpty(context.header("Prefer"))).find();
+    return Calls.await(
+        async
+            ? authority.eraseAsync(changes, caller, terms)
+            : authority.erase(changes, caller, terms));
   }
 
   private ErasureView named(Context context) {

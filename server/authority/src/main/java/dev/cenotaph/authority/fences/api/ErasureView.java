@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * shows it.
  *
  * @param generation null unless there is a tombstone
+ * @param awaitedStores services with a local fence that lack its guard, so it is not acknowledged
  * @param weakerStores those that have confirmed with less than a fenced count
  * @param firstCompletedAt it stays when a lapse or a new store makes the erasure partial again
  * @param unconfirmedStores retired without confirming, and so never checked
@@ -47,6 +48,7 @@ public record ErasureView(
     State state,
     List<String> pendingStores,
     List<String> pendingNodes,
+    List<String> awaitedStores,
     List<String> weakerStores,
     Map<String, Progress> stores,
     String requestedBy,
@@ -174,6 +176,7 @@ public record ErasureView(
         state,
         erasure.getPendingStoresList(),
         erasure.getPendingNodesList(),
+        view.awaitedGuards(entry.id()),
         erasure.getWeakerStoresList(),
         stores,
         erasure.getRequestedBy(),
@@ -210,6 +213,7 @@ public record ErasureView(
         request.getSubject(),
         null,
         state,
+        List.of(),
         List.of(),
         List.of(),
         List.of(),

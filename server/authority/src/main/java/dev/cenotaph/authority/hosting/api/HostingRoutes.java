@@ -42,6 +42,8 @@ public record HostingRoutes(Authority authority, RegisteredStores stores, HubRea
 
   record Raise(@Nullable String level) {}
 
+  record Mode(@Nullable String fence) {}
+
   record Attestation(@Nullable String store, @Nullable String reference) {}
 
   record Move(@Nullable String hub) {}
@@ -54,6 +56,7 @@ public record HostingRoutes(Authority authority, RegisteredStores stores, HubRea
     routes.post("/v1/stores/{store}/host", this::register, Role.OPERATOR);
     routes.post("/v1/stores/{store}/move", this::move, Role.OPERATOR);
     routes.post("/v1/stores/{store}/level", this::raise, Role.OPERATOR);
+    routes.post("/v1/stores/{store}/fence", this::fence, Role.OPERATOR);
     routes.post("/v1/erasures/{id}/attest", this::attest, Role.OPERATOR);
     routes.post("/v1/erasures/{id}/reopened-rows", this::date, Role.OPERATOR);
   }
@@ -135,6 +138,24 @@ public record HostingRoutes(Authority authority, RegisteredStores stores, HubRea
     }
     give(HostingOrder.newBuilder().setStore(store).setLevel(level.text()), context);
     Bodies.write(context, stores.find(store));
+  }
+
+  private void fence(Context context) throws IOException {
+    RegisteredStores.StoreView store = stores.find(context.pathParam("store"));
+    String fence = Bodies.read(context, Mode.class).fence;
+    boolean local = "local".equals(fence);
+    checkArgument(local || "gate".equals(fence), "\"fence\" must be local or gate");
+    if (local
+        && "service".equals(store.kind())
+        && Calls.await(authority.controls().read(view -> view.controls().level())) >= Levels.OF_0_6
+        && hubs.lacksLocalFence(store.name())) {
+      throw new Problem(
+          409,
+          store.name()
+              + " keeps the gate, since it offers no local fence. That needs a library of release 0.6.0 or later, on a SQL database");
+    }
+    give(HostingOrder.newBuilder().setStore(store.name()).setLocalFence(local), context);
+    Bodies.write(context, stores.find(store.name()));
   }
 
   static String whyNot(StoreLevel level, Throwable failure) {

@@ -139,6 +139,18 @@ public final class HubReads implements AutoCloseable {
     return call(store, HubGrpc.getTryLevelMethod(), asked, DEADLINE);
   }
 
+  /** Whether a hub has reached the service, and found that it offers no local fence. */
+  boolean lacksLocalFence(String store) {
+    checkArgument(!hubs.isEmpty(), NO_HUBS);
+    HostedName asked = HostedName.newBuilder().setStore(store).build();
+    return call(store, HubGrpc.getTryLocalFenceMethod(), asked, DEADLINE)
+        .handle(
+            (done, failure) ->
+                failure != null
+                    && Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED)
+        .join();
+  }
+
   /**
    * Waits for every hub to send the calls that it has announced, and names those that may not have.
    */

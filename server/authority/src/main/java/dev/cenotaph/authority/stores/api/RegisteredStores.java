@@ -12,6 +12,7 @@ import dev.cenotaph.authority.stores.StoreStatus;
 import dev.cenotaph.http.Bodies;
 import dev.cenotaph.http.Listing;
 import dev.cenotaph.http.Problem;
+import dev.cenotaph.protocol.FenceModes;
 import dev.cenotaph.protocol.Json;
 import dev.cenotaph.protocol.config.StoreSpec;
 import dev.cenotaph.protocol.v1.Directives;
@@ -36,6 +37,7 @@ public final class RegisteredStores {
       String name,
       @Nullable String kind,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String level,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fence,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean directory,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> needs,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String hub,
@@ -153,6 +155,7 @@ public final class RegisteredStores {
                         .map(spec -> Json.MAPPER.convertValue(spec.kind(), String.class)))
             .orElse(null),
         hosting.map(Hosting::getLevel).orElse(null),
+        directives.hasLocalFence() ? FenceModes.text(directives.getLocalFence()) : null,
         hosting.map(Hosting::getDirectory).orElse(false),
         hosting.<List<String>>map(Hosting::getNeedsList).orElse(List.of()),
         directives.getHub(),

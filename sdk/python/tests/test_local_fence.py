@@ -1,0 +1,185 @@
+"""Services that go by their own guards, on a real cluster."""
+
+import json
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from typing import Any
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
+
+import pytest
+from rig import RunningCluster, command, ports, serving, soon, unique
+from shop import Shop
+from test_service import NewDatabase
+
+import cenotaph
+from cenotaph.database import Cursor, SqlDatabase, Standing
+
+
+@contextmanager
+def local(cluster: RunningCluster, name: str, port: int) -> Iterator[None]:
+    cluster.join(name, port, "fenced", "--fence", "local")
+    try:
+        yield
+    finally:
+        cluster.retire(name)
+
+
+def call(cluster: RunningCluster, path: str, body: object = None, **headers: str) -> Any:
+    """The status and the answer."""
+    headers["Authorization"] = "Bearer " + cluster.file["tokens"]["operator"]
+    headers["Content-Type"] = "application/json"
+    data = None if body is None else json.dumps(body).encode()
+    try:
+        with urlopen(Request(cluster.file["nodes"][0]["http"] + path, data, headers)) as answer:
+            return answer.status, json.load(answer)
+    except HTTPError as error:
+        return error.code, json.load(error)
+
+
+def mode(cluster: RunningCluster, name: str) -> Any:
+    return next(s for s in call(cluster, "/v1/stores")[1]["items"] if s["name"] == name)["fence"]
+
+
+def refusals(cluster: RunningCluster, subject: str) -> int:
+    events = call(cluster, f"/v1/audit?subject={subject}")[1]["items"]
+    return sum(event["type"] == "write_refused" for event in events)
+
+
+def test_no_service_needs_a_hub_or_the_authority(
+    new_database: NewDatabase, cluster: RunningCluster, request: pytest.FixtureRequest
+) -> None:
+    early, ann, bo, cy = (unique(one) for one in ("early", "ann", "bo", "cy"))
+    cluster.erase(early)
+    shops = []
+    for kind in (cenotaph.SQLite, cenotaph.PostgreSQL, cenotaph.MySQL):
+        name, port = unique("shop"), ports()
+        shop = Shop(cluster.app.gate(name), kind, new_database(kind))
+        shops.append(shop)
+        for scope in (serving(shop.application(), port), local(cluster, name, port)):
+            scope.__enter__()
+            request.addfinalizer(lambda scope=scope: scope.__exit__(None, None, None))  # type: ignore[misc]
+    soon(lambda: all(shop.service.fence == "local" for shop in shops))
+    cluster.erase(cy)
+    cluster.authority.reopen(cy)
+    for shop in shops:
+        assert shop.service.read(cy, lambda tx: 1) == cenotaph.Reading(3, False, None)
+        shop.write(cy, 3)
+        shop.write(ann)
+    cluster.authority.erase(ann)
+
+    nodes = [one["name"] for one in cluster.file["nodes"] if one["store"] in (None, "(hub)")]
+    with cluster.without(*nodes):
+        for shop in shops:
+            shop.write(bo)
+            shop.write(cy, 3)
+            with shop.service.write_all({bo: 1, cy: 3}) as tx:
+                shop.fill(tx, bo)
+            assert (shop.shown(bo), shop.shown(cy), shop.shown(ann)) == (4, 4, 0)
+            for erased in (early, ann):
+                with pytest.raises(cenotaph.Refused, match="erased"):
+                    shop.write(erased)
+            with pytest.raises(cenotaph.Refused, match="stale_generation"):
+                shop.write(cy)
+    soon(lambda: refusals(cluster, ann) == len(shops))
+
+
+def test_an_acknowledgement_waits_for_the_guard(
+    new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, ann, bo, port = unique("shop"), unique("ann"), unique("bo"), ports()
+    shop = Shop(cluster.app.gate(name), cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with local(cluster, name, port):
+        with serving(shop.application(), port):
+            soon(lambda: shop.service.fence == "local")
+        status, problem = call(cluster, "/v1/erasures", {"subject": ann})
+        assert (status, name in problem["detail"]) == (503, True)
+        status, erasure = call(cluster, "/v1/erasures", {"subject": ann}, Prefer="respond-async")
+        assert (status, erasure["awaited_stores"]) == (202, [name])
+        assert "NOT acknowledged" in cluster.run("erase", bo, "--yes")
+        soon(lambda: cluster.authority.erasure(erasure["id"]).pending_stores == [name])
+        shop.write(ann)
+
+        cluster.run("store", "pause", name)
+        with serving(shop.application(), port):
+            assert cluster.authority.erase(ann).details["awaited_stores"] == []
+            with pytest.raises(cenotaph.Refused):
+                shop.write(ann)
+            assert (shop.shown(ann), shop.stored(ann)) == (0, 2)
+            cluster.run("store", "resume", name)
+            assert cluster.authority.wait(erasure["id"]).state == "complete"
+
+
+class Movable(cenotaph.SQLite):
+    """As if another server had taken over."""
+
+    server = "first"
+
+    def standing(self, tx: Cursor, subject: str) -> Standing:
+        return replace(super().standing(tx, subject), server=self.server)
+
+
+def test_a_database_that_goes_back_is_not_trusted(
+    new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, ann, port = unique("shop"), unique("ann"), ports()
+    shop = Shop(cluster.app.gate(name), Movable, new_database(Movable))
+    assert isinstance(shop.database, Movable)
+    with local(cluster, name, port):
+        with serving(shop.application(), port):
+            soon(lambda: shop.service.fence == "local")
+            shop.write(ann)
+            shop.backup()
+            cluster.erase(ann)
+        shop.restore()
+        shop.database.server = "second"
+        for _ in range(3):
+            with pytest.raises(cenotaph.Refused):
+                shop.write(ann)
+            assert (shop.shown(ann), shop.stored(ann)) == (0, 2)
+            time.sleep(1)
+        assert shop.service.fence == "gate"
+        with serving(shop.application(), port):
+            soon(lambda: shop.service.fence == "local" and shop.stored(ann) == 0)
+
+
+def test_the_mode_changes_only_once_the_database_has_it(
+    new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, ann, port = unique("shop"), unique("ann"), ports()
+    shop = Shop(cluster.app.gate(name), cenotaph.SQLite, new_database(cenotaph.SQLite))
+    with local(cluster, name, port):
+        with serving(shop.application(), port):
+            soon(lambda: shop.service.fence == "local")
+        cluster.run("store", "fence", name, "gate")
+        assert mode(cluster, name) == "changing_to_gate"
+        assert call(cluster, "/v1/erasures", {"subject": unique("bo")})[0] == 503
+        with serving(shop.application(), port):
+            soon(lambda: mode(cluster, name) == "gate")
+        cluster.authority.erase(ann)
+        with pytest.raises(cenotaph.Refused):
+            shop.write(ann)
+        with serving(shop.application(), port):
+            cluster.run("store", "fence", name, "local", "--wait")
+            assert mode(cluster, name) == "local"
+            soon(lambda: shop.service.fence == "local")
+
+
+class Older(cenotaph.SQLite):
+    SERVER = None  # type: ignore[assignment]
+
+
+@pytest.mark.parametrize(("kind", "level"), [(Older, "fenced"), (cenotaph.SQLite, "counted")])
+def test_a_store_that_cannot_have_a_local_fence_keeps_the_gate(
+    kind: type[SqlDatabase], level: str, new_database: NewDatabase, cluster: RunningCluster
+) -> None:
+    name, port = unique("shop"), ports()
+    with serving(Shop(cluster.app.gate(name), kind, new_database(kind)).application(), port):
+        cluster.join(name, port, level)
+        try:
+            command("store", "fence", name, "local", "--dir", cluster.dir, exit_code=4)
+            assert "fence" not in json.loads(cluster.run("store", "fence", name, "gate", "--json"))
+        finally:
+            cluster.retire(name)

@@ -1,0 +1,122 @@
+package dev.cenotaph.authority.hosting;
+
+import com.google.common.collect.ImmutableSortedMap;
+import dev.cenotaph.authority.state.Events;
+import dev.cenotaph.authority.state.FenceState;
+import dev.cenotaph.authority.state.v1.Intent;
+import dev.cenotaph.authority.state.v1.Outcome;
+import dev.cenotaph.authority.state.v1.Registration;
+import dev.cenotaph.authority.stores.DirectiveLedger;
+import dev.cenotaph.authority.stores.Registry;
+import dev.cenotaph.core.FenceLog;
+import dev.cenotaph.protocol.FenceModes;
+import dev.cenotaph.protocol.StoreLevel;
+import dev.cenotaph.protocol.v1.Directives;
+import dev.cenotaph.protocol.v1.GuardReport;
+import dev.cenotaph.protocol.v1.LocalFence;
+import dev.cenotaph.protocol.v1.LogHead;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The services that go by their own guards, and how far each has them. An erasure is acknowledged
+ * only once all of them have its guard. {@code testing/models/localfence.pml} has the rules.
+ */
+public final class GuardLedger {
+  private final FenceLog log;
+  private final DirectiveLedger orders;
+  private ImmutableSortedMap<String, Long> guarded;
+
+  public GuardLedger(FenceLog log, DirectiveLedger orders, Map<String, Long> saved) {
+    this.log = log;
+    this.orders = orders;
+    guarded = ImmutableSortedMap.copyOf(saved);
+  }
+
+  /** By store whose guards are awaited, the position through which it has them. Immutable. */
+  public Map<String, Long> guarded() {
+    return guarded;
+  }
+
+  Outcome.Builder order(Registration store, boolean local, Events events, Intent intent) {
+    String name = store.getStore();
+    if (local
+        && !(store.getHosting().getKind().equals("service")
+            && StoreLevel.of(store.getHosting()) == StoreLevel.FENCED)) {
+      return FenceState.conflict(
+          name + " is not a fenced service, so it has no guards of its own to go by");
+    }
+    LocalFence now = fenceOf(name);
+    if (FenceModes.isLocal(now.getEpoch()) != local) {
+      set(name, now.toBuilder().setEpoch(FenceModes.epoch(now) + 1));
+      events.add(
+          Events.of("store_fence_set", intent)
+              .setStore(name)
+              .putDetails("fence", local ? "local" : "gate"));
+    }
+    return Outcome.newBuilder();
+  }
+
+  public Outcome.Builder report(GuardReport report, Registry registry) {
+    Map<String, Long> next = new TreeMap<>(guarded);
+    for (GuardReport.Store said : report.getStoresList()) {
+      Registration store = registry.store(said.getName());
+      LogHead head = said.getThrough();
+      // A report from before a recovery may be of fences that the log no longer has.
+      if (store != null
+          && store.hasHosting()
+          && !store.hasRetired()
+          && Long.compareUnsigned(head.getPosition(), log.position()) <= 0
+          && log.headAt(head.getPosition()).equals(head)) {
+        take(said, next);
+      }
+    }
+    guarded = ImmutableSortedMap.copyOf(next);
+    return Outcome.newBuilder();
+  }
+
+  private void take(GuardReport.Store said, Map<String, Long> next) {
+    String store = said.getName();
+    LocalFence.Builder fence = fenceOf(store).toBuilder();
+    long epoch = FenceModes.epoch(fence.build());
+    if (said.getEpoch() > epoch) {
+      // The database remembers a change that the authority has lost. The present mode overtakes it.
+      fence.setEpoch(said.getEpoch() + (said.getEpoch() - epoch) % 2);
+    }
+    if (said.getEpoch() >= epoch && !FenceModes.isLocal(said.getEpoch())) {
+      fence.clearAwaitedFrom();
+      next.remove(store);
+    } else if (said.getEpoch() >= epoch && !fence.hasAwaitedFrom()) {
+      fence.setAwaitedFrom(log.position());
+      next.put(store, said.getEpoch() == epoch ? log.position() : 0);
+    }
+    next.computeIfPresent(
+        store, (same, before) -> Math.max(before, said.getThrough().getPosition()));
+    set(store, fence);
+  }
+
+  /** In a recovery. A store that any survivor awaits is awaited until a hub has looked at it. */
+  public void learn(String store, LocalFence heard) {
+    LocalFence.Builder fence = fenceOf(store).toBuilder();
+    fence.setEpoch(Math.max(fence.getEpoch(), heard.getEpoch()));
+    if (heard.hasAwaitedFrom() && !fence.hasAwaitedFrom()) {
+      fence.setAwaitedFrom(0);
+      guarded =
+          ImmutableSortedMap.<String, Long>naturalOrder()
+              .putAll(guarded)
+              .put(store, 0L)
+              .buildOrThrow();
+    }
+    set(store, fence);
+  }
+
+  private LocalFence fenceOf(String store) {
+    return orders.byStore().getOrDefault(store, Directives.getDefaultInstance()).getLocalFence();
+  }
+
+  private void set(String store, LocalFence.Builder fence) {
+    if (!fence.build().equals(fenceOf(store))) {
+      orders.change(store, directives -> directives.setLocalFence(fence));
+    }
+  }
+}
