@@ -1,5 +1,6 @@
 package dev.cenotaph.engines;
 
+import com.google.common.base.Strings;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.cenotaph.core.Positions;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 
 /** A data folder and its backup. Closing an engine keeps no promise, so it stands for a crash. */
 final class JournaledStore implements CustodyFixture {
+  /** Every engine that can would borrow a value of this length. */
+  private static final int BORROWED_BYTES = 512;
+
   private final Path data;
   private final Path backup;
   private final RowEngine.Opener opener;
@@ -56,7 +60,7 @@ final class JournaledStore implements CustodyFixture {
       Value value =
           new Value.InMemory(
               ByteString.copyFromUtf8(
-                  "The text of the row at offset " + ++offset + " " + row.key()));
+                  Strings.padEnd("row " + ++offset + " " + row.key(), BORROWED_BYTES, ' ')));
       changes.add(new Change.Put(offset, row.subject(), row.generation(), row.key(), value));
     }
     engine.rows().apply(changes);

@@ -100,7 +100,7 @@ final class PurgeRun {
 
   private void write(JournaledEngine engine, String subject) throws IOException {
     String text = marker(subject) + log.size();
-    log.add(Rows.put(log.size() + 1, subject, 1, text, text.repeat(4)));
+    log.add(Rows.put(log.size() + 1, subject, 1, text, text.repeat(50)));
     engine.rows().apply(List.of(log.get(log.size() - 1)));
   }
 

@@ -24,19 +24,21 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An engine that keeps its values in the log's segments. */
 class BorrowedValuesTest {
   private static final StoreKind KIND = StoreKind.APPEND_LOG;
-  private static final String ANNS = "A value of Ann's that is long enough to be borrowed";
+  private static final String ANNS = "A value of Ann's. ".repeat(30);
   private static final String IN_THIRD_ROW = "0000300003";
 
   @TempDir Path dir;
 
-  @Test
-  void eachOfThreeCopiesWritesAValueOnceAndAPurgeRemovesIt() throws Exception {
-    try (var shard = new ThreeCopies(dir, KIND, NO_TRIMMING)) {
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND_LOG", "BLOB"})
+  void eachOfThreeCopiesWritesAValueOnceAndAPurgeRemovesIt(StoreKind kind) throws Exception {
+    try (var shard = new ThreeCopies(dir, kind, NO_TRIMMING)) {
       TestNode primary = shard.primary();
       for (int round = 0; round < 2; round++) {
         primary.put("bob", 20 * round, 20 * round + 10);
@@ -60,9 +62,10 @@ class BorrowedValuesTest {
     }
   }
 
-  @Test
-  void aReplicaWritesAValueOnceAndAnOnlyCopyTwice() throws Exception {
-    try (TestNode primary = new TestNode(dir, KIND);
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND_LOG", "BLOB"})
+  void aReplicaWritesAValueOnceAndAnOnlyCopyTwice(StoreKind kind) throws Exception {
+    try (TestNode primary = new TestNode(dir, kind);
         TestNode replica = primary.replica()) {
       primary.serve(NO_TRIMMING);
       replica.serve(NO_TRIMMING);

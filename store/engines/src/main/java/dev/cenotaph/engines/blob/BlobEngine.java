@@ -101,6 +101,7 @@ public final class BlobEngine implements RowEngine {
 
   @Override
   public void purge(Purge purge) throws IOException {
+    indexedPacks.endLoan();
     collector.collect(0, purge.throttle());
     index.purge(purge);
   }

@@ -2,6 +2,8 @@ package dev.cenotaph.engines.blob;
 
 import dev.cenotaph.core.Io;
 import dev.cenotaph.engines.Change;
+import dev.cenotaph.engines.Changes;
+import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.RowEngine;
 import dev.cenotaph.engines.StoredRow;
 import dev.cenotaph.engines.WriteBehind;
@@ -37,19 +39,44 @@ final class IndexedPacks {
   void apply(List<Change> changes) throws IOException {
     inTurn(
         () -> {
-          List<Change> indexed = new ArrayList<>(changes.size());
-          for (Change change : changes) {
-            indexed.add(
-                change instanceof Change.Put put
-                    ? new Change.Put(
-                        put.offset(),
-                        put.subject(),
-                        put.generation(),
-                        put.key(),
-                        writer.add(put.value()).toValue())
-                    : change);
-          }
-          index.apply(indexed);
+          var placing = new Placing();
+          Changes.visit(changes, placing);
+          index.apply(placing.indexed);
+          return true;
+        });
+  }
+
+  /** Finds a place for each blob, and turns its change into one for the index. */
+  private final class Placing implements Changes.Visitor {
+    final List<Change> indexed = new ArrayList<>();
+
+    @Override
+    public void put(PackedPut put) throws IOException {
+      Extent borrowed = packs.borrow(put);
+      add(put.toChange(), borrowed == null ? writer.add(put.value()) : borrowed);
+    }
+
+    @Override
+    public void other(Change change) throws IOException {
+      if (change instanceof Change.Put put) {
+        add(put, writer.add(put.value()));
+      } else {
+        indexed.add(change);
+      }
+    }
+
+    private void add(Change.Put put, Extent place) {
+      indexed.add(
+          new Change.Put(
+              put.offset(), put.subject(), put.generation(), put.key(), place.toValue()));
+    }
+  }
+
+  /** See {@link Packs#endLoan}. */
+  void endLoan() throws IOException {
+    inTurn(
+        () -> {
+          packs.endLoan();
           return true;
         });
   }
@@ -88,6 +115,7 @@ final class IndexedPacks {
 
   void flush() throws IOException {
     seal();
+    packs.sync();
     index.flush();
   }
 

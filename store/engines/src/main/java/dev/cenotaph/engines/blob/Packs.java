@@ -10,6 +10,8 @@ import dev.cenotaph.core.BulkFiles;
 import dev.cenotaph.core.Checksum;
 import dev.cenotaph.core.DurableFiles;
 import dev.cenotaph.core.Io;
+import dev.cenotaph.engines.LogSegment;
+import dev.cenotaph.engines.PackedPut;
 import dev.cenotaph.engines.ScratchCopy;
 import dev.cenotaph.engines.Snapshots;
 import dev.cenotaph.engines.Value;
@@ -32,6 +34,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -41,10 +44,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files that hold blobs' bytes, end to end and with nothing else. A pack is written once, and
- * is then <em>sealed</em>: synced, and never changed. Thread-safe.
+ * is then <em>sealed</em>: synced, and never changed. A segment of the write log may serve as a
+ * pack too. It always has other bytes, so the next purge replaces it. Thread-safe.
  */
 final class Packs {
   static final int PACK_BYTES = 64 << 20;
+
+  /** Segments of shorter blobs would be mostly waste, and be copied at once. */
+  private static final int LEAST_BORROWED_BYTES = 512;
+
   private static final int READ_BYTES = 128 << 10;
 
   private static final byte[] FORMAT = "cenotaph blobs 2\n".getBytes(US_ASCII);
@@ -54,6 +62,12 @@ final class Packs {
 
   /** After a power cut the index may name a pack that was lost, so no name is used twice. */
   private final SecureRandom names = new SecureRandom();
+
+  /** The segment that blobs last came from. One thread at a time borrows and ends loans. */
+  private @Nullable LogSegment offered;
+
+  /** That segment's name as a pack, if it was lent. The log may still add to it. */
+  private volatile @Nullable Long borrowed;
 
   Packs(Path root) throws IOException {
     folder = root.resolve("packs");
@@ -87,12 +101,52 @@ final class Packs {
     return new Value.InMemory(bytes);
   }
 
-  /** Fills a new folder with the sealed packs. None is deleted between the two steps. */
+  /** Says where the blob will stay in its segment of the log, or gives null if it cannot. */
+  @Nullable Extent borrow(PackedPut put) throws IOException {
+    LogSegment segment = put.segment;
+    long start = put.bytesInSegmentAt + put.valueAt;
+    if (segment == null || put.valueLength < LEAST_BORROWED_BYTES || start > PACK_BYTES) {
+      return null;
+    }
+    if (!segment.equals(offered)) {
+      endLoan();
+      long name = names.nextLong();
+      borrowed = segment.linkAs(file(name)) ? name : null;
+      offered = segment;
+    }
+    Long pack = borrowed;
+    ByteBuffer bytes = ByteBuffer.wrap(put.bytes, put.valueAt, put.valueLength);
+    return pack == null ? null : new Extent(pack, (int) start, put.valueLength, Checksum.of(bytes));
+  }
+
+  /**
+   * Counts the borrowed segment as sealed. Later blobs borrow afresh, from the log as it is then.
+   */
+  void endLoan() throws IOException {
+    Long pack = borrowed;
+    if (pack != null) {
+      sealedSizes.put(pack, Files.size(file(pack)));
+    }
+    borrowed = null;
+    offered = null;
+  }
+
+  /** Makes the names of borrowed segments durable. Their bytes already are. */
+  void sync() throws IOException {
+    DurableFiles.sync(folder);
+  }
+
+  /** Fills a new folder with the packs so far. None is deleted between the two steps. */
   synchronized void snapshot(Path root, Io.Action first) throws IOException {
     Path to = new Packs(root).folder;
     first.run();
-    for (long pack : sealed().keySet()) {
+    Long growing = borrowed;
+    Set<Long> sealed = sealed().keySet();
+    for (long pack : sealed) {
       Snapshots.share(file(pack), to);
+    }
+    if (growing != null && !sealed.contains(growing)) {
+      BulkFiles.copy(file(growing), to.resolve(file(growing).getFileName()));
     }
     DurableFiles.sync(to);
   }
