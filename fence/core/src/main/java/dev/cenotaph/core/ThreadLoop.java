@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -13,17 +14,23 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Loop} on a daemon thread and the system's clocks. */
+/** A {@link Loop} on daemon threads and the system's clocks. */
 public final class ThreadLoop implements Loop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
 
-  private final ScheduledExecutorService executor;
+  /** Keeps the time for the loops that borrow their threads. */
+  private static final ScheduledExecutorService ALARMS =
+      new ScheduledThreadPoolExecutor(
+          1, new ThreadFactoryBuilder().setNameFormat("timers").setDaemon(true).build());
+
+  private final Executor executor;
+  private final ScheduledExecutorService alarms;
   private final boolean ownsThread;
 
   /** The tasks that are not yet due. They are kept here so that closing lets go of them. */
   private final Map<Object, Runnable> timers = new ConcurrentHashMap<>();
 
-  /** Opens once a shared thread has run this loop's last task. */
+  /** Opens once a thread that is not its own has run this loop's last task. */
   private final CountDownLatch ended = new CountDownLatch(1);
 
   private volatile boolean closed;
@@ -31,23 +38,25 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   /** Set by the first task. It needs no barrier, since no other thread can find itself here. */
   private @Nullable Thread thread;
 
+  /** A loop that has a thread only while it is busy, so a process can afford thousands. */
   public ThreadLoop(String name) {
-    this(newThread(name));
+    this(new BorrowedThread(name), ALARMS, false);
   }
 
   /** Takes over an executor that has one thread. */
   public ThreadLoop(ScheduledExecutorService executor) {
-    this(executor, true);
+    this(executor, executor, true);
   }
 
-  private ThreadLoop(ScheduledExecutorService executor, boolean ownsThread) {
+  private ThreadLoop(Executor executor, ScheduledExecutorService alarms, boolean ownsThread) {
+    this.alarms = alarms;
     this.executor = executor;
     this.ownsThread = ownsThread;
   }
 
   /** A loop on a thread that has other work too, and goes on with that when this loop closes. */
   public static ThreadLoop sharing(ScheduledExecutorService oneThread) {
-    return new ThreadLoop(oneThread, false);
+    return new ThreadLoop(oneThread, oneThread, false);
   }
 
   @Override
@@ -67,10 +76,18 @@ public final class ThreadLoop implements Loop, AutoCloseable {
       if (!closed) {
         Object key = new Object();
         timers.put(key, task);
-        executor.schedule(() -> runTimer(key), delay.toNanos(), TimeUnit.NANOSECONDS);
+        alarms.schedule(() -> ring(key), delay.toNanos(), TimeUnit.NANOSECONDS);
       }
     } catch (RejectedExecutionException justClosed) {
       // As in execute.
+    }
+  }
+
+  private void ring(Object key) {
+    if (executor.equals(alarms)) {
+      runTimer(key);
+    } else if (!closed) {
+      executor.execute(() -> runTimer(key));
     }
   }
 
@@ -83,7 +100,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public void checkOnLoop() {
-    Thread owner = thread;
+    Thread owner = executor instanceof BorrowedThread borrowed ? borrowed.thread() : thread;
     if (owner != Thread.currentThread()) {
       var bug =
           new IllegalStateException(
@@ -112,7 +129,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     closed = true;
     timers.clear();
     if (ownsThread) {
-      executor.shutdown();
+      alarms.shutdown();
     }
   }
 
@@ -122,7 +139,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     shutDown();
     try {
       if (ownsThread) {
-        executor.awaitTermination(1, TimeUnit.MINUTES);
+        alarms.awaitTermination(1, TimeUnit.MINUTES);
       } else {
         executor.execute(ended::countDown);
         ended.await(1, TimeUnit.MINUTES);
@@ -130,14 +147,6 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private static ScheduledExecutorService newThread(String name) {
-    ScheduledThreadPoolExecutor executor =
-        new ScheduledThreadPoolExecutor(
-            1, new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true).build());
-    executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    return executor;
   }
 
   private void run(Runnable task) {

@@ -1,5 +1,6 @@
 package dev.cenotaph.protocol.rpc;
 
+import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import dev.cenotaph.protocol.Limits;
 import dev.cenotaph.protocol.config.NodeConfig;
@@ -64,10 +65,21 @@ public final class Channels {
     return Caller.node(from).grpc(to).build();
   }
 
-  /** Opens a node's channels to others, over frames where it can, on a thread of the caller's. */
+  /**
+   * Opens a node's channels to others, on a thread of the caller's. They go over frames where they
+   * can, and then all on one thread share a connection to each node.
+   */
   public static Function<NodeSpec, ManagedChannel> peers(NodeConfig from, NetworkThread thread) {
-    Caller node = Caller.node(from);
-    return to -> node.framed(thread.carry(node.grpc(to)).build(), to, thread::loop);
+    record Route(String token, @Nullable Tls tls, EventLoop thread, NodeSpec to) {}
+
+    Supplier<Caller> node = Suppliers.memoize(() -> Caller.node(from));
+    return to -> {
+      Supplier<ManagedChannel> dial =
+          () -> node.get().framed(thread.carry(node.get().grpc(to)).build(), to, thread::loop);
+      return to.frames() == null
+          ? dial.get()
+          : new SharedChannel(new Route(from.token(), from.tls(), thread.loop(), to), dial);
+    };
   }
 
   /** Starts to connect ahead of the first call, unless the channel is connected. */

@@ -22,7 +22,6 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -136,11 +135,8 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
   public void close() {
     closed = true;
     pulseLoop.close();
-    Iterable<Line<?>> lines =
-        Iterables.concat(controlLines.values(), logLines.values(), pulseLines.values());
-    lines.forEach(Line::close);
-    // The log's thread is stopped next, and must first have closed its connections.
-    lines.forEach(Line::awaitClosed);
+    Iterables.concat(controlLines.values(), logLines.values(), pulseLines.values())
+        .forEach(Line::close);
   }
 
   /** One call to a node, which is made again when there is something to send. */
@@ -198,20 +194,6 @@ final class GrpcCopyLink implements CopyLink, AutoCloseable {
     synchronized void close() {
       if (channel != null) {
         channel.shutdownNow();
-      }
-    }
-
-    void awaitClosed() {
-      ManagedChannel closing;
-      synchronized (this) {
-        closing = channel;
-      }
-      try {
-        if (closing != null) {
-          closing.awaitTermination(1, TimeUnit.SECONDS);
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
       }
     }
   }
